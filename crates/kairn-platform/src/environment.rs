@@ -1,0 +1,120 @@
+//! A node's handle on its file system, wall clock, randomness and threads.
+
+use std::{
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tokio::runtime::Handle;
+
+use crate::{FileSystem, LocalFileSystem};
+
+/// Returns the Unix time in milliseconds. It may jump in either direction.
+pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+/// Where blocking work runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Threading {
+    /// On other threads, as in production.
+    Threads,
+    /// On the calling tokio runtime, so that a seed fixes the order of everything.
+    Inline,
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    pub file_system: Arc<dyn FileSystem>,
+    pub wall_clock: WallClock,
+    pub threading: Threading,
+    rng: Arc<Mutex<ChaCha20Rng>>,
+}
+
+impl Environment {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        wall_clock: WallClock,
+        threading: Threading,
+        seed: [u8; 32],
+    ) -> Self {
+        let rng = Arc::new(Mutex::new(ChaCha20Rng::from_seed(seed)));
+        Self { file_system, wall_clock, threading, rng }
+    }
+
+    /// Returns the real machine, with a generator seeded by the operating system.
+    pub fn from_system() -> Self {
+        let wall_clock = Arc::new(|| {
+            SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+        });
+        Self::new(Arc::new(LocalFileSystem), wall_clock, Threading::Threads, rand::random())
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        (self.wall_clock)()
+    }
+
+    pub fn generate_u64(&self) -> u64 {
+        self.rng.lock().next_u64()
+    }
+
+    pub fn generate_seed(&self) -> [u8; 32] {
+        let mut seed = [0; 32];
+        self.rng.lock().fill_bytes(&mut seed);
+        seed
+    }
+
+    /// Runs `worker`, which may block and compute between its awaits, on its own thread.
+    pub fn spawn_worker(&self, name: &str, worker: impl Future<Output = ()> + Send + 'static) {
+        match self.threading {
+            Threading::Inline => drop(tokio::spawn(worker)),
+            Threading::Threads => {
+                let runtime = Handle::current();
+                let builder = std::thread::Builder::new().name(name.to_owned());
+                builder.spawn(move || runtime.block_on(worker)).expect("cannot start a thread");
+            }
+        }
+    }
+
+    /// Like [`Self::spawn_worker`], but the thread yields its core to those of normal priority, so
+    /// that long computations do not delay acknowledgements on a small machine.
+    pub fn spawn_background_worker(
+        &self,
+        name: &str,
+        worker: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let threading = self.threading;
+        self.spawn_worker(name, async move {
+            if threading == Threading::Threads {
+                Self::lower_thread_priority();
+            }
+            worker.await;
+        });
+    }
+
+    /// Lowers the scheduling priority of the calling thread, where the system has one per thread.
+    pub fn lower_thread_priority() {
+        const BACKGROUND_NICENESS: i32 = 5;
+        if cfg!(target_os = "linux") {
+            // A failure affects latency only.
+            let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
+        }
+    }
+
+    /// Runs one blocking `job` without blocking the runtime. It starts when first polled.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self.threading {
+            Threading::Inline => job(),
+            Threading::Threads => match tokio::task::spawn_blocking(job).await {
+                Ok(value) => value,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and will drop this future.
+                Err(_) => std::future::pending().await,
+            },
+        }
+    }
+}

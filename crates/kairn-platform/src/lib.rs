@@ -1,0 +1,13 @@
+//! Everything nondeterministic that a node uses, apart from the network.
+//!
+//! Replica and member code reaches files, the wall clock, randomness and threads only through an
+//! [`Environment`], and monotonic time only through `tokio::time`. The deterministic simulation
+//! therefore runs the same code as production, on one thread.
+
+mod environment;
+mod file_system;
+mod local_file_system;
+
+pub use environment::{Environment, Threading, WallClock};
+pub use file_system::{DiskSpace, File, FileSystem};
+pub use local_file_system::LocalFileSystem;

@@ -1,0 +1,116 @@
+//! The operating system's file system. Each error names its path.
+
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crate::{DiskSpace, File, FileSystem, file_system::get_parent_directory};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LocalFileSystem;
+
+struct LocalFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+fn add_path<T>(result: io::Result<T>, path: &Path) -> io::Result<T> {
+    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+fn open_with(path: &Path, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
+    let file = add_path(options.read(true).write(true).open(path), path)?;
+    Ok(Arc::new(LocalFile { file, path: path.to_owned() }))
+}
+
+impl File for LocalFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.read_exact_at(buffer, offset), &self.path)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.write_all_at(bytes, offset), &self.path)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_path(self.file.metadata(), &self.path)?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        add_path(self.file.set_len(length), &self.path)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        add_path(self.file.sync_data(), &self.path)
+    }
+}
+
+impl FileSystem for LocalFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        open_with(path, fs::OpenOptions::new().create(true).truncate(true).mode(0o600))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        open_with(path, &mut fs::OpenOptions::new())
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        add_path(fs::rename(from, to), from)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        add_path(fs::remove_file(path), path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            return Ok(());
+        }
+        let parent = get_parent_directory(path);
+        self.create_directory(parent)?;
+        add_path(fs::DirBuilder::new().recursive(true).mode(0o700).create(path), path)?;
+        self.sync_directory(parent)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        match fs::remove_dir_all(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => add_path(result, path),
+        }
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let entries = add_path(fs::read_dir(path), path)?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = add_path(names.collect::<io::Result<Vec<_>>>(), path)?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        add_path(fs::File::open(path).and_then(|directory| directory.sync_all()), path)
+    }
+
+    fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let statistics = add_path(rustix::fs::statvfs(path).map_err(io::Error::from), path)?;
+        Ok(DiskSpace {
+            available_bytes: statistics.f_bavail * statistics.f_frsize,
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+        })
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        let directory = add_path(fs::File::open(path), path)?;
+        let result = directory.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another process uses this directory")
+            }
+            fs::TryLockError::Error(error) => error,
+        });
+        add_path(result, path)?;
+        Ok(Box::new(directory))
+    }
+}

@@ -1,0 +1,133 @@
+//! The result of a batch, and the majority certificate that makes it final.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AgreementBacklog, BatchId, Digest, Genesis, NetworkId, PublicKey, ReplicaId, Signature,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaKey {
+    pub id: ReplicaId,
+    pub key: PublicKey,
+}
+
+/// What each replica computes at `CloseFunding`, and signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchResult {
+    pub network_id: NetworkId,
+    pub batch_id: BatchId,
+    /// The digest of the previous batch's result, or [`Digest::ZERO`] for batch 1.
+    pub previous_digest: Digest,
+    pub rules_version: u32,
+    /// The batch's scheduled close, as a Unix time.
+    pub close_time_ms: u64,
+    /// See [`compute_positions_digest`].
+    pub positions_digest: Digest,
+    /// The Merkle root of the statements of all members admitted before `Freeze`, by member id.
+    pub statements_root: Digest,
+    /// See [`compute_backlog_digest`].
+    pub backlog_digest: Digest,
+    /// The replicas that sign the next batch, in ascending order of id.
+    pub next_signers: Vec<ReplicaKey>,
+}
+
+impl BatchResult {
+    /// Returns the settlement digest, which replicas sign.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("kairn batch result", self)
+    }
+}
+
+/// Hashes the call digests of all members admitted before `Freeze`, in order of member id.
+pub fn compute_positions_digest(call_digests: &[Digest]) -> Digest {
+    Digest::hash_value("kairn positions", call_digests)
+}
+
+pub fn compute_backlog_digest(backlog: &[AgreementBacklog]) -> Digest {
+    Digest::hash_value("kairn backlog", backlog)
+}
+
+/// One replica's signature of a digest that it computed itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub replica: ReplicaId,
+    pub signature: Signature,
+}
+
+/// Returns whether `attestations`, in ascending order of replica, are valid signatures of `digest`
+/// by a majority of `signers`.
+pub fn is_attested_by_majority(
+    digest: &Digest,
+    attestations: &[Attestation],
+    signers: &[ReplicaKey],
+) -> bool {
+    attestations.len() > signers.len() / 2
+        && attestations.is_sorted_by(|left, right| left.replica < right.replica)
+        && attestations.iter().all(|attestation| {
+            let signer = signers.iter().find(|signer| signer.id == attestation.replica);
+            signer.is_some_and(|signer| signer.key.verify(digest, &attestation.signature))
+        })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub result: BatchResult,
+    pub attestations: Vec<Attestation>,
+}
+
+/// The end of a verified chain of certificates: all that is needed to verify the next one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateChain {
+    pub network_id: NetworkId,
+    /// The last certified batch, or 0.
+    pub batch_id: BatchId,
+    pub digest: Digest,
+    /// The replicas that sign the next batch.
+    pub signers: Vec<ReplicaKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("the certificate is for network {0}")]
+    WrongNetwork(NetworkId),
+    #[error("the certificate is for batch {actual}, expected batch {expected}")]
+    WrongBatch { expected: BatchId, actual: BatchId },
+    #[error("the certificate of batch {0} does not follow the previous certificate")]
+    WrongPreviousDigest(BatchId),
+    #[error("the certificate of batch {0} lacks valid signatures from a majority of replicas")]
+    NoMajority(BatchId),
+}
+
+impl CertificateChain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            network_id: genesis.compute_network_id(),
+            batch_id: BatchId(0),
+            digest: Digest::ZERO,
+            signers: genesis.replicas.clone(),
+        }
+    }
+
+    /// Verifies `certificate` as the next of this chain, and returns the extended chain.
+    pub fn verify_next(&self, certificate: &Certificate) -> Result<Self, CertificateError> {
+        let result = &certificate.result;
+        let digest = result.compute_digest();
+        if result.network_id != self.network_id {
+            Err(CertificateError::WrongNetwork(result.network_id))
+        } else if result.batch_id != self.batch_id.next() {
+            Err(CertificateError::WrongBatch {
+                expected: self.batch_id.next(),
+                actual: result.batch_id,
+            })
+        } else if result.previous_digest != self.digest {
+            Err(CertificateError::WrongPreviousDigest(result.batch_id))
+        } else if !is_attested_by_majority(&digest, &certificate.attestations, &self.signers) {
+            Err(CertificateError::NoMajority(result.batch_id))
+        } else {
+            let signers = result.next_signers.clone();
+            Ok(Self { network_id: self.network_id, batch_id: result.batch_id, digest, signers })
+        }
+    }
+}

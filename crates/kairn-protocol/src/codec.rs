@@ -1,0 +1,54 @@
+//! The one binary encoding (postcard).
+
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot decode {type_name}: {cause}")]
+pub struct DecodeError {
+    type_name: &'static str,
+    cause: String,
+}
+
+impl DecodeError {
+    pub(crate) fn new<T>(cause: impl std::fmt::Display) -> Self {
+        Self { type_name: std::any::type_name::<T>(), cause: cause.to_string() }
+    }
+}
+
+/// Encodes `value` into a new buffer.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    encode_into(value, &mut buffer);
+    buffer
+}
+
+/// Appends the encoding of `value` to `buffer`.
+#[inline]
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_extend(value, buffer).expect("protocol types have a known length");
+}
+
+/// Decodes a `T` that fills `bytes` exactly.
+#[inline]
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(DecodeError::new::<T>)
+}
+
+/// Decodes a `T` from the start of `bytes`, and advances `bytes` past it.
+#[inline]
+pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, remainder) = postcard::take_from_bytes(bytes).map_err(DecodeError::new::<T>)?;
+    *bytes = remainder;
+    Ok(value)
+}
+
+/// Decodes consecutive values until `bytes` ends. An error ends the iteration.
+#[inline]
+pub fn decode_sequence<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T, DecodeError>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| decode_next(&mut bytes).inspect_err(|_| bytes = &[]))
+    })
+}

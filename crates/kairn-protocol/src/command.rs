@@ -1,0 +1,159 @@
+//! Commands, and the signed envelope in which they enter the log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AssetId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters, Principal,
+    PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode,
+    encode,
+};
+
+/// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
+/// of a group are accepted or rejected one by one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Member: submits matched trades to which it is a party.
+    SubmitTrades(TradeGroup),
+    /// Member: sets or revokes the submission agreements that let others bind it.
+    SetAgreements(Vec<Agreement>),
+    /// Member: raises standing caps by these increments.
+    Authorise(Vec<AssetAmount>),
+    /// Member: cancels the part of a standing cap that is neither drawn nor reserved.
+    Revoke { asset: AssetId },
+    /// Member: answers a funding call.
+    AuthoriseBatch(BatchAuthorisation),
+    /// Member: asks to be waited for again after it missed a funding call.
+    ReportReady,
+    /// Member: redeems part of its unreserved balance.
+    Withdraw(AssetAmount),
+    /// Member: keeps one of its unsettled trades from settling.
+    Hold { trade: TradeNumber },
+    /// Member: lifts its own hold.
+    Release { trade: TradeNumber },
+    /// Member: agrees to cancel one of its unsettled trades. It takes effect once both parties have.
+    Cancel { trade: TradeNumber },
+    /// Recovery key: replaces the member's signing key, and revokes all its authorisations that
+    /// are not reserved.
+    RecoverKey { new_key: PublicKey },
+    /// Any principal but a replica: replaces the key that signs this command.
+    RotateKey { new_key: PublicKey },
+    /// Issuer: credits its own assets to members.
+    Deposit(Vec<Deposit>),
+    /// Operator: admits members, which take the next free ids in this order.
+    AdmitMembers(Vec<MemberAdmission>),
+    /// Operator: admits an issuer, which takes the next free id.
+    AdmitIssuer { key: PublicKey },
+    /// Operator: admits an auditor, which takes the next free id.
+    AdmitAuditor { key: PublicKey },
+    /// Operator: lists instruments, which take the next free asset ids in this order.
+    ListInstruments { issuer: IssuerId, isins: Vec<String> },
+    /// Operator: suspends or reinstates a member.
+    SetSuspended { member: MemberId, is_suspended: bool },
+    /// Operator: replaces the network's parameters.
+    SetParameters(Parameters),
+    /// Operator: starts or moves the schedule. Batches close at `first_close_ms` (a Unix time) and
+    /// every `batch_interval_ms` after it. No batch freezes before the first such command.
+    SetSchedule { first_close_ms: u64 },
+    /// Operator: adds a replica, or changes the address of one with the same id and key.
+    AddReplica(ReplicaInfo),
+    /// Operator: removes a replica and revokes its key.
+    RemoveReplica { replica: ReplicaId },
+    /// Operator: applies rules `version` from `first_batch`, which has not frozen. It is rejected
+    /// unless every replica has reported that it supports `version`.
+    ActivateRules { version: u32, first_batch: BatchId },
+    /// Replica: reports the newest rules that it implements.
+    ReportRules { version: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssetAmount {
+    pub asset: AssetId,
+    pub amount: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub member: MemberId,
+    pub asset: AssetId,
+    pub amount: u64,
+}
+
+/// The signer's consent to be bound by the trades that `submitter` submits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Agreement {
+    pub submitter: MemberId,
+    pub limit: AgreementLimit,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AgreementLimit {
+    /// No agreement. Trades already accepted stay.
+    #[default]
+    Revoked,
+    /// The most that the cash amounts of all unsettled trades under the agreement may sum to.
+    Value(u64),
+    Unlimited,
+}
+
+/// Lets one batch debit the signer. It lapses with the batch, and is drawn before standing caps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchAuthorisation {
+    pub batch_id: BatchId,
+    /// The result of [`crate::compute_call_digest`] for the positions that the member computed.
+    pub call_digest: Digest,
+    pub cash_cap: u64,
+    /// Caps for single instruments, in ascending order of asset. Every other instrument is
+    /// authorised up to the member's gross deliveries in the batch.
+    pub delivery_caps: Vec<AssetAmount>,
+}
+
+/// An admission request. It holds public keys only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberAdmission {
+    pub bic: String,
+    pub key: PublicKey,
+    pub recovery_key: PublicKey,
+}
+
+/// An encoded [`Command`] with its signature. Each `(signer, sequence)` applies at most once.
+///
+/// Sequences start at 1, and need not be consecutive or arrive in order; see
+/// [`crate::limits::SEQUENCE_WINDOW`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedCommand {
+    pub signer: Principal,
+    pub sequence: u64,
+    pub payload: Bytes,
+    pub signature: Signature,
+}
+
+impl SignedCommand {
+    pub fn sign(
+        network_id: NetworkId,
+        signer: Principal,
+        sequence: u64,
+        command: &Command,
+        key: &SecretKey,
+    ) -> Self {
+        let payload = encode(command).into();
+        let unsigned = Self { signer, sequence, payload, signature: Signature([0; 64]) };
+        Self { signature: key.sign(&unsigned.compute_digest(network_id)), ..unsigned }
+    }
+
+    /// Returns the digest that `signature` signs.
+    pub fn compute_digest(&self, network_id: NetworkId) -> Digest {
+        let header = encode(&(network_id, self.signer, self.sequence));
+        Digest::hash_parts("kairn command", &[&header, &self.payload])
+    }
+
+    pub fn decode_command(&self) -> Result<Command, DecodeError> {
+        decode(&self.payload)
+    }
+
+    /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.
+    pub fn is_trade_group(&self) -> bool {
+        self.payload.first() == Some(&0)
+    }
+}

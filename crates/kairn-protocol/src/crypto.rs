@@ -1,0 +1,185 @@
+//! Digests (BLAKE3) and signatures (Ed25519, verified by the rules of ZIP 215).
+
+use std::{fmt, str::FromStr};
+
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch, ed25519::pkcs8};
+use rand::SeedableRng;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::encode;
+
+macro_rules! define_byte_array {
+    ($(#[$documentation:meta])* $name:ident($length:literal)) => {
+        $(#[$documentation])*
+        ///
+        /// It is hexadecimal text in TOML and JSON.
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    hex::serialize(self.0, serializer)
+                } else {
+                    serde_big_array::BigArray::serialize(&self.0, serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    hex::deserialize(deserializer).map(Self)
+                } else {
+                    serde_big_array::BigArray::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_byte_array! {
+    /// A BLAKE3 digest.
+    Digest(32)
+}
+define_byte_array! {
+    /// The digest of a network's [`crate::Genesis`]. Every signature covers it.
+    NetworkId(32)
+}
+define_byte_array! {
+    /// An Ed25519 public key.
+    PublicKey(32)
+}
+define_byte_array! {
+    /// An Ed25519 signature of a [`Digest`].
+    Signature(64)
+}
+
+impl Digest {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Hashes `domain` and the concatenation of `parts`. Each purpose has its own `domain`.
+    pub fn hash_parts(domain: &str, parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(domain.as_bytes()).update(&[0]);
+        for part in parts {
+            hasher.update(part);
+        }
+        Self(hasher.finalize().into())
+    }
+
+    /// Hashes `domain` and the encoding of `value`.
+    pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
+        Self::hash_parts(domain, &[&encode(value)])
+    }
+}
+
+impl PublicKey {
+    /// Returns whether `signature` is this key's signature of `digest`.
+    pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
+        VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .is_ok()
+    }
+}
+
+/// Returns, for each item, the same answer as [`PublicKey::verify`], in about half the time.
+pub fn verify_signatures(items: &[(PublicKey, Digest, Signature)]) -> Vec<bool> {
+    if items.len() > 1 {
+        let mut verifier = batch::Verifier::new();
+        let mut transcript = blake3::Hasher::new();
+        for (key, digest, signature) in items {
+            verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &digest.0));
+            transcript.update(&key.0).update(&digest.0).update(&signature.0);
+        }
+        // The coefficients derive from all items (Fiat-Shamir), so no signer can choose them, and
+        // verification needs no source of randomness.
+        let rng = rand_chacha::ChaCha12Rng::from_seed(transcript.finalize().into());
+        if verifier.verify(rng).is_ok() {
+            return vec![true; items.len()];
+        }
+    }
+    items.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
+}
+
+/// An Ed25519 private key. It signs commands or attestations, and authenticates TLS connections.
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+/// Text that is not a private key.
+#[derive(Debug, thiserror::Error)]
+#[error("not an Ed25519 private key in PKCS#8 PEM form: {0}")]
+pub struct InvalidSecretKey(pkcs8::Error);
+
+impl SecretKey {
+    /// `seed` must come from a cryptographic generator, except in tests.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed.into())
+    }
+
+    pub fn from_pem(text: &str) -> Result<Self, InvalidSecretKey> {
+        pkcs8::DecodePrivateKey::from_pkcs8_pem(text).map(Self).map_err(InvalidSecretKey)
+    }
+
+    pub fn to_pem(&self) -> String {
+        let pem = self.0.to_pkcs8_pem_v1(Default::default());
+        pem.expect("a 32-byte key has a PKCS#8 encoding").to_string()
+    }
+
+    pub fn to_pkcs8_der(&self) -> Vec<u8> {
+        self.0.to_pkcs8_der_v1().expect("a 32-byte key has a PKCS#8 encoding").as_bytes().to_vec()
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey({})", self.public_key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_verification_identifies_the_forged_signature() {
+        let mut items: Vec<_> = (0..4u8)
+            .map(|index| {
+                let key = SecretKey::from_pem(&SecretKey::from_seed([index; 32]).to_pem()).unwrap();
+                let digest = Digest::hash_value("test", &index);
+                (key.public_key(), digest, key.sign(&digest))
+            })
+            .collect();
+        assert_eq!(verify_signatures(&items), [true; 4]);
+        items[2].1 = Digest::ZERO;
+        assert_eq!(verify_signatures(&items), [true, true, false, true]);
+    }
+}

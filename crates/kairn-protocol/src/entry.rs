@@ -1,0 +1,41 @@
+//! The entries of the replicated log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchId, Certificate, MemberId, SignedCommand};
+
+/// One input of the state machine. A control entry in the wrong phase changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Commands(Vec<SignedCommand>),
+    /// Ends the collection of `batch_id`. `time_ms` is the leader's Unix time.
+    Freeze {
+        batch_id: BatchId,
+        time_ms: u64,
+    },
+    /// Ends the funding of `batch_id`: exclusion and readmission run, and debits are reserved.
+    CloseFunding {
+        batch_id: BatchId,
+    },
+    /// Applies every transfer of the certified batch.
+    Settle(Box<SettleEntry>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettleEntry {
+    pub certificate: Certificate,
+    /// The list that the certificate's `backlog_digest` covers.
+    pub backlog: Vec<AgreementBacklog>,
+    /// Whether every replica takes a snapshot after this entry.
+    pub is_snapshot_due: bool,
+}
+
+/// The trades under one agreement, from the settled batch or an earlier one, that are still
+/// unsettled. Lists of these are in ascending order of `(submitter, counterparty)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgreementBacklog {
+    pub submitter: MemberId,
+    pub counterparty: MemberId,
+    pub trade_count: u64,
+    pub value: u128,
+}

@@ -1,0 +1,159 @@
+//! Event streams: the ordered record of everything that happened to one member, or to the network.
+//!
+//! A stream is a concatenation of encoded [`EventFrame`] values in log order. It has the same bytes
+//! on every replica, and a member's books are a function of its stream alone. The streams together
+//! hold every recorded command, so an auditor can recompute the whole history from them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AssetAmount, AssetId, BatchId, Certificate, CertificateChain, CertifiedStatement, DecodeError,
+    FundingCall, LogIndex, MemberId, Outcome, SignedCommand, StreamId, TradeDate, TradeId,
+    TradeNumber, TradeTerms, decode, decode_sequence, encode_into, trade::serialize_bytes,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// Member stream: another member submitted this trade. `terms` are from the receiver's side.
+    TradeReceived {
+        number: TradeNumber,
+        trade_date: TradeDate,
+        trade_id: TradeId,
+        terms: TradeTerms,
+    },
+    /// The signer's stream: the first application of a command that consumed its sequence.
+    CommandRecorded(Box<RecordedCommand>),
+    /// Member stream: an issuer's command credited these amounts.
+    Deposited(Vec<AssetAmount>),
+    /// Member stream: the counterparty held or released a trade, or agreed to cancel it.
+    CounterpartyInstruction { trade: TradeNumber, instruction: Instruction },
+    /// Member stream: the operator suspended or reinstated the member.
+    SuspensionChanged { is_suspended: bool },
+    /// Member stream: a batch froze.
+    FundingCalled(Box<FundingCall>),
+    /// The network stream, and the stream of each member that got the batch's funding call.
+    FundingClosed { batch_id: BatchId },
+    /// The stream of each member that got the batch's funding call.
+    Settled(Box<CertifiedStatement>),
+    /// Network stream: a `Freeze` applied, with the time that the entry carried.
+    BatchFrozen { batch_id: BatchId, time_ms: u64 },
+    /// Network stream: a `Settle` applied.
+    BatchSettled(Box<BatchReport>),
+    /// Member stream, always its first event: the member was admitted while `chain` was the end of
+    /// the certificate chain and `first_batch` was collecting. Its first statement is for that batch.
+    Admitted { member: MemberId, first_batch: BatchId, chain: Box<CertificateChain> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedCommand {
+    /// The command's index within its log entry.
+    pub index_in_entry: u32,
+    pub command: SignedCommand,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Instruction {
+    Hold,
+    Release,
+    Cancel,
+}
+
+/// The operator's and the auditor's view of a settled batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchReport {
+    pub certificate: Certificate,
+    pub counts: BatchCounts,
+    pub exclusions: Vec<Exclusion>,
+}
+
+/// The size of a batch and of the work that it took. Every replica counts the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchCounts {
+    /// New and retried trades.
+    pub trade_count: u64,
+    pub retried_count: u64,
+    pub edge_count: u64,
+    pub leg_count: u64,
+    pub settled_count: u64,
+    pub rolled_count: u64,
+    pub cancelled_count: u64,
+    pub transfer_count: u64,
+    /// The sum, over assets, of the larger of the numbers of debtors and creditors.
+    pub transfer_lower_bound: u64,
+    pub excluded_count: u64,
+    pub exclusion_rounds: u64,
+    pub exclusion_edge_visits: u64,
+    pub exclusion_leg_visits: u64,
+    pub readmission_trade_visits: u64,
+    /// The unsettled trades of this batch and all earlier ones, after this batch.
+    pub backlog_count: u64,
+    /// The sum of the cash amounts of the batch's trades.
+    pub value: u128,
+    pub settled_value: u128,
+}
+
+/// A member that exclusion removed, with one asset that it was short of. Rounds count from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub member: MemberId,
+    pub round: u32,
+    pub asset: AssetId,
+    pub shortfall: u128,
+}
+
+/// One encoded [`Event`], with the index of the log entry that caused it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventFrame<'a> {
+    pub log_index: LogIndex,
+    #[serde(serialize_with = "serialize_bytes")]
+    pub event: &'a [u8],
+}
+
+/// Decodes consecutive [`EventFrame`] values and their events.
+pub fn decode_events(
+    frames: &[u8],
+) -> impl Iterator<Item = Result<(LogIndex, Event), DecodeError>> {
+    decode_sequence::<EventFrame>(frames)
+        .map(|frame| frame.and_then(|frame| Ok((frame.log_index, decode(frame.event)?))))
+}
+
+/// The encoded events that one log entry caused, for all streams, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EventBuffer {
+    bytes: Vec<u8>,
+    /// Each event's stream, and the offset in `bytes` at which it ends.
+    ends: Vec<(StreamId, usize)>,
+}
+
+impl EventBuffer {
+    #[inline]
+    pub fn push(&mut self, stream: StreamId, event: &Event) {
+        encode_into(event, &mut self.bytes);
+        self.ends.push((stream, self.bytes.len()));
+    }
+
+    /// Appends an event that is already encoded.
+    #[inline]
+    pub fn push_encoded(&mut self, stream: StreamId, event: &[u8]) {
+        self.bytes.extend_from_slice(event);
+        self.ends.push((stream, self.bytes.len()));
+    }
+
+    /// Returns each event's stream and encoding.
+    pub fn iter(&self) -> impl Iterator<Item = (StreamId, &[u8])> {
+        let mut start = 0;
+        self.ends.iter().map(move |(stream, end)| {
+            (*stream, &self.bytes[std::mem::replace(&mut start, *end)..*end])
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+}

@@ -1,0 +1,69 @@
+//! A network's initial state and its parameters.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, NetworkId, PublicKey, ReplicaId, ReplicaKey};
+
+/// What every node knows before the first log entry. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The ISO 4217 code of the cash asset.
+    pub currency: String,
+    /// The initial value of the ledger's clock, as a Unix time.
+    pub time_ms: u64,
+    pub operator_key: PublicKey,
+    pub central_bank_key: PublicKey,
+    /// The first replicas, in ascending order of id.
+    pub replicas: Vec<ReplicaKey>,
+    pub parameters: Parameters,
+}
+
+impl Genesis {
+    pub fn compute_network_id(&self) -> NetworkId {
+        NetworkId(Digest::hash_value("kairn genesis", self).0)
+    }
+}
+
+/// A replica's identity, and the `host:port` at which it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaInfo {
+    pub id: ReplicaId,
+    pub key: PublicKey,
+    pub address: String,
+}
+
+/// The logged rules of a network. The operator replaces them with `SetParameters`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    pub batch_interval_ms: u64,
+    pub funding_timeout_ms: u64,
+    pub is_readmission_enabled: bool,
+    /// Past this many new trades in the collecting batch, submissions get a retryable refusal.
+    pub max_batch_trades: u32,
+    /// The most rolled trades that rejoin one batch.
+    pub max_retry_trades: u32,
+    /// The most unsettled trades that one submitter may have.
+    pub max_pending_trades: u64,
+    /// The number of days before the ledger's date for which trades are accepted; at least 5.
+    pub retention_days: u16,
+    /// The most by which one `Freeze` advances the ledger's clock.
+    pub max_clock_step_ms: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            batch_interval_ms: 10_000,
+            funding_timeout_ms: 2_000,
+            is_readmission_enabled: true,
+            max_batch_trades: 32_000_000,
+            max_retry_trades: 1_000_000,
+            max_pending_trades: 50_000_000,
+            retention_days: 5,
+            max_clock_step_ms: 3_600_000,
+        }
+    }
+}

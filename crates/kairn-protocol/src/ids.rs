@@ -1,0 +1,157 @@
+//! Permanent indexes that name members, assets, batches, trades and replicas.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$documentation:meta])* $name:ident($integer:ty)) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl $name {
+            /// Returns the id as an array index.
+            #[inline]
+            pub const fn to_index(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// A member, numbered from 0 in order of admission.
+    MemberId(u16)
+}
+define_id! {
+    /// Cash (0) or an instrument, numbered from 1 in order of listing.
+    AssetId(u32)
+}
+define_id! {
+    /// An issuer, numbered from 0 in order of admission. Issuer 0 is the central bank.
+    IssuerId(u16)
+}
+define_id! {
+    /// An auditor, numbered from 0 in order of admission.
+    AuditorId(u16)
+}
+define_id! {
+    /// A replica, numbered from 1. An id is never used again after its replica is removed.
+    ReplicaId(u64)
+}
+define_id! {
+    /// A batch, numbered from 1. Batch 0 stands for "none yet".
+    BatchId(u64)
+}
+define_id! {
+    /// An accepted trade: the batch that acknowledged it, and its index among that batch's new
+    /// trades. Numbers order trades by age.
+    TradeNumber(u64)
+}
+define_id! {
+    /// An event stream: one per member, and one for the network.
+    StreamId(u32)
+}
+
+/// The index of an entry in the replicated log. It is also the cursor of every event stream.
+pub type LogIndex = u64;
+
+impl AssetId {
+    pub const CASH: Self = Self(0);
+}
+
+impl IssuerId {
+    pub const CENTRAL_BANK: Self = Self(0);
+}
+
+impl BatchId {
+    pub const FIRST: Self = Self(1);
+
+    pub const fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl TradeNumber {
+    const INDEX_BITS: u32 = 28;
+    const OPPOSITE_BIT: u64 = 1 << 27;
+
+    /// `index` is below [`crate::limits::MAX_BATCH_TRADES`].
+    #[inline]
+    pub const fn new(batch_id: BatchId, index: u32) -> Self {
+        Self((batch_id.0 << Self::INDEX_BITS) | index as u64)
+    }
+
+    /// Returns the batch that acknowledged the trade.
+    #[inline]
+    pub const fn batch_id(self) -> BatchId {
+        BatchId(self.0 >> Self::INDEX_BITS)
+    }
+
+    /// Returns the trade's index among the new trades of its batch.
+    #[inline]
+    pub const fn index_in_batch(self) -> u32 {
+        (self.0 & (Self::OPPOSITE_BIT - 1)) as u32
+    }
+
+    /// Returns the number of the linked opposite trade that records this trade's cancellation.
+    pub const fn to_opposite(self) -> Self {
+        Self(self.0 | Self::OPPOSITE_BIT)
+    }
+}
+
+impl StreamId {
+    /// The control entries, and the commands of the operator and the issuers.
+    pub const NETWORK: Self = Self(0);
+}
+
+impl From<MemberId> for StreamId {
+    #[inline]
+    fn from(member: MemberId) -> Self {
+        Self(u32::from(member.0) + 1)
+    }
+}
+
+/// The holder of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Principal {
+    Member(MemberId),
+    /// A member's offline recovery key.
+    Recovery(MemberId),
+    Issuer(IssuerId),
+    Operator,
+    Auditor(AuditorId),
+    Replica(ReplicaId),
+}
+
+impl Principal {
+    /// Returns the stream that records this principal's commands.
+    pub fn stream_id(self) -> StreamId {
+        match self {
+            Self::Member(member) | Self::Recovery(member) => member.into(),
+            _ => StreamId::NETWORK,
+        }
+    }
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(member) => write!(formatter, "member {member}"),
+            Self::Recovery(member) => write!(formatter, "recovery key of member {member}"),
+            Self::Issuer(issuer) => write!(formatter, "issuer {issuer}"),
+            Self::Operator => formatter.write_str("operator"),
+            Self::Auditor(auditor) => write!(formatter, "auditor {auditor}"),
+            Self::Replica(replica) => write!(formatter, "replica {replica}"),
+        }
+    }
+}

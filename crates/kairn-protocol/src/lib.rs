@@ -1,0 +1,41 @@
+//! The types that Kairn's nodes sign, exchange and store. This crate does no I/O.
+//!
+//! Everything is encoded with postcard, so the order of fields and enum variants is part of the
+//! wire and disk formats: append variants, and never reorder or remove one.
+
+mod certificate;
+mod codec;
+mod command;
+mod crypto;
+mod entry;
+mod event;
+mod genesis;
+mod ids;
+pub mod limits;
+mod merkle;
+mod names;
+mod outcome;
+mod query;
+mod statement;
+mod trade;
+
+pub use certificate::*;
+pub use codec::*;
+pub use command::*;
+pub use crypto::*;
+pub use entry::*;
+pub use event::*;
+pub use genesis::*;
+pub use ids::*;
+pub use merkle::*;
+pub use names::*;
+pub use outcome::*;
+pub use query::*;
+pub use statement::*;
+pub use trade::*;
+
+/// The version of the wire format. A node refuses a peer that sends another.
+pub const WIRE_VERSION: u32 = 1;
+
+/// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
+pub const RULES_VERSION: u32 = 1;

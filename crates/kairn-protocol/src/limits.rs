@@ -1,0 +1,27 @@
+//! Fixed limits. Input beyond one is refused on entry.
+
+/// The largest amount, quantity, balance and supply of an asset.
+pub const MAX_AMOUNT: u64 = i64::MAX as u64;
+/// The most members that a network admits.
+pub const MAX_MEMBERS: usize = 2048;
+/// The most instruments that a network lists.
+pub const MAX_INSTRUMENTS: usize = 250_000;
+/// The most replicas that a network has at one time.
+pub const MAX_REPLICAS: usize = 9;
+/// The longest trade id, which is the longest UTI (ISO 23897).
+pub const MAX_TRADE_ID_BYTES: usize = 52;
+/// The most trades in one signed group.
+pub const MAX_GROUP_TRADES: usize = 4096;
+/// The largest payload of one signed command.
+pub const MAX_COMMAND_BYTES: usize = 512 * 1024;
+/// The most items in any list inside one command.
+pub const MAX_COMMAND_ITEMS: usize = 16_384;
+/// The number of results stored per signer. A signer must not send a sequence while one that is
+/// this far below it still has an unknown outcome.
+pub const SEQUENCE_WINDOW: usize = 256;
+/// The most by which a sequence may exceed the signer's highest applied sequence.
+pub const MAX_SEQUENCE_GAP: u64 = 1 << 20;
+/// The most batches in flight: one settling, one funding and one collecting.
+pub const MAX_BATCHES_IN_FLIGHT: u64 = 3;
+/// The most new trades that a batch can number.
+pub const MAX_BATCH_TRADES: u32 = 1 << 27;

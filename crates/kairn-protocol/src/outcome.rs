@@ -1,0 +1,165 @@
+//! What the network answers to a command.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AssetId, BatchId, MemberId, TradeDate, TradeNumber};
+
+/// The answer to a [`crate::SignedCommand`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Applied(Receipt),
+    /// Final: the command changed nothing, and sending it again does not help.
+    Rejected(Rejection),
+    /// Temporary: this attempt changed nothing. Send the same signed command again later.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    Done,
+    Trades(TradeAcks),
+    /// The amount that a `Revoke` cancelled.
+    Revoked {
+        amount: u64,
+    },
+    /// The first id that an admission or a listing assigned.
+    Assigned {
+        first_id: u32,
+    },
+    /// Whether both parties have now agreed to a `Cancel`.
+    Cancellation {
+        is_complete: bool,
+    },
+}
+
+/// The results of a trade group. The rows without an exception were accepted, and have consecutive
+/// numbers from `first_number`, whose batch is the acknowledged one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeAcks {
+    pub first_number: TradeNumber,
+    pub row_count: u32,
+    /// `(row index, result)` for each row that was not accepted, in ascending order.
+    pub exceptions: Vec<(u32, TradeAck)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TradeAck {
+    Accepted(TradeNumber),
+    /// The trade was accepted earlier, under this number.
+    Duplicate(TradeNumber),
+    Rejected(TradeRejection),
+}
+
+impl TradeAcks {
+    /// Returns one result per row, in order.
+    pub fn iter(&self) -> impl Iterator<Item = TradeAck> + '_ {
+        let mut exceptions = self.exceptions.iter().peekable();
+        let mut next_number = self.first_number.0;
+        (0..self.row_count).map(move |row| match exceptions.next_if(|(index, _)| *index == row) {
+            Some((_, ack)) => *ack,
+            None => {
+                let number = TradeNumber(next_number);
+                next_number = next_number.saturating_add(1);
+                TradeAck::Accepted(number)
+            }
+        })
+    }
+}
+
+/// Why one trade was rejected. Its trade id stays free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum TradeRejection {
+    #[error("trade_id must have 1 to 52 printable ASCII characters")]
+    InvalidTradeId,
+    #[error("the buyer, seller or submitter is not a member")]
+    UnknownMember,
+    #[error("the ISIN is not a listed instrument")]
+    UnknownInstrument,
+    #[error("quantity must be from 1 to 2^63 - 1")]
+    InvalidQuantity,
+    #[error("amount must be from 1 to 2^63 - 1")]
+    InvalidAmount,
+    #[error("the buyer and the seller are the same member")]
+    SelfTrade,
+    #[error("the submitter is neither the buyer nor the seller")]
+    SubmitterNotParty,
+    #[error("trade_id was already accepted with other terms")]
+    ConflictingTerms,
+    #[error("the counterparty has no submission agreement with the submitter")]
+    NoAgreement,
+    #[error("the trade exceeds the value limit of the submission agreement")]
+    AgreementLimitExceeded,
+    #[error("the buyer or the seller is suspended")]
+    MemberSuspended,
+    #[error("trade_date is outside the retention window")]
+    DateOutsideWindow,
+}
+
+/// Why a command was rejected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the signer is not known to this network")]
+    UnknownSigner,
+    #[error("the signature does not match the signer's key and this network id")]
+    InvalidSignature,
+    #[error(
+        "the sequence was already used for another command; the next free one is {next_sequence}"
+    )]
+    SequenceReused { next_sequence: u64 },
+    #[error("the sequence is outside the signer's window; the next free one is {next_sequence}")]
+    SequenceOutsideWindow { next_sequence: u64 },
+    #[error("the signer's role may not send this command")]
+    NotPermitted,
+    #[error("invalid command: {0}")]
+    Invalid(String),
+    #[error("member {0} does not exist")]
+    UnknownMember(MemberId),
+    #[error("asset {0} does not exist")]
+    UnknownAsset(AssetId),
+    #[error("{0} is already registered")]
+    AlreadyRegistered(String),
+    #[error("the signer is not the issuer of asset {0}")]
+    NotIssuer(AssetId),
+    #[error("the deposit takes the supply of asset {0} above 2^63 - 1")]
+    SupplyExceeded(AssetId),
+    #[error("the unreserved balance is only {available}")]
+    InsufficientBalance { available: u64 },
+    #[error("batch {0} is not frozen and open for funding")]
+    FundingNotOpen(BatchId),
+    #[error("call_digest differs from the member's frozen positions in batch {0}")]
+    CallDigestMismatch(BatchId),
+    #[error("trade {0} is not an unsettled trade of the signer")]
+    TradeNotPending(TradeNumber),
+    #[error("trade {0} is in a batch whose funding has closed, and will settle")]
+    TradeReserved(TradeNumber),
+}
+
+impl Rejection {
+    /// Returns whether the command's sequence was consumed, so that the signer's stream records it.
+    pub fn is_recorded(&self) -> bool {
+        !matches!(
+            self,
+            Self::UnknownSigner
+                | Self::InvalidSignature
+                | Self::SequenceReused { .. }
+                | Self::SequenceOutsideWindow { .. }
+        )
+    }
+}
+
+/// Why a command cannot be taken now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the collecting batch holds max_batch_trades")]
+    BatchFull,
+    #[error("the submitter has max_pending_trades unsettled")]
+    PendingQuota,
+    #[error("the signer has too many bytes in flight, or the replica is overloaded")]
+    Overloaded,
+    #[error("the replica is not in contact with a majority")]
+    NoMajority,
+    #[error("the replica's disk is nearly full")]
+    DiskFull,
+    #[error("trade_date {trade_date} is ahead of the ledger's date {ledger_date}")]
+    LedgerDateBehind { trade_date: TradeDate, ledger_date: TradeDate },
+}

@@ -1,0 +1,187 @@
+//! Read requests and their answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Agreement, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest, FundingCall,
+    IssuerId, LogIndex, MemberId, Parameters, Principal, ReplicaId, ReplicaInfo, TradeDate,
+    TradeId, TradeNumber,
+};
+
+/// A read. A member may name only itself; an auditor may name any member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// The caller's role and next free sequence. Linearizable.
+    Identity,
+    /// The members and instruments from these indexes on. Linearizable.
+    Directory { first_member: u32, first_instrument: u32 },
+    /// The answering replica's own state. It answers even without a majority.
+    Status,
+    /// Linearizable.
+    Account { member: MemberId },
+    /// A trade to which the caller is a party; an auditor finds any. Linearizable.
+    Trade { trade_date: TradeDate, trade_id: TradeId },
+    /// A frozen or settled batch, as the answering replica computed it.
+    Batch { batch_id: BatchId },
+    /// A member's frozen positions and, once the batch has settled, its statement.
+    Statement { batch_id: BatchId, member: MemberId },
+}
+
+/// The answer to the [`Query`] of the same name. `None` means that there is no such item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Identity(Identity),
+    Directory(DirectoryView),
+    Status(ReplicaStatus),
+    Account(AccountView),
+    Trade(Option<TradeView>),
+    Batch(Option<Box<BatchView>>),
+    Statement(Option<Box<StatementView>>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub principal: Principal,
+    pub next_sequence: u64,
+    /// The last settled batch, and the digest of its result.
+    pub settled_batch: BatchId,
+    pub settled_digest: Digest,
+    /// A log index at or after every command that was applied before the query.
+    pub log_index: LogIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryView {
+    /// The BIC of each member from `first_member` on.
+    pub bics: Vec<String>,
+    /// The ISIN and issuer of each instrument from `first_instrument` on. The instrument at index 0
+    /// is asset 1.
+    pub instruments: Vec<(String, IssuerId)>,
+    pub suspended_members: Vec<MemberId>,
+    /// The current replicas. One that is still as in the genesis has an empty address.
+    pub replicas: Vec<ReplicaInfo>,
+    pub parameters: Parameters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    /// The replica neither votes nor serves until it has caught up.
+    Rejoining,
+    Learner,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+/// How far the batch pipeline has come. Each field is 0 before the first such entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PipelineState {
+    pub last_frozen: BatchId,
+    pub last_closed: BatchId,
+    pub last_settled: BatchId,
+    /// The collecting batch's scheduled close as a Unix time, once the operator has set a schedule.
+    pub next_close_ms: Option<u64>,
+}
+
+impl PipelineState {
+    pub fn collecting_batch(&self) -> BatchId {
+        self.last_frozen.next()
+    }
+
+    /// Returns the number of unsettled batches, the collecting one included.
+    pub fn count_batches_in_flight(&self) -> u64 {
+        self.collecting_batch().0 - self.last_settled.0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    pub role: ReplicaRole,
+    pub term: u64,
+    pub leader: Option<ReplicaId>,
+    pub voters: Vec<ReplicaId>,
+    /// Whether the replica takes commands and linearizable reads.
+    pub is_serving: bool,
+    pub applied_index: LogIndex,
+    pub snapshot_index: LogIndex,
+    pub pipeline: PipelineState,
+    /// The digest of the result of `pipeline.last_settled`.
+    pub settled_digest: Digest,
+    /// The highest `count_batches_in_flight` since the process started.
+    pub max_batches_in_flight: u64,
+    pub accepted_trade_count: u64,
+    pub settled_trade_count: u64,
+    pub cpu_time_ms: u64,
+    pub peak_rss_bytes: u64,
+    pub version: String,
+}
+
+/// One asset of a member's account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub asset: AssetId,
+    pub balance: u64,
+    /// The part of `balance` that a batch whose funding has closed will debit.
+    pub reserved: u64,
+    /// The standing cap that is neither drawn nor reserved.
+    pub standing_cap: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountView {
+    pub last_settled: BatchId,
+    /// The holdings with a non-zero field, in ascending order of asset.
+    pub holdings: Vec<Holding>,
+    /// The agreements that the member has granted and not revoked.
+    pub agreements: Vec<Agreement>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TradeStatus {
+    Pending,
+    Settled(BatchId),
+    /// The trade and its linked opposite trade settled in this batch.
+    Cancelled(BatchId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeView {
+    pub number: TradeNumber,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+    pub status: TradeStatus,
+}
+
+/// How long one replica took over a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchTimings {
+    pub freeze_us: u64,
+    pub exclusion_us: u64,
+    pub readmission_us: u64,
+    /// All of `CloseFunding`, exclusion and readmission included.
+    pub close_funding_us: u64,
+    pub settle_us: u64,
+    /// From the scheduled close until the replica applied `Settle`.
+    pub finality_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchView {
+    pub batch_id: BatchId,
+    pub positions_digest: Digest,
+    /// Present once funding has closed.
+    pub settlement_digest: Option<Digest>,
+    /// Present once the batch has settled.
+    pub certificate: Option<Certificate>,
+    /// Present once the batch has settled, for the operator and auditors only.
+    pub report: Option<BatchReport>,
+    /// Present for recent batches that the answering process computed.
+    pub timings: Option<BatchTimings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementView {
+    pub call: FundingCall,
+    pub statement: Option<CertifiedStatement>,
+}

@@ -1,0 +1,309 @@
+//! Trades: the compact form that members sign, the form that is netted, and their identity.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AssetId, DecodeError, MemberId, TradeDate, TradeNumber, decode_sequence, encode_into,
+    limits::MAX_TRADE_ID_BYTES,
+};
+
+/// An accepted trade, as it is netted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trade {
+    pub number: TradeNumber,
+    pub quantity: u64,
+    /// The total cash that the buyer pays.
+    pub amount: u64,
+    pub instrument: AssetId,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+}
+
+/// A member's role in a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Side {
+    Buy,
+    Sell,
+}
+
+/// A trade's terms, as one party sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeTerms {
+    pub side: Side,
+    pub counterparty: MemberId,
+    pub instrument: AssetId,
+    pub quantity: u64,
+    pub amount: u64,
+}
+
+impl TradeTerms {
+    /// Returns the trade that these terms describe when `party` holds them.
+    #[inline]
+    pub fn to_trade(self, party: MemberId, number: TradeNumber) -> Trade {
+        let (buyer, seller) = match self.side {
+            Side::Buy => (party, self.counterparty),
+            Side::Sell => (self.counterparty, party),
+        };
+        let Self { instrument, quantity, amount, .. } = self;
+        Trade { number, quantity, amount, instrument, buyer, seller }
+    }
+}
+
+impl Trade {
+    /// Returns the terms as `party`, the buyer or the seller, sees them.
+    #[inline]
+    pub fn to_terms(&self, party: MemberId) -> TradeTerms {
+        let (side, counterparty) =
+            if party == self.buyer { (Side::Buy, self.seller) } else { (Side::Sell, self.buyer) };
+        let Self { instrument, quantity, amount, .. } = *self;
+        TradeTerms { side, counterparty, instrument, quantity, amount }
+    }
+}
+
+/// One trade of a [`TradeGroup`], from the submitter's side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeRow<'a> {
+    /// The trade id without the group's `id_prefix`.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub id_suffix: &'a [u8],
+    pub terms: TradeTerms,
+}
+
+pub(crate) fn serialize_bytes<S: serde::Serializer>(
+    bytes: &&[u8],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// Trades of one submitter and trade date under one signature, at about 29 bytes a trade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeGroup {
+    pub trade_date: TradeDate,
+    /// The prefix that all trade ids of the group share.
+    pub id_prefix: Bytes,
+    /// Consecutive encoded [`TradeRow`] values.
+    pub rows: Bytes,
+}
+
+impl TradeGroup {
+    /// Packs `(trade id, terms)` pairs, at most [`crate::limits::MAX_GROUP_TRADES`] of them.
+    pub fn pack<'a>(
+        trade_date: TradeDate,
+        trades: impl Iterator<Item = (&'a [u8], TradeTerms)> + Clone,
+    ) -> Self {
+        let id_prefix = trades.clone().map(|(trade_id, _)| trade_id).reduce(|prefix, trade_id| {
+            if trade_id.starts_with(prefix) {
+                return prefix;
+            }
+            &prefix[..prefix.iter().zip(trade_id).take_while(|(left, right)| left == right).count()]
+        });
+        let id_prefix = id_prefix.unwrap_or_default();
+        let mut rows = Vec::with_capacity(trades.size_hint().0 * 32);
+        for (trade_id, terms) in trades {
+            encode_into(&TradeRow { id_suffix: &trade_id[id_prefix.len()..], terms }, &mut rows);
+        }
+        Self { trade_date, id_prefix: Bytes::copy_from_slice(id_prefix), rows: rows.into() }
+    }
+
+    #[inline]
+    pub fn iter_rows(&self) -> impl Iterator<Item = Result<TradeRow<'_>, DecodeError>> {
+        decode_sequence(&self.rows)
+    }
+}
+
+/// A valid trade id, stored inline.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TradeId {
+    length: u8,
+    bytes: [u8; MAX_TRADE_ID_BYTES],
+}
+
+impl TradeId {
+    /// Returns `None` unless `trade_id` has 1 to 52 printable ASCII characters.
+    #[inline]
+    pub fn new(trade_id: &[u8]) -> Option<Self> {
+        Self::from_parts(trade_id, &[])
+    }
+
+    /// Returns `None` unless `prefix` and `suffix` together are a valid trade id.
+    #[inline]
+    pub fn from_parts(prefix: &[u8], suffix: &[u8]) -> Option<Self> {
+        let length = prefix.len() + suffix.len();
+        let mut bytes = [0; MAX_TRADE_ID_BYTES];
+        let (head, tail) = bytes.get_mut(..length)?.split_at_mut(prefix.len());
+        head.copy_from_slice(prefix);
+        tail.copy_from_slice(suffix);
+        crate::is_valid_trade_id(&bytes[..length]).then_some(Self { length: length as u8, bytes })
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
+    }
+
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(self.as_bytes()).expect("a trade id is ASCII")
+    }
+
+    /// Returns the key under which the trade is de-duplicated within its trade date.
+    #[inline]
+    pub fn compute_key(&self) -> TradeKey {
+        let digest = blake3::hash(self.as_bytes());
+        TradeKey(u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes")))
+    }
+}
+
+impl std::fmt::Display for TradeId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl std::fmt::Debug for TradeId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.as_str().fmt(formatter)
+    }
+}
+
+impl Serialize for TradeId {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(self.as_str())
+        } else {
+            serializer.serialize_bytes(self.as_bytes())
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TradeId {
+    #[inline]
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let trade_id = if deserializer.is_human_readable() {
+            Self::new(String::deserialize(deserializer)?.as_bytes())
+        } else {
+            Self::new(<&[u8]>::deserialize(deserializer)?)
+        };
+        trade_id.ok_or_else(|| serde::de::Error::custom(crate::TradeRejection::InvalidTradeId))
+    }
+}
+
+/// 128 bits of the BLAKE3 digest of a trade id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TradeKey(pub u128);
+
+/// What the trade-id index keeps of an accepted trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeRecord {
+    pub number: TradeNumber,
+    /// A hash of the instrument, the quantity and the amount.
+    pub terms_hash: u64,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+}
+
+impl TradeRecord {
+    #[inline]
+    pub fn new(key: TradeKey, trade: &Trade) -> Self {
+        let words =
+            [u64::from(trade.instrument.0), trade.quantity, trade.amount].map(u64::to_le_bytes);
+        let terms_hash = xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), key.0 as u64);
+        Self { number: trade.number, terms_hash, buyer: trade.buyer, seller: trade.seller }
+    }
+
+    /// Returns whether both records have the same buyer, seller, instrument, quantity and amount.
+    #[inline]
+    pub fn has_same_terms(&self, other: &Self) -> bool {
+        Self { number: other.number, ..*self } == *other
+    }
+}
+
+/// An order-independent checksum of the index records of one trade date. `Admission` keeps one per
+/// date, so that a snapshot's digest covers the index however its files are laid out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexChecksum {
+    pub record_count: u64,
+    pub hash_sum: u64,
+}
+
+impl IndexChecksum {
+    #[inline]
+    pub fn add_record(&mut self, key: TradeKey, record: &TradeRecord) {
+        let parties = (u64::from(record.buyer.0) << 16) | u64::from(record.seller.0);
+        let words =
+            [key.0 as u64, (key.0 >> 64) as u64, record.number.0, record.terms_hash, parties];
+        let hash = xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened());
+        self.record_count += 1;
+        self.hash_sum = self.hash_sum.wrapping_add(hash);
+    }
+}
+
+/// Ascending trade numbers, stored as differences: about one or two bytes each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeNumberSet {
+    differences: Vec<u64>,
+    last: u64,
+}
+
+impl TradeNumberSet {
+    /// Appends `number`, which must be greater than all earlier ones.
+    #[inline]
+    pub fn push(&mut self, number: TradeNumber) {
+        assert!(number.0 > self.last, "trade number {number} is not above {}", self.last);
+        self.differences.push(number.0 - self.last);
+        self.last = number.0;
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = TradeNumber> + '_ {
+        self.differences.iter().scan(0u64, |number, difference| {
+            *number = number.saturating_add(*difference);
+            Some(TradeNumber(*number))
+        })
+    }
+
+    pub fn contains(&self, number: TradeNumber) -> bool {
+        self.iter().find(|candidate| *candidate >= number) == Some(number)
+    }
+
+    pub fn len(&self) -> usize {
+        self.differences.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.differences.is_empty()
+    }
+}
+
+impl FromIterator<TradeNumber> for TradeNumberSet {
+    fn from_iter<I: IntoIterator<Item = TradeNumber>>(ascending_numbers: I) -> Self {
+        let mut set = Self::default();
+        ascending_numbers.into_iter().for_each(|number| set.push(number));
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_stores_the_common_prefix_once() {
+        let terms = TradeTerms {
+            side: Side::Sell,
+            counterparty: MemberId(200),
+            instrument: AssetId(9000),
+            quantity: 500,
+            amount: 5_000_000,
+        };
+        let ids: [&[u8]; 2] = [b"PREFIXA1", b"PREFIXB22"];
+        let group = TradeGroup::pack(TradeDate(1), ids.iter().map(|trade_id| (*trade_id, terms)));
+        assert_eq!(&group.id_prefix[..], b"PREFIX");
+        let rows: Vec<_> = group.iter_rows().map(Result::unwrap).collect();
+        assert_eq!(
+            rows,
+            [TradeRow { id_suffix: b"A1", terms }, TradeRow { id_suffix: b"B22", terms }]
+        );
+    }
+}
