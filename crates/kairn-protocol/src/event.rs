@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Certificate, CertificateChain, CertifiedStatement, DecodeError,
-    FundingCall, LogIndex, MemberId, Outcome, SignedCommand, StreamId, TradeDate, TradeId,
+    AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, FundingCall,
+    LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId, TradeDate, TradeId,
     TradeNumber, TradeTerms, decode, decode_sequence, encode_into, trade::serialize_bytes,
 };
 
@@ -39,9 +39,9 @@ pub enum Event {
     BatchFrozen { batch_id: BatchId, time_ms: u64 },
     /// Network stream: a `Settle` applied.
     BatchSettled(Box<BatchReport>),
-    /// Member stream, always its first event: the member was admitted while `chain` was the end of
-    /// the certificate chain and `first_batch` was collecting. Its first statement is for that batch.
-    Admitted { member: MemberId, first_batch: BatchId, chain: Box<CertificateChain> },
+    /// Member stream, always its first event: the member was admitted with the signing key `key`
+    /// while `first_batch` was collecting. Its first statement is for that batch.
+    Admitted { member: MemberId, first_batch: BatchId, key: PublicKey },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
