@@ -1,0 +1,217 @@
+//! Rejoin: when a restarted replica may take part in Raft again.
+//!
+//! A replica cannot tell a current disk from an old one, so it may have forgotten votes that it
+//! granted and entries that it acknowledged. It therefore refuses all Raft messages until it has
+//! [`Floors`] that bound both. There are two sources:
+//!
+//! - A leader commits an entry for this process's request ([`Rejoin::handle_floors`]).
+//! - Every other voter answers two consecutive polls from an unchanged process
+//!   ([`Rejoin::handle_poll`]). This is how a whole cluster starts.
+//!
+//! The caller persists the vote floor and then accepts appends. The replica votes and campaigns
+//! only once its durable log reaches the log floor. If there is no leader to fill the log, the
+//! caller copies it from [`PollOutcome::copy_source`].
+//!
+//! The rule is safe while, for every committed entry, only a minority has lost it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kairn_protocol::{LogIndex, ReplicaId};
+use serde::{Deserialize, Serialize};
+
+/// A candidacy. Ballots are totally ordered, and each has at most one leader.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    pub term: u64,
+    pub candidate: ReplicaId,
+}
+
+/// The id of a log entry. The order is Raft's "more up to date".
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogId {
+    pub ballot: Ballot,
+    pub index: LogIndex,
+}
+
+impl LogId {
+    /// The first membership entry, which every genesis replica writes for itself.
+    pub const GENESIS: Self =
+        Self { ballot: Ballot { term: 0, candidate: ReplicaId(0) }, index: 0 };
+}
+
+/// A replica's answer to a poll. It must be read after the poll was sent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// A random number that identifies the process.
+    pub incarnation: u64,
+    pub vote: Ballot,
+    /// Includes entries that are not durable yet, because a leader sends those to followers.
+    pub last_log_id: Option<LogId>,
+    /// The newest membership in the log: one set, two if joint, or none if the log is empty.
+    pub voter_sets: Vec<BTreeSet<ReplicaId>>,
+    /// The replica started from an empty or corrupt disk and has not rejoined since.
+    pub has_lost_disk: bool,
+    /// The replica leads, and a majority has acknowledged it recently.
+    pub is_active_leader: bool,
+}
+
+/// Upper bounds on what earlier processes of this replica have promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Floors {
+    pub vote: Ballot,
+    pub log: LogId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RejoinConfig {
+    pub replica_id: ReplicaId,
+    pub genesis_voters: BTreeSet<ReplicaId>,
+    /// Replicas that the operator declares permanently dead. Each counts as a lost disk.
+    pub lost_replicas: BTreeSet<ReplicaId>,
+    /// Starts from the best remaining log even if a majority of disks is lost.
+    pub allow_lost_majority: bool,
+}
+
+/// Why a poll gave no floors.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Blocker {
+    #[error("no leader is available, and replicas {0:?} do not answer")]
+    MissingReports(Vec<u64>),
+    #[error("waiting for the second poll")]
+    Unconfirmed,
+    #[error(
+        "replicas {0:?}, a majority, have lost their disks, so committed entries may be missing; \
+         restore their disks, or set allow_lost_majority to accept the loss"
+    )]
+    LostMajority(Vec<u64>),
+}
+
+/// What the caller must do after a poll that gave floors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PollOutcome {
+    /// The log floor is [`LogId::GENESIS`] and the own log is empty: write the genesis entry.
+    pub must_write_genesis: bool,
+    /// The own log is below the floor and there is no leader: copy the log from this replica.
+    pub copy_source: Option<ReplicaId>,
+}
+
+/// The Rejoin state of one process.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Rejoin {
+    config: RejoinConfig,
+    previous_incarnations: BTreeMap<ReplicaId, u64>,
+    floors: Option<Floors>,
+    is_rejoined: bool,
+}
+
+impl Rejoin {
+    pub fn new(config: RejoinConfig) -> Self {
+        Self { config, previous_incarnations: BTreeMap::new(), floors: None, is_rejoined: false }
+    }
+
+    pub fn get_floors(&self) -> Option<Floors> {
+        self.floors
+    }
+
+    /// Returns whether the replica may campaign and answer members.
+    pub fn is_rejoined(&self) -> bool {
+        self.is_rejoined
+    }
+
+    /// Returns whether a request for `ballot` may be passed to Raft, which applies its own rules.
+    pub fn may_grant_vote(&self, ballot: Ballot) -> bool {
+        self.is_rejoined && self.floors.is_some_and(|floors| ballot > floors.vote)
+    }
+
+    /// Takes floors from a leader's commit, a poll, or a record that proves the disk current.
+    ///
+    /// Any one log floor is sufficient, so the lowest is kept. Keeping the first would stall if its
+    /// only holder lost it, and keeping the newest would chase a busy leader indefinitely.
+    pub fn handle_floors(&mut self, floors: Floors) {
+        let previous = self.floors.unwrap_or(floors);
+        self.floors = Some(Floors {
+            vote: previous.vote.max(floors.vote),
+            log: previous.log.min(floors.log),
+        });
+    }
+
+    /// Takes the answers to one poll, which was sent after the previous poll ended.
+    ///
+    /// Answers are read at different times, so a single poll can miss a promise that moves from a
+    /// replica not yet read to one already read. Unchanged incarnations prove that no replica lost
+    /// anything between the two polls.
+    pub fn handle_poll(
+        &mut self,
+        own_report: &Report,
+        peer_reports: &BTreeMap<ReplicaId, Report>,
+    ) -> Result<PollOutcome, Blocker> {
+        let incarnations = peer_reports.iter().map(|(&id, report)| (id, report.incarnation));
+        let previous = std::mem::replace(&mut self.previous_incarnations, incarnations.collect());
+        let own_id = self.config.replica_id;
+        let mut reports: BTreeMap<_, _> =
+            peer_reports.iter().map(|(&id, report)| (id, report)).collect();
+        reports.insert(own_id, own_report);
+        let (&best_id, best) =
+            reports.iter().max_by_key(|(_, report)| report.last_log_id).expect("own report exists");
+        let log_floor = best.last_log_id.unwrap_or(LogId::GENESIS);
+        let voter_sets = match best.voter_sets.as_slice() {
+            [] => std::slice::from_ref(&self.config.genesis_voters),
+            voter_sets => voter_sets,
+        };
+
+        let mut required: BTreeSet<_> = voter_sets.iter().flatten().collect();
+        required.retain(|&&id| id != own_id && !self.config.lost_replicas.contains(&id));
+        let missing: Vec<_> =
+            required.iter().filter(|id| !reports.contains_key(id)).map(|id| id.0).collect();
+        if !missing.is_empty() {
+            return Err(Blocker::MissingReports(missing));
+        }
+        if required.iter().any(|&id| previous.get(id) != Some(&reports[id].incarnation)) {
+            return Err(Blocker::Unconfirmed);
+        }
+        let is_new_cluster = log_floor == LogId::GENESIS && self.config.lost_replicas.is_empty();
+        if !is_new_cluster && !self.config.allow_lost_majority {
+            voter_sets.iter().try_for_each(|voters| check_lost_disks(voters, &reports))?;
+        }
+
+        let vote = reports.values().map(|report| report.vote).fold(log_floor.ballot, Ballot::max);
+        self.handle_floors(Floors { vote, log: log_floor });
+        let must_write_genesis = log_floor == LogId::GENESIS && own_report.last_log_id.is_none();
+        let has_leader = reports.values().any(|report| report.is_active_leader);
+        let must_copy =
+            !must_write_genesis && !has_leader && !self.reaches_log_floor(own_report.last_log_id);
+        Ok(PollOutcome { must_write_genesis, copy_source: must_copy.then_some(best_id) })
+    }
+
+    /// Takes the id of the last durable entry. The vote floor must already be durable.
+    pub fn handle_flush(&mut self, durable_log_id: Option<LogId>) {
+        self.is_rejoined |= self.reaches_log_floor(durable_log_id);
+    }
+
+    /// Returns whether entries may be copied from a log that ended at `source_log_id` when they
+    /// were read. Only entries that conflict with them may be removed from the own log, so a copy
+    /// that is interrupted loses nothing.
+    pub fn may_copy(&self, own_report: &Report, source_log_id: LogId) -> bool {
+        self.reaches_log_floor(Some(source_log_id))
+            && Some(source_log_id) > own_report.last_log_id
+            && source_log_id.ballot <= own_report.vote
+    }
+
+    pub fn reaches_log_floor(&self, log_id: Option<LogId>) -> bool {
+        self.floors.is_some_and(|floors| log_id >= Some(floors.log))
+    }
+}
+
+/// Fails if so many of `voters` have lost their disks that they could have been a whole quorum.
+fn check_lost_disks(
+    voters: &BTreeSet<ReplicaId>,
+    reports: &BTreeMap<ReplicaId, &Report>,
+) -> Result<(), Blocker> {
+    let is_lost = |id: &&ReplicaId| reports.get(id).is_none_or(|report| report.has_lost_disk);
+    let lost: Vec<_> = voters.iter().filter(is_lost).map(|id| id.0).collect();
+    if lost.len() > voters.len() / 2 { Err(Blocker::LostMajority(lost)) } else { Ok(()) }
+}
