@@ -1,0 +1,30 @@
+//! The gRPC API of a replica, the transports that carry it, and the files that configure them.
+//!
+//! There is no certificate authority. Each party presents a self-signed certificate, and its
+//! identity is the Ed25519 key with which it signs the TLS 1.3 handshake. A client names the key that
+//! it expects in [`Connector::create_channel`]; a server reads the client's from [`Caller`].
+//!
+//! [`MemoryNetwork`] carries the same services without sockets, for tests and simulation.
+
+mod channel;
+mod config_file;
+mod key_file;
+mod memory;
+mod metadata;
+mod network_config;
+mod server;
+mod settlement;
+mod tls;
+mod tls_connector;
+
+pub use channel::{Channel, Connector};
+pub use config_file::{ConfigError, Validate, load_toml, resolve_path, save_toml};
+pub use key_file::{generate_key_file, load_key, load_secret, save_key, save_secret};
+pub use memory::{MemoryListener, MemoryNetwork};
+pub use network_config::{NetworkConfig, validate_address};
+pub use server::{Caller, Listener, serve};
+pub use settlement::*;
+pub use tls_connector::TlsConnector;
+
+type HttpRequest = http::Request<tonic::body::Body>;
+type HttpResponse = http::Response<tonic::body::Body>;

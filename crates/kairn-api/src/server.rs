@@ -1,0 +1,165 @@
+//! The server side: accepts connections, identifies callers, and routes their calls.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kairn_protocol::{NetworkId, PublicKey, SecretKey};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tonic::{Status, body::Body, service::Routes};
+use tower::ServiceExt;
+
+use crate::{
+    HttpRequest, HttpResponse, MemoryListener,
+    metadata::NetworkMetadata,
+    tls::{Credentials, extract_public_key},
+};
+
+/// The HTTP/2 flow-control window of a stream: 130 MB/s at a round trip of 30 ms. A connection's
+/// window is twice this, so that one unread stream does not stall the others.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+pub(crate) const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// Keep-alive only frees the connections of lost peers. Failover uses the services' own heartbeats.
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Holds the simultaneous reconnection of every member after a failover.
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_STREAMS_PER_CONNECTION: u32 = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The authenticated key of the party that made a call. The ledger's directory gives its role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller(pub PublicKey);
+
+impl Caller {
+    pub fn from_request<T>(request: &tonic::Request<T>) -> Result<Self, Status> {
+        let caller = request.extensions().get().copied();
+        caller.ok_or_else(|| Status::unauthenticated("the call has no client certificate"))
+    }
+}
+
+/// The source of a server's connections.
+pub enum Listener {
+    Tcp(TcpListener),
+    Memory(MemoryListener),
+}
+
+impl Listener {
+    /// Listens on `address` (`host:port`), even if connections of a previous process linger there.
+    pub async fn bind(address: &str) -> io::Result<Self> {
+        let bind_socket = async {
+            let resolved = tokio::net::lookup_host(address).await?.min_by_key(|ip| ip.is_ipv6());
+            let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket =
+                if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(resolved)?;
+            socket.listen(LISTEN_BACKLOG)
+        };
+        bind_socket.await.map(Self::Tcp).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })
+    }
+}
+
+/// Serves `routes` as the holder of `key` until `shutdown`. Each request has a [`Caller`].
+///
+/// When this future returns or is dropped, every open call is reset: streams never end by
+/// themselves, and clients handle a reset as they handle a crash.
+pub async fn serve(
+    listener: Listener,
+    network_id: NetworkId,
+    key: SecretKey,
+    routes: Routes,
+    shutdown: CancellationToken,
+) {
+    let handler = Handler { metadata: NetworkMetadata::new(network_id), routes: routes.prepare() };
+    match listener {
+        Listener::Tcp(listener) => {
+            shutdown.run_until_cancelled(accept_connections(listener, &key, handler)).await;
+        }
+        Listener::Memory(listener) => {
+            let _registration = listener.register_server(key.public_key(), handler);
+            shutdown.cancelled().await;
+        }
+    }
+}
+
+/// What both transports do with a call whose caller they have authenticated.
+#[derive(Clone)]
+pub(crate) struct Handler {
+    metadata: NetworkMetadata,
+    routes: Routes,
+}
+
+impl Handler {
+    pub async fn handle_request(self, caller: Caller, mut request: HttpRequest) -> HttpResponse {
+        if let Err(status) = self.metadata.check_headers(request.headers()) {
+            return status.into_http();
+        }
+        request.extensions_mut().insert(caller);
+        let Ok(response) = self.routes.oneshot(request).await;
+        response
+    }
+}
+
+async fn accept_connections(listener: TcpListener, key: &SecretKey, handler: Handler) {
+    let acceptor = TlsAcceptor::from(Credentials::new(key).create_server_config());
+    let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    let mut connections = JoinSet::new();
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((stream, peer)) => {
+                let connection =
+                    serve_connection(stream, permit, acceptor.clone(), handler.clone());
+                connections.spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%peer, %error, "connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    handshake_permit: OwnedSemaphorePermit,
+    acceptor: TlsAcceptor,
+    handler: Handler,
+) -> Result<(), tower::BoxError> {
+    stream.set_nodelay(true)?;
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    drop(handshake_permit);
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let caller = Caller(extract_public_key(certificate.ok_or("no client certificate")?)?);
+    let service = hyper::service::service_fn(move |request: http::Request<_>| {
+        handler.clone().handle_request(caller, request.map(Body::new)).map(Ok::<_, Infallible>)
+    });
+    hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .auto_date_header(false)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+        .serve_connection(TokioIo::new(stream), service)
+        .await?;
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! The production [`Connector`]: HTTP/2 over mutual TLS over TCP.
+
+use std::{error::Error, io, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use hyper_util::rt::TokioIo;
+use kairn_protocol::{NetworkId, PublicKey, SecretKey};
+use rustls::ClientConfig;
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+use tonic::{Status, transport::Endpoint};
+use tower::ServiceExt;
+
+use crate::{
+    Channel, Connector,
+    server::{KEEP_ALIVE_INTERVAL, KEEP_ALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES},
+    tls::{Credentials, find_wrong_server_key},
+};
+
+/// Covers name resolution, the TCP handshake and the TLS handshake.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Connects with mutual TLS. There is no connector without it.
+pub struct TlsConnector {
+    network_id: NetworkId,
+    credentials: Credentials,
+}
+
+impl TlsConnector {
+    pub fn new(network_id: NetworkId, key: &SecretKey) -> Self {
+        Self { network_id, credentials: Credentials::new(key) }
+    }
+}
+
+impl Connector for TlsConnector {
+    fn create_channel(&self, address: &str, server_key: PublicKey) -> Channel {
+        let config = self.credentials.create_client_config(server_key);
+        let address = address.to_owned();
+        // The URI only fills the `:authority` header; `connect_tls` chooses the peer and encrypts.
+        let channel = Endpoint::from_static("http://kairn")
+            .connect_timeout(CONNECT_TIMEOUT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
+            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+            .connect_with_connector_lazy(tower::service_fn(move |_| {
+                connect_tls(address.clone(), config.clone())
+            }));
+        Channel::new(self.network_id, move |request| {
+            channel.clone().oneshot(request).map(|result| result.map_err(convert_error)).boxed()
+        })
+    }
+}
+
+async fn connect_tls(
+    address: String,
+    config: Arc<ClientConfig>,
+) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    let server_name = stream.peer_addr()?.ip().into();
+    Ok(TokioIo::new(tokio_rustls::TlsConnector::from(config).connect(server_name, stream).await?))
+}
+
+fn convert_error(error: tonic::transport::Error) -> Status {
+    let mut cause: &(dyn Error + 'static) = &error;
+    loop {
+        if let Some(wrong_key) = cause.downcast_ref().and_then(find_wrong_server_key) {
+            return wrong_key.into();
+        }
+        match cause.source() {
+            Some(source) => cause = source,
+            None => return Status::unavailable(cause.to_string()),
+        }
+    }
+}
