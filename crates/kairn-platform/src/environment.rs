@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::runtime::Handle;
 
-use crate::{FileSystem, LocalFileSystem};
+use crate::{FileSystem, LocalFileSystem, MemoryFileSystem};
 
 /// Returns the Unix time in milliseconds. It may jump in either direction.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -49,6 +49,12 @@ impl Environment {
             SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
         });
         Self::new(Arc::new(LocalFileSystem), wall_clock, Threading::Threads, rand::random())
+    }
+
+    /// Returns a deterministic environment on `file_system`, with a wall clock that stays at 0.
+    pub fn in_memory(file_system: &MemoryFileSystem, seed: u64) -> Self {
+        let seed = ChaCha20Rng::seed_from_u64(seed).get_seed();
+        Self::new(Arc::new(file_system.clone()), Arc::new(|| 0), Threading::Inline, seed)
     }
 
     pub fn get_time_ms(&self) -> u64 {

@@ -1,0 +1,96 @@
+//! The envelope that starts every stored file: magic, version, payload and checksum.
+
+use std::path::Path;
+
+use kairn_platform::Environment;
+use kairn_protocol::{decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Result, StorageError};
+
+/// The type and the version of a stored file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Format {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+impl Format {
+    /// Returns the length of a header of `word_count` words.
+    pub(crate) const fn get_header_length(word_count: usize) -> usize {
+        8 + 4 + 8 * word_count + 8
+    }
+
+    fn wrap_payload(self, payload: &[u8]) -> Vec<u8> {
+        let mut bytes = [&self.magic[..], &self.version.to_le_bytes(), payload].concat();
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn unwrap_payload<'a>(self, path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
+        let checked = bytes.split_last_chunk();
+        let checked = checked.filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
+        let (body, _) = checked.ok_or_else(|| StorageError::corrupt(path, "checksum mismatch"))?;
+        let Some((version, payload)) =
+            body.strip_prefix(&self.magic).and_then(<[u8]>::split_first_chunk)
+        else {
+            let reason = format_args!("expected magic {}", self.magic.escape_ascii());
+            return Err(StorageError::corrupt(path, reason));
+        };
+        match u32::from_le_bytes(*version) {
+            version if version == self.version => Ok(payload),
+            version => Err(StorageError::UnsupportedVersion { path: path.to_owned(), version }),
+        }
+    }
+
+    pub(crate) fn encode_value<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
+        self.wrap_payload(&encode(value))
+    }
+
+    pub(crate) fn decode_value<T: DeserializeOwned>(self, path: &Path, bytes: &[u8]) -> Result<T> {
+        let payload = self.unwrap_payload(path, bytes)?;
+        decode(payload).map_err(|error| StorageError::corrupt(path, error))
+    }
+
+    /// Returns an envelope of fixed length.
+    pub(crate) fn encode_header<const N: usize>(self, words: [u64; N]) -> Vec<u8> {
+        self.wrap_payload(words.map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// Decodes the header at the start of `bytes`.
+    pub(crate) fn decode_header<const N: usize>(
+        self,
+        path: &Path,
+        bytes: &[u8],
+    ) -> Result<[u64; N]> {
+        let header = bytes.get(..Self::get_header_length(N));
+        let header = header.ok_or_else(|| StorageError::corrupt(path, "incomplete header"))?;
+        let (words, _) = self.unwrap_payload(path, header)?.as_chunks();
+        Ok(std::array::from_fn(|index| u64::from_le_bytes(words[index])))
+    }
+}
+
+/// Replaces the file `path` with `value`, atomically and durably.
+pub fn write_value<T: Serialize + ?Sized>(
+    environment: &Environment,
+    path: &Path,
+    format: Format,
+    value: &T,
+) -> Result<()> {
+    Ok(environment.file_system.replace_file(path, &format.encode_value(value))?)
+}
+
+/// Returns the value that [`write_value`] stored, or `None` if `path` does not exist.
+pub fn read_value<T: DeserializeOwned>(
+    environment: &Environment,
+    path: &Path,
+    format: Format,
+) -> Result<Option<T>> {
+    let Some(bytes) = environment.file_system.read_file(path)? else { return Ok(None) };
+    // A killed process may have renamed the file without syncing the directory. The caller will
+    // act on the value, so a power loss must not bring back the previous one.
+    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    environment.file_system.sync_directory(directory.unwrap_or(Path::new(".")))?;
+    format.decode_value(path, &bytes).map(Some)
+}

@@ -1,0 +1,146 @@
+//! One file of the log: a header, then records and sync markers, then stale bytes.
+//!
+//! Each record's checksum is seeded with its index and the segment's random salt. The bytes that a
+//! recycled file keeps from its previous use therefore never parse as a record, and no payload can
+//! imitate a marker.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::{Buf, BufMut};
+use kairn_platform::File;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Format, Result, StorageError};
+
+const FORMAT: Format = Format { magic: *b"KAIRNLOG", version: 1 };
+const HEADER_BYTES: u64 = Format::get_header_length(3) as u64;
+const RECORD_HEADER_BYTES: usize = 12;
+/// The value of the length field that starts a sync marker.
+const MARKER_TAG: u32 = u32::MAX;
+const MARKER_BYTES: usize = 28;
+
+pub(super) fn get_segment_path(directory: &Path, sequence: u64) -> PathBuf {
+    directory.join(format!("{sequence:012}.segment"))
+}
+
+pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".segment")?.parse().ok()
+}
+
+/// The immutable attributes of a segment.
+pub(super) struct SegmentFile {
+    pub file: Arc<dyn File>,
+    pub path: PathBuf,
+    pub sequence: u64,
+    pub first_index: u64,
+    pub salt: u64,
+}
+
+impl SegmentFile {
+    pub(super) fn encode_header(&self) -> Vec<u8> {
+        FORMAT.encode_header([self.sequence, self.first_index, self.salt])
+    }
+
+    fn compute_checksum(&self, index: u64, payload: &[u8]) -> u64 {
+        xxh3_64_with_seed(payload, self.salt.wrapping_add(index))
+    }
+
+    pub(super) fn encode_record(&self, index: u64, payload: &[u8], buffer: &mut Vec<u8>) {
+        buffer.put_u32_le(payload.len() as u32);
+        buffer.put_u64_le(self.compute_checksum(index, payload));
+        buffer.put_slice(payload);
+    }
+
+    /// Returns the payload if `bytes` starts with the intact record `index`.
+    pub(super) fn decode_record<'a>(&self, index: u64, mut bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let length = bytes.try_get_u32_le().ok()?;
+        let checksum = bytes.try_get_u64_le().ok()?;
+        let payload = bytes.get(..length as usize)?;
+        (self.compute_checksum(index, payload) == checksum).then_some(payload)
+    }
+
+    /// Returns a marker which states that all records below `durable_index` were synced.
+    pub(super) fn encode_marker(&self, durable_index: u64) -> Vec<u8> {
+        let mut marker = Vec::with_capacity(MARKER_BYTES);
+        marker.put_u32_le(MARKER_TAG);
+        marker.put_u64_le(self.salt);
+        marker.put_u64_le(durable_index);
+        marker.put_u64_le(self.compute_checksum(durable_index, &marker));
+        marker
+    }
+
+    fn decode_marker(&self, bytes: &[u8]) -> Option<u64> {
+        let marker = bytes.get(..MARKER_BYTES)?;
+        if !marker.starts_with(&MARKER_TAG.to_le_bytes()) {
+            return None;
+        }
+        let durable_index = (&marker[RECORD_HEADER_BYTES..]).get_u64_le();
+        (self.encode_marker(durable_index) == marker).then_some(durable_index)
+    }
+}
+
+pub(super) struct Segment {
+    pub file: Arc<SegmentFile>,
+    pub record_offsets: Vec<u64>,
+    /// The offset of the next record or marker.
+    pub end_offset: u64,
+}
+
+impl Segment {
+    pub(super) fn new(file: SegmentFile) -> Self {
+        Self { file: Arc::new(file), record_offsets: Vec::new(), end_offset: HEADER_BYTES }
+    }
+
+    pub(super) fn get_next_index(&self) -> u64 {
+        self.file.first_index + self.record_offsets.len() as u64
+    }
+
+    /// Returns the offset of record `index`, or `end_offset` if it is beyond this segment.
+    pub(super) fn get_offset(&self, index: u64) -> u64 {
+        let position = (index - self.file.first_index) as usize;
+        self.record_offsets.get(position).copied().unwrap_or(self.end_offset)
+    }
+
+    /// Parses `contents` up to the first invalid bytes. Also returns the index below which the
+    /// markers show the records to be durable.
+    pub(super) fn parse(
+        file: Arc<dyn File>,
+        path: PathBuf,
+        contents: &[u8],
+    ) -> Result<(Self, u64)> {
+        let [sequence, first_index, salt] = FORMAT.decode_header(&path, contents)?;
+        let mut segment = Self::new(SegmentFile { file, path, sequence, first_index, salt });
+        let mut durable_index = first_index;
+        loop {
+            let remainder = &contents[segment.end_offset as usize..];
+            if let Some(index) = segment.file.decode_marker(remainder) {
+                durable_index = index;
+                segment.end_offset += MARKER_BYTES as u64;
+            } else if let Some(payload) =
+                segment.file.decode_record(segment.get_next_index(), remainder)
+            {
+                segment.record_offsets.push(segment.end_offset);
+                segment.end_offset += (RECORD_HEADER_BYTES + payload.len()) as u64;
+            } else {
+                segment.check_torn_tail(remainder)?;
+                return Ok((segment, durable_index));
+            }
+        }
+    }
+
+    /// Fails if a marker in `remainder` shows that the unparsable record had been synced.
+    fn check_torn_tail(&self, remainder: &[u8]) -> Result<()> {
+        let marker_prefix = &self.file.encode_marker(0)[..RECORD_HEADER_BYTES];
+        let index = self.get_next_index();
+        let is_synced = memchr::memmem::find_iter(remainder, marker_prefix)
+            .any(|offset| self.file.decode_marker(&remainder[offset..]) > Some(index));
+        if is_synced {
+            let reason = format!("synced record {index} at offset {} is invalid", self.end_offset);
+            return Err(StorageError::corrupt(&self.file.path, reason));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+use std::{
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use kairn_platform::{Environment, FileSystem};
+use kairn_storage::{Log, LogOptions, Result, StorageError};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::{crash_at_every_operation, create_environment, damage_files, flip_bits};
+
+const OPTIONS: LogOptions = LogOptions { segment_bytes: 2000, max_spare_segments: 2 };
+
+fn open_log(environment: &Environment) -> Result<Log> {
+    Log::open(environment, Path::new("/log"), OPTIONS)
+}
+
+fn build_record(index: u64) -> Vec<u8> {
+    index.to_le_bytes().repeat(25)
+}
+
+fn append_synced(log: &Log, record_count: u64) {
+    for index in (log.get_range().end..).take(record_count as usize) {
+        log.append(index, &[build_record(index)]).unwrap();
+        log.sync().unwrap();
+    }
+}
+
+fn read_all(log: &Log) -> Result<Vec<Vec<u8>>> {
+    Ok(log.read(log.get_range(), usize::MAX)?.into_iter().map(Vec::from).collect())
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    first_index: u64,
+    records: Vec<Vec<u8>>,
+    durable_count: usize,
+}
+
+/// The log's contents before and after the operation that is in progress.
+#[derive(Default)]
+struct Model([Contents; 2]);
+
+fn run_random_operations(environment: &Environment, seed: u64, model: &mut Model) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut log = open_log(environment)?;
+    for _ in 0..50 {
+        let [before, after] = &mut model.0;
+        let range = log.get_range();
+        let count = rng.random_range(0..=after.records.len());
+        match rng.random_range(0..16) {
+            0 | 1 => {
+                before.durable_count = before.durable_count.min(count);
+                after.durable_count = before.durable_count;
+                after.records.truncate(count);
+                log.truncate_suffix(range.start + count as u64)?;
+            }
+            2 | 3 => {
+                after.first_index += count as u64;
+                after.durable_count = after.durable_count.saturating_sub(count);
+                after.records.drain(..count);
+                log.purge_prefix(after.first_index)?;
+            }
+            4 => {
+                *after = Contents { first_index: rng.random_range(0..50), ..Contents::default() };
+                log.reset(after.first_index)?;
+            }
+            5 => {
+                log = open_log(environment)?;
+                after.durable_count = after.records.len();
+            }
+            6..10 => {
+                assert_eq!(log.sync()?, range.end);
+                after.durable_count = after.records.len();
+            }
+            _ => {
+                // Few distinct records, so that stale bytes often line up with new ones.
+                let records = [(); 2].map(|()| vec![rng.random_range(0..2); 400]);
+                after.records.extend(records.clone());
+                log.append(range.end, &records)?;
+            }
+        }
+        assert_eq!(read_all(&log)?, after.records);
+        *before = after.clone();
+    }
+    Ok(())
+}
+
+#[test]
+fn crash_keeps_synced_records_and_restores_no_removed_record() {
+    crash_at_every_operation(40, run_random_operations, |environment, model| {
+        let log = open_log(environment).unwrap();
+        let (first_index, records) = (log.get_range().start, read_all(&log).unwrap());
+        assert!(model.0.iter().any(|expected| expected.first_index == first_index
+            && expected.records.starts_with(&records)
+            && records.len() >= expected.durable_count));
+        let recovered = Contents { first_index, durable_count: records.len(), records };
+        model.0 = [recovered.clone(), recovered];
+    });
+}
+
+#[test]
+fn damage_to_a_synced_record_is_corruption_and_never_a_torn_tail() {
+    let (disk, environment) = create_environment(0);
+    let log = open_log(&environment).unwrap();
+    append_synced(&log, 22);
+    log.purge_prefix(1).unwrap();
+    let expected = read_all(&log).unwrap();
+    flip_bits(&disk, 1, |environment, _, _| match open_log(environment) {
+        Ok(log) => assert_eq!(read_all(&log).unwrap(), expected),
+        Err(error) => assert!(error.is_corrupt(), "{error}"),
+    });
+    disk.flip_bit(Path::new("/log/000000000001.segment"), 800).unwrap();
+    assert!(read_all(&log).unwrap_err().is_corrupt());
+}
+
+#[test]
+fn damaged_files_never_yield_a_wrong_record() {
+    let (disk, environment) = create_environment(0);
+    append_synced(&open_log(&environment).unwrap(), 30);
+    damage_files(&disk, 1000, |environment| match open_log(environment) {
+        Ok(log) => {
+            assert!(read_all(&log).unwrap().into_iter().eq(log.get_range().map(build_record)))
+        }
+        Err(error) => assert!(error.is_corrupt(), "{error}"),
+    });
+}
+
+#[test]
+fn failed_sync_stops_writes_and_reopening_makes_the_tail_durable() {
+    for seed in 0..20 {
+        let (disk, environment) = create_environment(seed);
+        let log = open_log(&environment).unwrap();
+        append_synced(&log, 2);
+        log.append(2, &[build_record(2)]).unwrap();
+        disk.fail_next_sync();
+        assert!(log.sync().is_err());
+        assert!(log.sync().is_err());
+        assert!(log.append(3, &[b"record"]).is_err());
+
+        let restarted = Environment::in_memory(&disk.kill_process(), seed);
+        append_synced(&open_log(&restarted).unwrap(), 1);
+        let log = open_log(&Environment::in_memory(&disk.cut_power(), seed)).unwrap();
+        assert_eq!(log.get_range(), 0..4);
+    }
+}
+
+#[test]
+fn reads_are_clipped_and_bad_indexes_are_refused() {
+    let log = open_log(&create_environment(0).1).unwrap();
+    append_synced(&log, 30);
+    log.purge_prefix(3).unwrap();
+    assert_eq!(log.read(3..30, 0).unwrap().len(), 1);
+    assert_eq!(log.read(3..30, 3000).unwrap().len(), 15);
+    assert_eq!(log.read(28..99, usize::MAX).unwrap().len(), 2);
+    assert!(log.read(30..99, usize::MAX).unwrap().is_empty());
+    assert!(log.read(2..5, usize::MAX).unwrap_err().is_missing());
+    assert!(matches!(log.append(31, &[b"gap"]), Err(StorageError::InvalidArgument(_))));
+    log.purge_prefix(40).unwrap();
+    assert_eq!(log.get_range(), 40..40);
+}
+
+#[test]
+fn purged_segments_are_recycled() {
+    let (disk, environment) = create_environment(0);
+    let log = open_log(&environment).unwrap();
+    disk.set_capacity(5 * OPTIONS.segment_bytes);
+    for _ in 0..50 {
+        append_synced(&log, 10);
+        log.purge_prefix(log.get_range().end).unwrap();
+    }
+    assert!(disk.list_directory(Path::new("/log")).unwrap().len() <= 4);
+}
+
+#[test]
+fn reads_and_syncs_run_concurrently_with_appends_and_removals() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = Log::open(&Environment::from_system(), directory.path(), OPTIONS).unwrap();
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                let range = log.get_range();
+                match log.read(range.clone(), usize::MAX) {
+                    Ok(records) => {
+                        assert!(
+                            range.zip(records).all(|(index, read)| read == build_record(index))
+                        );
+                    }
+                    Err(error) => assert!(error.is_missing(), "{error}"),
+                }
+                log.sync().unwrap();
+            }
+        });
+        for _ in 0..20 {
+            append_synced(&log, 20);
+            log.truncate_suffix(log.get_range().end - 5).unwrap();
+            log.purge_prefix(log.get_range().end - 5).unwrap();
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+}
