@@ -1,0 +1,19 @@
+//! Scenarios: where they come from, and the result files that a run of one writes.
+//!
+//! A [`Scenario`] is loaded from a directory or built by a [`Workload`]. Its trades are streamed,
+//! never held. The [`ResultCollector`] turns event streams into result files, whether a cluster or
+//! a replay produced them. `docs/scenarios.md` defines the files.
+
+mod name_index;
+mod results;
+mod scenario;
+mod scenario_reader;
+mod table;
+mod trade_reader;
+mod workload;
+
+pub use results::*;
+pub use scenario::*;
+pub use table::*;
+pub use trade_reader::*;
+pub use workload::*;

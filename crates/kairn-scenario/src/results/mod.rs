@@ -1,0 +1,43 @@
+//! The result files of a run.
+
+mod account_events;
+mod acks;
+mod collector;
+mod outcomes;
+mod writer;
+
+use std::path::Path;
+
+pub use acks::AckWriter;
+pub use collector::{CollectError, ResultCollector};
+use kairn_protocol::{BatchView, ReplicaId};
+pub use outcomes::TradeTotals;
+use serde::Serialize;
+pub use writer::OutputError;
+use writer::TableWriter;
+
+/// Writes `replica_digests.csv`: what each replica returned for each batch.
+pub fn write_replica_digests(
+    output_directory: &Path,
+    rows: &[(ReplicaId, BatchView)],
+) -> Result<(), OutputError> {
+    let header = "replica,batch_id,positions_digest,settlement_digest";
+    let mut table = TableWriter::create(output_directory, "replica_digests.csv", header)?;
+    for (replica, view) in rows {
+        let settlement_digest = view.settlement_digest.map(|digest| digest.to_string());
+        table.push_integer(replica.0).push_integer(view.batch_id.0);
+        table.push_name(&view.positions_digest.to_string());
+        table.push_name(&settlement_digest.unwrap_or_default()).end_row()?;
+    }
+    table.finish()
+}
+
+/// Writes `report.json`.
+pub fn write_report(output_directory: &Path, report: &impl Serialize) -> Result<(), OutputError> {
+    let path = output_directory.join("report.json");
+    let write_file = || {
+        std::fs::create_dir_all(output_directory)?;
+        std::fs::write(&path, serde_json::to_string_pretty(report)? + "\n")
+    };
+    write_file().map_err(|source| OutputError { path, source })
+}

@@ -1,0 +1,148 @@
+//! A scenario without its trades, and the commands that set a network up for it.
+
+use kairn_protocol::{
+    Agreement, AgreementLimit, AssetAmount, AssetId, BatchId, Command, Deposit, IssuerId, MemberId,
+    Parameters, Principal, limits::MAX_COMMAND_ITEMS,
+};
+use serde::Deserialize;
+
+/// The issuer of every instrument of a scenario: the first one that the operator admits.
+pub const DEPOSITORY: IssuerId = IssuerId(1);
+
+/// The contents of `scenario.toml`. Other keys are ignored, because the format may gain keys.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub currency: String,
+    pub batch_interval_ms: u64,
+    pub funding_timeout_ms: u64,
+    /// The number of batches that run after the one that holds the last trade or event.
+    pub drain_batches: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let Parameters { batch_interval_ms, funding_timeout_ms, .. } = Parameters::default();
+        Self { currency: "EUR".to_owned(), batch_interval_ms, funding_timeout_ms, drain_batches: 3 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScenarioMember {
+    pub bic: String,
+    /// The cash cap of each batch authorisation. Without one, the member answers no funding call.
+    pub batch_cash_limit: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Authorise(AssetAmount),
+    Revoke(AssetId),
+    Deposit(AssetAmount),
+    Withdraw(AssetAmount),
+    StopFunding,
+    ResumeFunding,
+}
+
+/// One row of `events.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScenarioEvent {
+    pub time_ms: u64,
+    pub member: MemberId,
+    pub action: Action,
+}
+
+impl ScenarioEvent {
+    /// Returns the command and its signer, or `None` if the action only changes how the member
+    /// answers funding calls.
+    pub fn to_command(&self) -> Option<(Principal, Command)> {
+        let member = self.member;
+        let command = match self.action {
+            Action::Authorise(increment) => Command::Authorise(vec![increment]),
+            Action::Revoke(asset) => Command::Revoke { asset },
+            Action::Withdraw(withdrawal) => Command::Withdraw(withdrawal),
+            Action::Deposit(AssetAmount { asset, amount }) => {
+                let command = Command::Deposit(vec![Deposit { member, asset, amount }]);
+                return Some((get_issuer(asset), command));
+            }
+            Action::StopFunding | Action::ResumeFunding => return None,
+        };
+        Some((Principal::Member(member), command))
+    }
+}
+
+fn get_issuer(asset: AssetId) -> Principal {
+    Principal::Issuer(if asset == AssetId::CASH { IssuerId::CENTRAL_BANK } else { DEPOSITORY })
+}
+
+/// Everything about a period of trading but its trades.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Scenario {
+    pub settings: Settings,
+    /// Indexed by [`MemberId`].
+    pub members: Vec<ScenarioMember>,
+    /// The ISIN at index `i` is [`AssetId`] `i + 1`.
+    pub isins: Vec<String>,
+    /// Non-zero amounts, within each asset's maximum supply.
+    pub opening_balances: Vec<Deposit>,
+    /// In time order.
+    pub events: Vec<ScenarioEvent>,
+}
+
+impl Scenario {
+    /// Returns the batch that collects at `time_ms`.
+    pub fn compute_batch_id(&self, time_ms: u64) -> BatchId {
+        BatchId(time_ms / self.settings.batch_interval_ms + 1)
+    }
+
+    /// Returns the last batch of the run, drain included.
+    pub fn compute_last_batch(&self, last_trade_time_ms: Option<u64>) -> BatchId {
+        let last_time_ms = last_trade_time_ms.max(self.events.last().map(|event| event.time_ms));
+        let last_active = self.compute_batch_id(last_time_ms.unwrap_or(0));
+        BatchId(last_active.0.saturating_add(self.settings.drain_batches))
+    }
+
+    pub fn build_parameters(&self, is_readmission_enabled: bool) -> Parameters {
+        let Settings { batch_interval_ms, funding_timeout_ms, .. } = self.settings;
+        let defaults = Parameters::default();
+        Parameters { batch_interval_ms, funding_timeout_ms, is_readmission_enabled, ..defaults }
+    }
+
+    /// Returns the operator's commands that list every instrument under [`DEPOSITORY`]. They must
+    /// apply in this order.
+    pub fn build_listing_commands(&self) -> Vec<Command> {
+        let build_command =
+            |isins: &[String]| Command::ListInstruments { issuer: DEPOSITORY, isins: isins.into() };
+        self.isins.chunks(MAX_COMMAND_ITEMS).map(build_command).collect()
+    }
+
+    /// Returns the issuers' commands that credit the opening balances.
+    pub fn build_opening_deposits(&self) -> Vec<(Principal, Command)> {
+        let (cash, securities): (Vec<Deposit>, Vec<Deposit>) =
+            self.opening_balances.iter().partition(|deposit| deposit.asset == AssetId::CASH);
+        cash.chunks(MAX_COMMAND_ITEMS)
+            .chain(securities.chunks(MAX_COMMAND_ITEMS))
+            .map(|deposits| (get_issuer(deposits[0].asset), Command::Deposit(deposits.into())))
+            .collect()
+    }
+
+    /// Returns `member`'s command that takes trades from every other member, without limit.
+    pub fn build_agreements(&self, member: MemberId) -> Command {
+        let submitters = self.iter_member_ids().filter(|submitter| *submitter != member);
+        let limit = AgreementLimit::Unlimited;
+        Command::SetAgreements(submitters.map(|submitter| Agreement { submitter, limit }).collect())
+    }
+
+    pub fn iter_member_ids(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (0..self.members.len() as u16).map(MemberId)
+    }
+
+    /// Returns the currency code followed by the ISINs: a list indexed by [`AssetId`].
+    pub(crate) fn list_asset_names(&self) -> Vec<String> {
+        std::iter::once(&self.settings.currency).chain(&self.isins).cloned().collect()
+    }
+
+    pub(crate) fn list_bics(&self) -> Vec<String> {
+        self.members.iter().map(|member| member.bic.clone()).collect()
+    }
+}

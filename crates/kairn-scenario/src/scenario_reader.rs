@@ -1,0 +1,195 @@
+//! Loads and validates every file of a scenario directory but `trades.csv`.
+
+use std::{collections::HashSet, path::Path};
+
+use kairn_protocol::{
+    AssetAmount, AssetId, Deposit, MemberId, is_valid_bic, is_valid_isin,
+    limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
+};
+
+use crate::{
+    Action, InputError, Row, Scenario, ScenarioEvent, ScenarioMember, Settings, Table,
+    name_index::NameIndex,
+};
+
+/// The latest `time_ms`. A run settles every batch up to it, so a Unix time must not pass as one.
+const MAX_TIME_MS: u64 = 3_650 * kairn_protocol::DAY_MS;
+
+impl Scenario {
+    /// Loads the scenario in `directory`. A [`crate::TradeReader`] streams its trades.
+    pub fn load(directory: &Path) -> Result<Self, InputError> {
+        let mut scenario = Self {
+            settings: read_settings(&directory.join("scenario.toml"))?,
+            members: read_members(&directory.join("members.csv"))?,
+            isins: read_instruments(&directory.join("instruments.csv"))?,
+            ..Self::default()
+        };
+        let names = NameIndex::new(&scenario);
+        let asset_count = scenario.isins.len() + 1;
+        scenario.opening_balances =
+            read_balances(&directory.join("balances.csv"), &names, asset_count)?;
+        let events_path = directory.join("events.csv");
+        if events_path.exists() {
+            scenario.events = read_events(&events_path, &names)?;
+        }
+        Ok(scenario)
+    }
+}
+
+fn read_settings(path: &Path) -> Result<Settings, InputError> {
+    let text = std::fs::read_to_string(path)
+        .map_err(|error| InputError::new(path.display(), None, error))?;
+    let build_error = |offset: Option<usize>, cause: &str| {
+        let line = offset.map(|offset| text.bytes().take(offset).filter(|byte| *byte == b'\n'));
+        InputError::new(path.display(), line.map(|breaks| breaks.count() as u64 + 1), cause)
+    };
+    let settings: Settings = toml::from_str(&text)
+        .map_err(|error| build_error(error.span().map(|span| span.start), error.message()))?;
+    let currency = settings.currency.as_bytes();
+    if currency.len() != 3 || !currency.iter().all(u8::is_ascii_uppercase) {
+        let cause = format!("currency {:?} is not three upper-case letters", settings.currency);
+        return Err(build_error(text.find("currency"), &cause));
+    }
+    if settings.batch_interval_ms == 0 {
+        let cause = "batch_interval_ms must be at least 1";
+        return Err(build_error(text.find("batch_interval_ms"), cause));
+    }
+    Ok(settings)
+}
+
+/// The values of a table's first column, which must be valid, distinct and not too many.
+struct KeyColumn {
+    seen: HashSet<String>,
+    is_valid: fn(&str) -> bool,
+    invalid_predicate: &'static str,
+    max_count: usize,
+}
+
+impl KeyColumn {
+    fn read_key(&mut self, row: Row) -> Result<String, InputError> {
+        let key = row.get_text(0)?;
+        if !(self.is_valid)(key) {
+            Err(row.build_field_error(0, self.invalid_predicate))
+        } else if !self.seen.insert(key.to_owned()) {
+            Err(row.build_field_error(0, "is listed twice"))
+        } else if self.seen.len() > self.max_count {
+            Err(row.build_error(format!("the file has more than {} rows", self.max_count)))
+        } else {
+            Ok(key.to_owned())
+        }
+    }
+}
+
+fn read_members(path: &Path) -> Result<Vec<ScenarioMember>, InputError> {
+    let mut table = Table::open(path, &["member", "batch_cash_limit"], &[])?;
+    let mut bics = KeyColumn {
+        seen: HashSet::new(),
+        is_valid: is_valid_bic,
+        invalid_predicate: "is not a BIC of 8 or 11 upper-case characters, such as BANKDEFF",
+        max_count: MAX_MEMBERS,
+    };
+    let mut members = Vec::new();
+    while let Some(row) = table.read_row()? {
+        let bic = bics.read_key(row)?;
+        members.push(ScenarioMember { bic, batch_cash_limit: row.parse_optional_amount(1)? });
+    }
+    if members.is_empty() {
+        return Err(InputError::new(path.display(), Some(1), "no member follows the header"));
+    }
+    Ok(members)
+}
+
+fn read_instruments(path: &Path) -> Result<Vec<String>, InputError> {
+    let mut table = Table::open(path, &["isin"], &[])?;
+    let mut column = KeyColumn {
+        seen: HashSet::new(),
+        is_valid: is_valid_isin,
+        invalid_predicate: "is not an ISIN of 12 upper-case characters with a correct check digit",
+        max_count: MAX_INSTRUMENTS,
+    };
+    let mut isins = Vec::new();
+    while let Some(row) = table.read_row()? {
+        isins.push(column.read_key(row)?);
+    }
+    Ok(isins)
+}
+
+fn read_member(row: Row, column: usize, names: &NameIndex) -> Result<MemberId, InputError> {
+    let member = names.find_member(row.get_bytes(column));
+    member.ok_or_else(|| row.build_field_error(column, "is not in members.csv"))
+}
+
+fn read_asset(row: Row, column: usize, names: &NameIndex) -> Result<AssetId, InputError> {
+    let predicate = "is neither the currency nor in instruments.csv";
+    names.find_asset(row.get_bytes(column)).ok_or_else(|| row.build_field_error(column, predicate))
+}
+
+/// Parses `time_ms`, the first column, and advances `previous_time_ms` to it.
+#[inline]
+pub(crate) fn read_time_ms(row: Row, previous_time_ms: &mut u64) -> Result<u64, InputError> {
+    let time_ms = row.parse_amount(0)?;
+    if time_ms < *previous_time_ms {
+        let predicate =
+            format!("is below the previous row's {previous_time_ms}; rows must be in time order");
+        return Err(row.build_field_error(0, predicate));
+    }
+    if time_ms > MAX_TIME_MS {
+        let predicate = "is more than ten years; count from the start of the scenario";
+        return Err(row.build_field_error(0, predicate));
+    }
+    *previous_time_ms = time_ms;
+    Ok(time_ms)
+}
+
+fn read_balances(
+    path: &Path,
+    names: &NameIndex,
+    asset_count: usize,
+) -> Result<Vec<Deposit>, InputError> {
+    let mut table = Table::open(path, &["member", "asset", "amount"], &[])?;
+    let mut supplies = vec![0u64; asset_count];
+    let mut accounts = hashbrown::HashSet::new();
+    let mut balances = Vec::new();
+    while let Some(row) = table.read_row()? {
+        let (member, asset) = (read_member(row, 0, names)?, read_asset(row, 1, names)?);
+        let amount = row.parse_amount(2)?;
+        if !accounts.insert((member, asset)) {
+            let predicate = format!("is listed twice for member {}", row.get_text(0)?);
+            return Err(row.build_field_error(1, predicate));
+        }
+        supplies[asset.to_index()] += amount;
+        if supplies[asset.to_index()] > MAX_AMOUNT {
+            return Err(row.build_field_error(1, "has a total supply above 2^63 - 1"));
+        }
+        if amount > 0 {
+            balances.push(Deposit { member, asset, amount });
+        }
+    }
+    Ok(balances)
+}
+
+fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, InputError> {
+    let mut table = Table::open(path, &["time_ms", "action", "member", "asset", "amount"], &[])?;
+    let mut previous_time_ms = 0;
+    let mut events = Vec::new();
+    while let Some(row) = table.read_row()? {
+        let time_ms = read_time_ms(row, &mut previous_time_ms)?;
+        let read_asset_amount =
+            || Ok(AssetAmount { asset: read_asset(row, 3, names)?, amount: row.parse_amount(4)? });
+        let action = match row.get_text(1)?.to_ascii_lowercase().as_str() {
+            "authorise" => Action::Authorise(read_asset_amount()?),
+            "revoke" => Action::Revoke(read_asset(row, 3, names)?),
+            "deposit" => Action::Deposit(read_asset_amount()?),
+            "withdraw" => Action::Withdraw(read_asset_amount()?),
+            "stop_funding" => Action::StopFunding,
+            "resume_funding" => Action::ResumeFunding,
+            _ => {
+                let predicate =
+                    "is not authorise, revoke, deposit, withdraw, stop_funding or resume_funding";
+                return Err(row.build_field_error(1, predicate));
+            }
+        };
+        events.push(ScenarioEvent { time_ms, member: read_member(row, 2, names)?, action });
+    }
+    Ok(events)
+}

@@ -1,0 +1,66 @@
+//! What the members of a workload authorise.
+
+use kairn_protocol::{AssetAmount, AssetId, BatchId, FundingCall, MemberId, limits::MAX_AMOUNT};
+
+use super::{DEALER, Purpose, Workload, WorkloadKind, hash_words};
+
+/// With scarce cash, a member authorises its net debit and this share of the distance from it to
+/// its worst case.
+const SPARE_CASH_PERCENT: u128 = 10;
+const SHORT_DELIVERY_PERCENT: u64 = 2;
+
+/// The caps of a member's answer to a funding call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FundingDecision {
+    pub cash_cap: u64,
+    /// In ascending order of asset. Other instruments are authorised up to the gross deliveries.
+    pub delivery_caps: Vec<AssetAmount>,
+}
+
+impl Workload {
+    /// Returns whether `member` answers the funding call of `batch_id`.
+    pub fn is_funding(&self, member: MemberId, batch_id: BatchId) -> bool {
+        let outage_batches = self.spec.outage_batches.unwrap_or(self.spec.batch_count - 1);
+        let is_outage = (2..outage_batches.saturating_add(2)).contains(&batch_id.0);
+        !(self.spec.kind == WorkloadKind::DealerDefault && member == DEALER && is_outage)
+    }
+
+    /// Returns `member`'s answer to `call`, or `None` if it does not answer.
+    ///
+    /// The ledger's cover is the lesser of balance and authorisation, so a low cap has the effect
+    /// of a low balance. Unlike a balance, it can follow each batch's positions, at any rate.
+    pub fn decide_funding(&self, member: MemberId, call: &FundingCall) -> Option<FundingDecision> {
+        let cash = call.positions.first().filter(|position| position.asset == AssetId::CASH);
+        let net_debit = cash.map_or(0, |position| position.net.min(0).unsigned_abs());
+        let spare_percent = match self.spec.kind {
+            WorkloadKind::Peak | WorkloadKind::Ordinary => 100,
+            WorkloadKind::DealerDefault | WorkloadKind::DeliveryFails => SPARE_CASH_PERCENT,
+        };
+        let spare_cash = call.worst_case_cash.saturating_sub(net_debit) * spare_percent / 100;
+        self.is_funding(member, call.batch_id).then(|| FundingDecision {
+            cash_cap: (net_debit + spare_cash).min(MAX_AMOUNT.into()) as u64,
+            delivery_caps: self.select_short_deliveries(member, call),
+        })
+    }
+
+    /// Caps a new random sample of the net deliveries in each batch with new trades, each at a
+    /// random share of the net.
+    fn select_short_deliveries(&self, member: MemberId, call: &FundingCall) -> Vec<AssetAmount> {
+        if self.spec.kind != WorkloadKind::DeliveryFails || call.batch_id.0 > self.spec.batch_count
+        {
+            return Vec::new();
+        }
+        call.positions
+            .iter()
+            .filter(|position| position.asset != AssetId::CASH && position.net < 0)
+            .filter_map(|position| {
+                let words = [call.batch_id.0, member.0.into(), position.asset.0.into()];
+                let hash = hash_words(self.spec.seed, Purpose::DeliveryFail, words);
+                (hash % 100 < SHORT_DELIVERY_PERCENT).then(|| {
+                    let amount = (position.net.unsigned_abs() * u128::from(hash >> 48)) >> 16;
+                    AssetAmount { asset: position.asset, amount: amount as u64 }
+                })
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! The parameters of a workload.
+
+use std::{fmt, ops::RangeInclusive, str::FromStr};
+
+use kairn_protocol::{
+    DAY_MS, Parameters,
+    limits::{MAX_BATCH_TRADES, MAX_INSTRUMENTS, MAX_MEMBERS},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadKind {
+    /// Every member funds every batch.
+    Peak,
+    /// As `Peak`, at the mean rate of a day of 25 million trades.
+    Ordinary,
+    /// The dealer stops funding after batch 1, and the others have little spare cash.
+    DealerDefault,
+    /// 2% of each batch's net deliveries are short.
+    DeliveryFails,
+}
+
+impl WorkloadKind {
+    pub const ALL: [Self; 4] =
+        [Self::Peak, Self::Ordinary, Self::DealerDefault, Self::DeliveryFails];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Peak => "peak",
+            Self::Ordinary => "ordinary",
+            Self::DealerDefault => "dealer-default",
+            Self::DeliveryFails => "delivery-fails",
+        }
+    }
+
+    /// Returns the trades per second that apply when no rate is given.
+    pub fn get_default_rate(self) -> u64 {
+        if self == Self::Ordinary { 300 } else { 40_000 }
+    }
+}
+
+impl fmt::Display for WorkloadKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl FromStr for WorkloadKind {
+    type Err = InvalidWorkload;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let kind = Self::ALL.into_iter().find(|kind| kind.as_str() == name);
+        kind.ok_or_else(|| InvalidWorkload::UnknownKind(name.to_owned()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidWorkload {
+    #[error("workload {0:?} is not peak, ordinary, dealer-default or delivery-fails")]
+    UnknownKind(String),
+    #[error("{parameter} is {value}, but must be from {} to {}", range.start(), range.end())]
+    OutOfRange { parameter: &'static str, value: u64, range: RangeInclusive<u64> },
+}
+
+/// Equal specifications give equal workloads on every machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkloadSpec {
+    pub kind: WorkloadKind,
+    pub seed: u64,
+    /// The mean number of trades per second.
+    pub rate: u64,
+    /// The number of batches that receive new trades.
+    pub batch_count: u64,
+    pub member_count: usize,
+    pub instrument_count: usize,
+    pub batch_interval_ms: u64,
+    /// The number of batches, from batch 2, that the dealer of `DealerDefault` does not fund.
+    /// Without it, the dealer funds again in the first batch that has no new trades.
+    pub outage_batches: Option<u64>,
+}
+
+impl WorkloadSpec {
+    /// Returns six batches of the association's members and instruments.
+    pub fn new(kind: WorkloadKind) -> Self {
+        Self {
+            kind,
+            seed: 0,
+            rate: kind.get_default_rate(),
+            batch_count: 6,
+            member_count: 320,
+            instrument_count: 60_000,
+            batch_interval_ms: Parameters::default().batch_interval_ms,
+            outage_batches: None,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), InvalidWorkload> {
+        let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
+        for (parameter, value, range) in [
+            ("batch_interval_ms", self.batch_interval_ms, 1..=DAY_MS),
+            ("rate", self.rate, 1..=max_rate),
+            ("batch_count", self.batch_count, 1..=10_000_000),
+            ("member_count", self.member_count as u64, 2..=MAX_MEMBERS as u64),
+            ("instrument_count", self.instrument_count as u64, 1..=MAX_INSTRUMENTS as u64),
+        ] {
+            if !range.contains(&value) {
+                return Err(InvalidWorkload::OutOfRange { parameter, value, range });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of trades in the first `batch_count` batches.
+    pub(super) fn count_trades_through(&self, batch_count: u64) -> u64 {
+        self.rate * self.batch_interval_ms * batch_count / 1000
+    }
+}
