@@ -1,0 +1,154 @@
+//! The client's handle and its construction.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use kairn_api::{Connector, NetworkConfig, TlsConnector};
+use kairn_platform::Environment;
+use kairn_protocol::{
+    LogIndex, NetworkId, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand, StreamId,
+};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    ClientError, EventStream, Submission, query::poll_replica_set, replica_set::ReplicaSet,
+    submit::SubmitterHandle,
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One principal's access to a network. Clones share connections, and the background tasks end
+/// when the last clone is dropped.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) timeout: Duration,
+    /// The only replica that reads may go to.
+    pub(crate) target: Option<ReplicaId>,
+}
+
+pub(crate) struct Shared {
+    pub network_id: NetworkId,
+    pub currency: String,
+    pub key: SecretKey,
+    pub environment: Environment,
+    pub replicas: Arc<ReplicaSet>,
+    pub principal: OnceLock<Principal>,
+    /// The next sequence of [`Client::execute`], once the ledger has been asked.
+    pub next_sequence: tokio::sync::Mutex<Option<u64>>,
+    submitter: OnceLock<SubmitterHandle>,
+    _replica_set_poller: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    /// Returns a client without waiting for the network. It must be called inside a tokio runtime,
+    /// and `connector` must authenticate with `key`.
+    pub fn new(
+        network: &NetworkConfig,
+        key: SecretKey,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+    ) -> Self {
+        let replicas =
+            ReplicaSet::new(&network.replicas, key.public_key(), environment.clone(), connector);
+        let replicas = Arc::new(replicas);
+        let poller = tokio::spawn(poll_replica_set(replicas.clone(), environment.clone()));
+        let shared = Shared {
+            network_id: network.compute_network_id(),
+            currency: network.genesis.currency.clone(),
+            key,
+            environment,
+            replicas,
+            principal: OnceLock::new(),
+            next_sequence: Default::default(),
+            submitter: OnceLock::new(),
+            _replica_set_poller: AbortOnDropHandle::new(poller),
+        };
+        Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, target: None }
+    }
+
+    /// Like [`Self::new`], but also checks that the network answers and knows `key`.
+    pub async fn connect(
+        network: &NetworkConfig,
+        key: SecretKey,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+    ) -> Result<Self, ClientError> {
+        let client = Self::new(network, key, environment, connector);
+        client.get_identity().await?;
+        Ok(client)
+    }
+
+    /// [`Self::new`] on the real machine, over mutual TLS.
+    pub fn new_tls(network: &NetworkConfig, key: SecretKey) -> Self {
+        let connector = Arc::new(TlsConnector::new(network.compute_network_id(), &key));
+        Self::new(network, key, Environment::from_system(), connector)
+    }
+
+    /// [`Self::connect`] on the real machine, over mutual TLS.
+    pub async fn connect_tls(network: &NetworkConfig, key: SecretKey) -> Result<Self, ClientError> {
+        let client = Self::new_tls(network, key);
+        client.get_identity().await?;
+        Ok(client)
+    }
+
+    /// Returns a handle whose reads and commands give up after `timeout` instead of 10 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a handle whose reads make one attempt, at `replica`. Commands and event streams
+    /// still use any replica.
+    pub fn with_replica(&self, replica: ReplicaId) -> Self {
+        Self { target: Some(replica), ..self.clone() }
+    }
+
+    pub fn network_id(&self) -> NetworkId {
+        self.shared.network_id
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.shared.key
+    }
+
+    /// Returns the replicas of the network file, as amended by the latest directory query.
+    pub fn list_replicas(&self) -> Vec<ReplicaInfo> {
+        self.shared.replicas.list_replicas()
+    }
+
+    /// Avoids `replica` for a minute, unless all others fail. For a replica that served wrong data.
+    pub fn shun_replica(&self, replica: ReplicaId) {
+        self.shared.replicas.shun_replica(replica);
+    }
+
+    /// Queues `command` at once, and sends it until it is applied or rejected. At the timeout the
+    /// result is [`ClientError::OutcomeUnknown`].
+    ///
+    /// Commands are sent in order of sequence, but one that is refused is overtaken. A sequence is
+    /// held back while one that is `SEQUENCE_WINDOW` below it has no outcome.
+    pub fn submit(&self, command: SignedCommand) -> Submission {
+        self.get_submitter().submit_command(command, Instant::now().checked_add(self.timeout))
+    }
+
+    /// Like [`Self::submit`], but it fails only if the network denies the client.
+    pub fn submit_without_timeout(&self, command: SignedCommand) -> Submission {
+        self.get_submitter().submit_command(command, None)
+    }
+
+    /// Starts to connect for commands, which otherwise happens at the first one.
+    pub fn open_submit_streams(&self) {
+        self.get_submitter();
+    }
+
+    /// Follows `stream` from the first event after the log index `after_index`.
+    pub fn subscribe(&self, stream: StreamId, after_index: LogIndex) -> EventStream {
+        EventStream::new(self.clone(), stream, after_index)
+    }
+
+    fn get_submitter(&self) -> &SubmitterHandle {
+        self.shared.submitter.get_or_init(|| SubmitterHandle::spawn(self.shared.replicas.clone()))
+    }
+}

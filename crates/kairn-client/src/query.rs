@@ -1,0 +1,221 @@
+//! Reads, with deadlines, retries and failover.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kairn_api::proto::{QueryRequest, ReadHistoryRequest};
+use kairn_platform::Environment;
+use kairn_protocol::{
+    AccountView, Answer, BatchId, BatchView, DirectoryView, Identity, MemberId, Principal, Query,
+    ReplicaStatus, StatementView, StreamId, TradeDate, TradeId, TradeView, decode, encode,
+};
+use tokio::time::{Instant, timeout};
+use tonic::{Code, Status};
+
+use crate::{
+    Client, ClientError,
+    error::convert_decode_error,
+    replica_set::{Replica, ReplicaSet, add_jitter, convert_status},
+};
+
+/// Each attempt that times out adds this to the next one's timeout, so a slow answer still arrives.
+const ATTEMPT_TIMEOUT_STEP: Duration = Duration::from_secs(1);
+/// The longest wait for one page of history.
+const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Sends a [`Query`], and returns the contents of the [`Answer`] variant of the same name.
+macro_rules! send_typed_query {
+    ($client:expr, $variant:ident $($fields:tt)?) => {
+        match $client.query(&Query::$variant $($fields)?).await? {
+            Answer::$variant(contents) => contents,
+            _ => {
+                let expected = concat!("expected Answer::", stringify!($variant));
+                return Err(ClientError::InvalidResponse(expected.to_owned()));
+            }
+        }
+    };
+}
+
+impl Client {
+    /// Returns the client's role and next free sequence. Linearizable.
+    pub async fn get_identity(&self) -> Result<Identity, ClientError> {
+        let identity = send_typed_query!(self, Identity);
+        self.shared.principal.get_or_init(|| identity.principal);
+        Ok(identity)
+    }
+
+    /// Returns the client's role, which is asked for only once.
+    pub async fn get_principal(&self) -> Result<Principal, ClientError> {
+        match self.shared.principal.get() {
+            Some(principal) => Ok(*principal),
+            None => Ok(self.get_identity().await?.principal),
+        }
+    }
+
+    /// Returns the names from these indexes on; see [`crate::DirectoryCache`]. Linearizable.
+    pub async fn get_directory(
+        &self,
+        first_member: u32,
+        first_instrument: u32,
+    ) -> Result<DirectoryView, ClientError> {
+        Ok(send_typed_query!(self, Directory { first_member, first_instrument }))
+    }
+
+    /// Returns the state of whichever replica answers; see [`Self::with_replica`].
+    pub async fn get_status(&self) -> Result<ReplicaStatus, ClientError> {
+        Ok(send_typed_query!(self, Status))
+    }
+
+    /// Linearizable.
+    pub async fn get_account(&self, member: MemberId) -> Result<AccountView, ClientError> {
+        Ok(send_typed_query!(self, Account { member }))
+    }
+
+    /// Linearizable.
+    pub async fn get_trade(
+        &self,
+        trade_date: TradeDate,
+        trade_id: TradeId,
+    ) -> Result<Option<TradeView>, ClientError> {
+        Ok(send_typed_query!(self, Trade { trade_date, trade_id }))
+    }
+
+    /// Returns `None` if the answering replica has not frozen the batch.
+    pub async fn get_batch(&self, batch_id: BatchId) -> Result<Option<BatchView>, ClientError> {
+        Ok(send_typed_query!(self, Batch { batch_id }).map(|view| *view))
+    }
+
+    /// Returns `None` if the answering replica has not frozen the batch.
+    pub async fn get_statement(
+        &self,
+        batch_id: BatchId,
+        member: MemberId,
+    ) -> Result<Option<StatementView>, ClientError> {
+        Ok(send_typed_query!(self, Statement { batch_id, member }).map(|view| *view))
+    }
+
+    pub async fn query(&self, query: &Query) -> Result<Answer, ClientError> {
+        let replicas = &*self.shared.replicas;
+        self.retry_read(|replica, attempt_timeout| async move {
+            send_query(replicas, &replica, query, attempt_timeout).await
+        })
+        .await
+    }
+
+    /// Returns the event frames of every stream in one batch's chunk of history, or `None` if the
+    /// answering replica has not settled the batch. For auditors.
+    ///
+    /// The timeout ends the retries, but not a transfer that makes progress.
+    pub async fn read_history(
+        &self,
+        batch_id: BatchId,
+    ) -> Result<Option<BTreeMap<StreamId, Vec<u8>>>, ClientError> {
+        let replicas = &*self.shared.replicas;
+        self.retry_read(|replica, _| async move {
+            match read_history_chunk(replicas, &replica, batch_id).await {
+                Err(status) if status.code() == Code::NotFound => Ok(None),
+                result => result.map(Some),
+            }
+        })
+        .await
+    }
+
+    /// Calls `attempt` with a replica and a timeout until it succeeds or the deadline passes.
+    async fn retry_read<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        attempt: impl Fn(Arc<Replica>, Duration) -> F,
+    ) -> Result<T, ClientError> {
+        let replicas = &self.shared.replicas;
+        if let Some(id) = self.target {
+            let replica = replicas.find_replica(id).ok_or_else(|| {
+                ClientError::InvalidRequest(format!("replica {id} is not in the replica set"))
+            })?;
+            let result = attempt(replica.clone(), self.timeout).await;
+            return result.map_err(|status| convert_status(&replica, &status));
+        }
+
+        let start = Instant::now();
+        let get_remaining = || self.timeout.saturating_sub(start.elapsed());
+        let mut attempt_timeout = ATTEMPT_TIMEOUT_STEP;
+        let mut cause = "every replica failed recently".to_owned();
+        while !get_remaining().is_zero()
+            && let Ok(replica) = timeout(get_remaining(), replicas.wait_for_replica()).await
+        {
+            match attempt(replica.clone(), attempt_timeout.min(get_remaining())).await {
+                Ok(value) => {
+                    replica.record_success();
+                    return Ok(value);
+                }
+                Err(status) => {
+                    replicas.record_failure(&replica, &status)?;
+                    cause = replica.describe_failure(&status);
+                    if status.code() == Code::DeadlineExceeded {
+                        attempt_timeout += ATTEMPT_TIMEOUT_STEP;
+                    }
+                }
+            }
+        }
+        let cause = format!("no answer within {:?}; the last error was from {cause}", self.timeout);
+        Err(ClientError::Unavailable { cause })
+    }
+}
+
+async fn send_query(
+    replicas: &ReplicaSet,
+    replica: &Replica,
+    query: &Query,
+    attempt_timeout: Duration,
+) -> Result<Answer, Status> {
+    let mut client = replicas.get_shared_client(replica);
+    let call = client.query(QueryRequest { query: encode(query).into() });
+    let response = wait_for_response(replica, attempt_timeout, call).await?;
+    let answer = decode(&response.get_ref().answer).map_err(convert_decode_error)?;
+    if let Answer::Directory(view) = &answer {
+        replicas.update_replicas(&view.replicas);
+    }
+    Ok(answer)
+}
+
+async fn read_history_chunk(
+    replicas: &ReplicaSet,
+    replica: &Replica,
+    batch_id: BatchId,
+) -> Result<BTreeMap<StreamId, Vec<u8>>, Status> {
+    let mut client = replicas.get_shared_client(replica);
+    let call = client.read_history(ReadHistoryRequest { batch_id: batch_id.0 });
+    let mut pages = wait_for_response(replica, HISTORY_PAGE_TIMEOUT, call).await?.into_inner();
+    let mut streams = BTreeMap::<StreamId, Vec<u8>>::new();
+    while let Some(page) = wait_for_response(replica, HISTORY_PAGE_TIMEOUT, pages.message()).await?
+    {
+        streams.entry(StreamId(page.stream)).or_default().extend_from_slice(&page.frames);
+    }
+    Ok(streams)
+}
+
+async fn wait_for_response<T>(
+    replica: &Replica,
+    limit: Duration,
+    response: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    timeout(limit, response).await.unwrap_or_else(|_| {
+        replica.discard_connection();
+        Err(Status::deadline_exceeded(format!("no response within {} ms", limit.as_millis())))
+    })
+}
+
+/// Keeps `replicas` current, so that a client outlives the replicas of its network file.
+pub(crate) async fn poll_replica_set(replicas: Arc<ReplicaSet>, environment: Environment) {
+    let query = Query::Directory { first_member: u32::MAX, first_instrument: u32::MAX };
+    let mut interval = ATTEMPT_TIMEOUT_STEP;
+    loop {
+        tokio::time::sleep(add_jitter(interval, &environment)).await;
+        let replica = replicas.wait_for_replica().await;
+        interval = match send_query(&replicas, &replica, &query, REPLICA_POLL_INTERVAL / 10).await {
+            Ok(_) => REPLICA_POLL_INTERVAL,
+            Err(_) => {
+                replicas.record_unavailable(&replica);
+                (interval * 2).min(REPLICA_POLL_INTERVAL)
+            }
+        };
+    }
+}

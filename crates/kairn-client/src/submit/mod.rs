@@ -1,0 +1,183 @@
+//! Pipelined commands over one `Submit` stream, with a second stream as its standby.
+//!
+//! One task owns both streams and the unanswered commands. When the active stream fails or goes
+//! silent, the standby becomes active and every unanswered command is sent again, so failover costs
+//! no handshake. The same happens when the active replica leads and the standby does not.
+
+mod pending;
+mod stream;
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use kairn_api::proto::SubmitResponse;
+use kairn_protocol::{Outcome, Refusal, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, MissedTickBehavior},
+};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+
+use crate::{ClientError, error::convert_decode_error, replica_set::ReplicaSet};
+use pending::{NewCommand, PendingCommands, Waiter};
+use stream::SubmitStream;
+
+/// The resolution of deadlines, of retries after a refusal, and of failure detection.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The future outcome of a command, which is never [`Outcome::Refused`].
+///
+/// Dropping it stops the retries, but the command may still be applied.
+#[must_use = "dropping a Submission stops the retries of its command"]
+pub struct Submission(oneshot::Receiver<Result<Outcome, ClientError>>);
+
+impl Future for Submission {
+    type Output = Result<Outcome, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context).map(|result| result.unwrap_or(Err(ClientError::Closed)))
+    }
+}
+
+pub(crate) struct SubmitterHandle {
+    commands: mpsc::UnboundedSender<NewCommand>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl SubmitterHandle {
+    pub fn spawn(replicas: Arc<ReplicaSet>) -> Self {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let submitter =
+            Submitter { replicas, streams: [None, None], pending: PendingCommands::default() };
+        Self { commands, _task: AbortOnDropHandle::new(tokio::spawn(submitter.run(receiver))) }
+    }
+
+    pub fn submit_command(&self, command: SignedCommand, deadline: Option<Instant>) -> Submission {
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { sender, deadline };
+        if command.payload.len() > MAX_COMMAND_BYTES {
+            waiter.send_result(Err(ClientError::InvalidRequest(format!(
+                "the command has {} bytes, and the limit is {MAX_COMMAND_BYTES}",
+                command.payload.len()
+            ))));
+        } else {
+            let (sequence, bytes) = (command.sequence, encode(&command).into());
+            // If the runtime has stopped the task, the Submission reports `Closed`.
+            let _ = self.commands.send(NewCommand { sequence, bytes, waiter });
+        }
+        Submission(receiver)
+    }
+}
+
+/// The indexes of `Submitter::streams`.
+const ACTIVE: usize = 0;
+const STANDBY: usize = 1;
+
+struct Submitter {
+    replicas: Arc<ReplicaSet>,
+    streams: [Option<SubmitStream>; 2],
+    pending: PendingCommands,
+}
+
+impl Submitter {
+    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<NewCommand>) {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        // Silence is counted in ticks, so a stall of this process is not blamed on the replica.
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut new_commands = Vec::new();
+        loop {
+            let [active, standby] = &mut self.streams;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(),
+                result = receive_response(active) => self.handle_response(ACTIVE, result),
+                result = receive_response(standby) => self.handle_response(STANDBY, result),
+                count = commands.recv_many(&mut new_commands, usize::MAX) => {
+                    if count == 0 {
+                        return;
+                    }
+                    new_commands.drain(..).for_each(|command| self.pending.insert_command(command));
+                }
+            }
+            if let Some(active) = self.streams[ACTIVE].as_ref().filter(|stream| stream.is_open()) {
+                active.send_commands(self.pending.take_sendable());
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        self.pending.handle_tick();
+        for index in [STANDBY, ACTIVE] {
+            let oldest_send_time = self.pending.find_oldest_send_time().filter(|_| index == ACTIVE);
+            if let Some(stream) = &mut self.streams[index]
+                && let Err(status) = stream.check_liveness(oldest_send_time)
+            {
+                self.close_stream(index, &status);
+            }
+        }
+        self.arrange_streams();
+    }
+
+    fn handle_response(&mut self, index: usize, result: Result<SubmitResponse, Status>) {
+        if let Err(status) = result.and_then(|response| self.handle_replies(response)) {
+            self.close_stream(index, &status);
+        }
+        self.arrange_streams();
+    }
+
+    /// Returns an error if the replica should be left.
+    fn handle_replies(&mut self, response: SubmitResponse) -> Result<(), Status> {
+        let mut result = Ok(());
+        for reply in response.replies {
+            let outcome = decode(&reply.outcome).map_err(convert_decode_error)?;
+            if let Outcome::Refused(refusal @ (Refusal::NoMajority | Refusal::DiskFull)) = outcome {
+                result = Err(Status::unavailable(refusal.to_string()));
+            }
+            self.pending.record_outcome(reply.sequence, outcome);
+        }
+        result
+    }
+
+    fn close_stream(&mut self, index: usize, status: &Status) {
+        let Some(stream) = self.streams[index].take() else { return };
+        if let Err(error) = self.replicas.record_failure(&stream.replica, status) {
+            self.replicas.record_unavailable(&stream.replica);
+            self.pending.fail_all(&error);
+        }
+        if index == ACTIVE {
+            self.pending.resend_all(Some(stream.replica.describe_failure(status)));
+        }
+    }
+
+    /// Makes the better stream the active one, and opens any that is missing.
+    fn arrange_streams(&mut self) {
+        let [active, standby] = self.streams.each_ref().map(|stream| match stream {
+            Some(stream) if stream.is_open() => (false, false, stream.replica.get_penalty()),
+            _ => (true, stream.is_none(), (false, false)),
+        });
+        if standby < active {
+            self.streams.swap(ACTIVE, STANDBY);
+            self.pending.resend_all(None);
+        }
+        for (index, other_index) in [(ACTIVE, STANDBY), (STANDBY, ACTIVE)] {
+            if self.streams[index].is_none() {
+                let in_use = self.streams[other_index].as_ref().map(|other| other.replica.info.id);
+                let replica = self.replicas.choose_replica(in_use);
+                self.streams[index] = replica.map(|it| SubmitStream::open(&self.replicas, it));
+            }
+        }
+    }
+}
+
+async fn receive_response(stream: &mut Option<SubmitStream>) -> Result<SubmitResponse, Status> {
+    match stream {
+        Some(stream) => stream.receive_response().await,
+        None => std::future::pending().await,
+    }
+}

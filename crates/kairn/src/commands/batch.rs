@@ -1,0 +1,100 @@
+//! `kairn batch`: one frozen or settled batch.
+
+use anyhow::{Context, ensure};
+use kairn_client::{Client, Directory, DirectoryCache};
+use kairn_protocol::{BatchId, BatchReport, BatchView, ReplicaId};
+use serde::Serialize;
+
+use crate::{
+    output::{Output, format_fields, format_optional, format_table, format_time},
+    session::SessionArgs,
+};
+
+#[derive(Debug, clap::Args)]
+pub struct BatchArgs {
+    /// The batch [default: the last settled one]
+    batch_id: Option<u64>,
+    /// Ask only this replica, to compare its digests with another's
+    #[arg(long, value_name = "ID")]
+    replica: Option<u64>,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+#[derive(Serialize)]
+struct BatchOutput {
+    phase: &'static str,
+    #[serde(flatten)]
+    view: BatchView,
+}
+
+pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
+    crate::block_on(async {
+        let client = args.session.create_client("operator")?;
+        let view = get_batch(&client, &args).await?;
+        let has_exclusions = view.report.as_ref().is_some_and(|it| !it.exclusions.is_empty());
+        let names = DirectoryCache::default();
+        if has_exclusions && !output.is_json {
+            names.refresh(&client).await?;
+        }
+        let phase = match (&view.settlement_digest, &view.certificate) {
+            (_, Some(_)) => "settled",
+            (Some(_), None) => "settling",
+            (None, None) => "funding",
+        };
+        let batch = BatchOutput { phase, view };
+        output.print(&batch, || format_batch(&batch, &names.get()))
+    })
+}
+
+async fn get_batch(client: &Client, args: &BatchArgs) -> anyhow::Result<BatchView> {
+    let client = args.replica.map_or(client.clone(), |id| client.with_replica(ReplicaId(id)));
+    let batch_id = match args.batch_id {
+        Some(batch_id) => BatchId(batch_id),
+        None => {
+            let last_settled = client.get_status().await?.pipeline.last_settled;
+            ensure!(last_settled >= BatchId::FIRST, "no batch has settled yet");
+            last_settled
+        }
+    };
+    let view = client.get_batch(batch_id).await?;
+    view.with_context(|| format!("batch {batch_id} has not frozen; see `kairn status`"))
+}
+
+fn format_batch(BatchOutput { phase, view }: &BatchOutput, directory: &Directory) -> String {
+    let mut fields = vec![
+        ("batch", view.batch_id.to_string()),
+        ("phase", phase.to_string()),
+        ("positions digest", view.positions_digest.to_string()),
+        ("settlement digest", format_optional(view.settlement_digest)),
+    ];
+    if let Some(certificate) = &view.certificate {
+        let signers: Vec<_> =
+            certificate.attestations.iter().map(|it| it.replica.to_string()).collect();
+        fields.push(("scheduled close", format_time(certificate.result.close_time_ms)));
+        fields.push(("signed by replicas", signers.join(", ")));
+    }
+    fields.extend(view.timings.map(|it| ("finality", format!("{} ms", it.finality_ms))));
+    let Some(BatchReport { counts, exclusions, .. }) = &view.report else {
+        return format_fields(fields);
+    };
+    fields.extend([
+        ("trades", format!("{} ({} retried)", counts.trade_count, counts.retried_count)),
+        ("settled", counts.settled_count.to_string()),
+        ("rolled", counts.rolled_count.to_string()),
+        ("cancelled", counts.cancelled_count.to_string()),
+        ("settled value", format!("{} of {}", counts.settled_value, counts.value)),
+        ("transfers", counts.transfer_count.to_string()),
+        ("backlog", counts.backlog_count.to_string()),
+    ]);
+    let rows = exclusions.iter().map(|exclusion| {
+        [
+            exclusion.round.to_string(),
+            format_optional(directory.get_bic(exclusion.member)),
+            format_optional(directory.get_asset_name(exclusion.asset)),
+            exclusion.shortfall.to_string(),
+        ]
+    });
+    let table = format_table([">round", "excluded", "asset", ">shortfall"], rows);
+    format!("{}\n{}", format_fields(fields), if exclusions.is_empty() { "" } else { &table })
+}

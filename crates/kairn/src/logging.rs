@@ -1,0 +1,27 @@
+//! Structured logs, on standard error.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+/// Applies unless `KAIRN_LOG` holds a filter. openraft logs every failed call to a lost peer.
+const DEFAULT_FILTER: &str = "warn,kairn=info,openraft=off";
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+pub fn start_logging(format: LogFormat) {
+    let filter = std::env::var("KAIRN_LOG").unwrap_or_else(|_| DEFAULT_FILTER.to_owned());
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(filter))
+        .with_writer(stderr)
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+}

@@ -1,0 +1,55 @@
+//! `kairn`: the replica, the member node, and the command line of every role.
+
+mod cli;
+mod commands;
+mod logging;
+mod output;
+mod session;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit code of a command that may still be applied. Other failures give 1, and bad usage 2.
+const EXIT_OUTCOME_UNKNOWN: u8 = 3;
+
+fn main() -> ExitCode {
+    let cli = cli::Cli::parse();
+    logging::start_logging(cli.log_format);
+    raise_open_file_limit();
+    let output = output::Output { is_json: cli.json };
+    match cli.command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let is_outcome_unknown = is_outcome_unknown(&error);
+            output.print_error(&error, is_outcome_unknown);
+            if is_outcome_unknown { EXIT_OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
+        }
+    }
+}
+
+fn is_outcome_unknown(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(kairn_client::ClientError::OutcomeUnknown { .. }))
+}
+
+/// A member holds three connections, so 1,000 members exceed the usual soft limit of 1,024 files.
+fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::debug!(%error, "cannot raise the open-file limit");
+    }
+}
+
+/// Runs `future` on a new multi-threaded runtime.
+fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(future);
+    // A name lookup that is still blocked must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,78 @@
+//! A command's result on standard output, as text or JSON.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Output {
+    pub is_json: bool,
+}
+
+impl Output {
+    /// Prints `value` as one line of JSON, or else the text. A closed pipe is no error.
+    pub fn print(
+        self,
+        value: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> anyhow::Result<()> {
+        let text = if self.is_json { serde_json::to_string(value)? } else { format_text() };
+        match writeln!(io::stdout().lock(), "{}", text.trim_end()) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Prints `error` on standard error.
+    pub fn print_error(self, error: &anyhow::Error, is_outcome_unknown: bool) {
+        let message = format!("{error:#}");
+        if self.is_json {
+            let error =
+                serde_json::json!({ "error": message, "is_outcome_unknown": is_outcome_unknown });
+            eprintln!("{error}");
+        } else {
+            eprintln!("error: {message}");
+        }
+    }
+}
+
+/// Formats `rows` in aligned columns. A column whose header starts with `>` is right-aligned.
+pub fn format_table<const N: usize>(
+    headers: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let header_row = headers.map(|header| header.trim_start_matches('>').to_owned());
+    let rows: Vec<_> = std::iter::once(header_row).chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).zip(headers).map(|((cell, width), header)| {
+            if header.starts_with('>') {
+                format!("{cell:>width$}")
+            } else {
+                format!("{cell:width$}")
+            }
+        });
+        format!("{}\n", cells.collect::<Vec<_>>().join("  ").trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}
+
+/// Formats one `name  value` line per field.
+pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    let table = format_table(["", ""], fields.into_iter().map(|(name, it)| [name.to_owned(), it]));
+    table.trim_start().to_owned()
+}
+
+/// Formats an absent value as `-`.
+pub fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+/// Formats a Unix time as RFC 3339, in UTC.
+pub fn format_time(time_ms: u64) -> String {
+    let time =
+        i64::try_from(time_ms).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
+    format_optional(time)
+}
