@@ -1,0 +1,122 @@
+//! The files of the books: a checkpoint, and every verified statement.
+//!
+//! ```text
+//! checkpoint                       the verified books
+//! statements/2027-01-08/opening    balances and backlog before the date's first batch
+//! statements/2027-01-08/000…042    the certified statement of batch 42, with its movements
+//! ```
+//!
+//! All of them can be rebuilt from the member's stream, and rewriting one changes nothing.
+
+use std::path::PathBuf;
+
+use kairn_protocol::{BatchId, Digest, TradeDate};
+
+use crate::{
+    MemberError,
+    books::{Checkpoint, DayOpening, StatementRecord},
+    disk::{Disk, ValueFile},
+};
+
+const STATEMENTS_DIRECTORY: &str = "statements";
+
+fn get_checkpoint_file() -> ValueFile {
+    ValueFile::new("checkpoint", b"KAIRNMCP")
+}
+
+fn get_day_directory(date: TradeDate) -> PathBuf {
+    PathBuf::from(STATEMENTS_DIRECTORY).join(date.to_string())
+}
+
+fn get_opening_file(date: TradeDate) -> ValueFile {
+    ValueFile::new(get_day_directory(date).join("opening"), b"KAIRNMDO")
+}
+
+fn get_statement_file(date: TradeDate, batch_id: BatchId) -> ValueFile {
+    ValueFile::new(get_day_directory(date).join(format!("{:020}", batch_id.0)), b"KAIRNMST")
+}
+
+/// The newest certificate that the member holds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HeldCertificate {
+    pub batch_id: BatchId,
+    pub digest: Digest,
+}
+
+/// Treats a corrupt file as absent, for data that the stream can rebuild.
+fn ignore_corruption<T>(result: Result<Option<T>, MemberError>) -> Result<Option<T>, MemberError> {
+    match result {
+        Err(MemberError::Storage(error)) if error.is_corrupt() => {
+            tracing::warn!(%error, "ignoring a corrupt file of the books");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
+impl Disk {
+    /// Returns the checkpoint and the newest certificate, which may be ahead of it.
+    pub fn open_archive(
+        &self,
+    ) -> Result<(Option<Checkpoint>, Option<HeldCertificate>), MemberError> {
+        self.environment.file_system.create_directory(&self.resolve(STATEMENTS_DIRECTORY))?;
+        let mut held = None;
+        for date in self.list_dates()?.into_iter().rev() {
+            let Some(batch_id) = self.list_batches(date)?.pop() else { continue };
+            held = ignore_corruption(self.read_statement(date, batch_id))?.map(|record| {
+                HeldCertificate {
+                    batch_id,
+                    digest: record.certified.certificate.result.compute_digest(),
+                }
+            });
+            break;
+        }
+        Ok((ignore_corruption(self.read(&get_checkpoint_file()))?, held))
+    }
+
+    /// Returns the size of the file.
+    pub fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<u64, MemberError> {
+        let file = get_checkpoint_file();
+        self.write(&file, checkpoint)?;
+        Ok(self.environment.file_system.open_file(&self.resolve(file.path))?.get_length()?)
+    }
+
+    pub fn write_opening(&self, opening: &DayOpening) -> Result<(), MemberError> {
+        let directory = self.resolve(get_day_directory(opening.date));
+        self.environment.file_system.create_directory(&directory)?;
+        self.write(&get_opening_file(opening.date), opening)
+    }
+
+    pub fn write_statement(&self, record: &StatementRecord) -> Result<(), MemberError> {
+        let directory = self.resolve(get_day_directory(record.date));
+        self.environment.file_system.create_directory(&directory)?;
+        let batch_id = record.certified.certificate.result.batch_id;
+        self.write(&get_statement_file(record.date, batch_id), record)
+    }
+
+    pub fn read_opening(&self, date: TradeDate) -> Result<Option<DayOpening>, MemberError> {
+        self.read(&get_opening_file(date))
+    }
+
+    pub fn read_statement(
+        &self,
+        date: TradeDate,
+        batch_id: BatchId,
+    ) -> Result<Option<StatementRecord>, MemberError> {
+        self.read(&get_statement_file(date, batch_id))
+    }
+
+    /// Returns the dates that have statements, in ascending order.
+    pub fn list_dates(&self) -> Result<Vec<TradeDate>, MemberError> {
+        let names =
+            self.environment.file_system.list_directory(&self.resolve(STATEMENTS_DIRECTORY))?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Returns the batches of `date`, which [`Self::list_dates`] lists, in ascending order.
+    pub fn list_batches(&self, date: TradeDate) -> Result<Vec<BatchId>, MemberError> {
+        let names =
+            self.environment.file_system.list_directory(&self.resolve(get_day_directory(date)))?;
+        Ok(names.iter().filter_map(|name| name.parse().ok().map(BatchId)).collect())
+    }
+}

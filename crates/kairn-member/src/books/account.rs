@@ -1,0 +1,218 @@
+//! Everything in the books but trades, as a fold over [`AccountChange`] values.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kairn_protocol::{
+    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest,
+    Instruction, MemberId, PublicKey, TradeNumber, extend_movements_digest,
+};
+use serde::{Deserialize, Serialize};
+
+use super::BooksError;
+
+/// The deposits of one issuer's command, or one withdrawal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Movement {
+    pub is_deposit: bool,
+    pub amounts: Vec<AssetAmount>,
+}
+
+impl Movement {
+    /// Applies the movement to `balances`, or its inverse if `is_reversed`.
+    pub(crate) fn apply(
+        &self,
+        balances: &mut Amounts,
+        is_reversed: bool,
+    ) -> Result<(), BooksError> {
+        let sign = if self.is_deposit == is_reversed { -1 } else { 1 };
+        self.amounts
+            .iter()
+            .try_for_each(|item| balances.add(item.asset, sign * i128::from(item.amount)).map(drop))
+    }
+}
+
+/// What one party has asked for an unsettled trade.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartyInstructions {
+    pub is_held: bool,
+    pub is_cancel_requested: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeInstructions {
+    pub own: PartyInstructions,
+    pub counterparty: PartyInstructions,
+}
+
+/// Non-zero amounts by asset.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Amounts(pub BTreeMap<AssetId, u64>);
+
+impl Amounts {
+    pub fn get(&self, asset: AssetId) -> u64 {
+        self.0.get(&asset).copied().unwrap_or(0)
+    }
+
+    pub fn set(&mut self, asset: AssetId, amount: u64) {
+        match amount {
+            0 => self.0.remove(&asset),
+            _ => self.0.insert(asset, amount),
+        };
+    }
+
+    /// Returns the new amount.
+    pub fn add(&mut self, asset: AssetId, difference: i128) -> Result<u64, BooksError> {
+        let amount = u64::try_from(i128::from(self.get(asset)) + difference)
+            .map_err(|_| BooksError::BalanceOutOfRange(asset))?;
+        self.set(asset, amount);
+        Ok(amount)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum AccountChange {
+    Admitted(PublicKey),
+    Deposited(Movement),
+    /// An applied command of the member or its recovery key, other than a trade group.
+    CommandApplied(Command),
+    CounterpartyInstruction(TradeNumber, Instruction),
+    SuspensionChanged(bool),
+    FundingClosed(BatchId),
+}
+
+/// What a verified statement does to the account.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BatchEffects {
+    pub balances: Vec<AssetAmount>,
+    pub standing_draws: Vec<AssetAmount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// `None` before admission.
+    pub signing_key: Option<PublicKey>,
+    pub is_suspended: bool,
+    pub balances: Amounts,
+    pub standing_caps: Amounts,
+    pub agreements: BTreeMap<MemberId, AgreementLimit>,
+    pub instructions: BTreeMap<TradeNumber, TradeInstructions>,
+    /// The authorisations of batches whose funding is open.
+    pub authorisations: BTreeMap<BatchId, BatchAuthorisation>,
+    /// The last batch whose funding closed, if the member had not authorised it.
+    pub missed_batch: Option<BatchId>,
+    /// The movements since funding last closed.
+    pub movements: Vec<Movement>,
+    /// The digest of all movements before `movements`.
+    pub closed_movements_digest: Digest,
+    /// A statement describes the account at `FundingClosed`, so its effects apply at that change.
+    /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
+    pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
+}
+
+impl Account {
+    pub fn new() -> Self {
+        Self {
+            signing_key: None,
+            is_suspended: false,
+            balances: Amounts::default(),
+            standing_caps: Amounts::default(),
+            agreements: BTreeMap::new(),
+            instructions: BTreeMap::new(),
+            authorisations: BTreeMap::new(),
+            missed_batch: None,
+            movements: Vec::new(),
+            closed_movements_digest: Digest::ZERO,
+            deferred_effects: BTreeMap::new(),
+        }
+    }
+
+    pub fn apply_change(&mut self, change: &AccountChange) -> Result<(), BooksError> {
+        match change {
+            AccountChange::Admitted(key) => self.signing_key = Some(*key),
+            AccountChange::Deposited(movement) => self.apply_movement(movement.clone())?,
+            AccountChange::CommandApplied(command) => self.apply_command(command)?,
+            AccountChange::CounterpartyInstruction(trade, instruction) => {
+                self.apply_instruction(*trade, *instruction, false);
+            }
+            AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
+            AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id),
+        }
+        Ok(())
+    }
+
+    pub fn compute_movements_digest(&self) -> Digest {
+        chain_movements(self.closed_movements_digest, &self.movements)
+    }
+
+    fn apply_movement(&mut self, movement: Movement) -> Result<(), BooksError> {
+        movement.apply(&mut self.balances, false)?;
+        self.movements.push(movement);
+        Ok(())
+    }
+
+    fn apply_command(&mut self, command: &Command) -> Result<(), BooksError> {
+        match command {
+            Command::SetAgreements(agreements) => {
+                self.agreements.extend(agreements.iter().map(|item| (item.submitter, item.limit)));
+                self.agreements.retain(|_, limit| *limit != AgreementLimit::Revoked);
+            }
+            Command::Authorise(increments) => {
+                for AssetAmount { asset, amount } in increments {
+                    let cap = self.standing_caps.get(*asset).saturating_add(*amount);
+                    self.standing_caps.set(*asset, cap);
+                }
+            }
+            Command::Revoke { asset } => self.standing_caps.set(*asset, 0),
+            Command::AuthoriseBatch(authorisation) => {
+                self.authorisations.insert(authorisation.batch_id, authorisation.clone());
+            }
+            Command::Withdraw(amount) => {
+                self.apply_movement(Movement { is_deposit: false, amounts: vec![*amount] })?;
+            }
+            Command::Hold { trade } => self.apply_instruction(*trade, Instruction::Hold, true),
+            Command::Release { trade } => {
+                self.apply_instruction(*trade, Instruction::Release, true)
+            }
+            Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
+            Command::RotateKey { new_key } => self.signing_key = Some(*new_key),
+            Command::RecoverKey { new_key } => {
+                self.signing_key = Some(*new_key);
+                self.standing_caps = Amounts::default();
+                self.authorisations.clear();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn apply_instruction(&mut self, trade: TradeNumber, instruction: Instruction, is_own: bool) {
+        let instructions = self.instructions.entry(trade).or_default();
+        let party = if is_own { &mut instructions.own } else { &mut instructions.counterparty };
+        match instruction {
+            Instruction::Hold => party.is_held = true,
+            Instruction::Release => party.is_held = false,
+            Instruction::Cancel => party.is_cancel_requested = true,
+        }
+    }
+
+    fn close_funding(&mut self, batch_id: BatchId) {
+        self.missed_batch = self.authorisations.remove(&batch_id).is_none().then_some(batch_id);
+        self.closed_movements_digest = self.compute_movements_digest();
+        self.movements.clear();
+        let Some(effects) = self.deferred_effects.remove(&batch_id) else { return };
+        for balance in &effects.balances {
+            self.balances.set(balance.asset, balance.amount);
+        }
+        for draw in &effects.standing_draws {
+            let cap = self.standing_caps.get(draw.asset).saturating_sub(draw.amount);
+            self.standing_caps.set(draw.asset, cap);
+        }
+    }
+}
+
+/// Extends the movements digest `previous` by `movements`.
+pub(crate) fn chain_movements(previous: Digest, movements: &[Movement]) -> Digest {
+    movements.iter().fold(previous, |digest, movement| {
+        extend_movements_digest(digest, movement.is_deposit, &movement.amounts)
+    })
+}

@@ -1,0 +1,241 @@
+//! The member's books: a pure fold over its event stream, which trusts no single replica.
+//!
+//! The books have two parts. The [`Checkpoint`] holds what certified statements have confirmed:
+//! the stream up to the freeze of the last settled batch, and that batch's outcome. The *tail*
+//! holds everything after it, one [`Period`] per batch, and is one replica's word:
+//!
+//! ```text
+//! stream:  ... FundingCalled(4) | trades of 5 ... Settled(4) ... FundingCalled(5) | trades of 6
+//! books:        checkpoint      |             period of batch 5 (frozen)          | collecting
+//! ```
+//!
+//! A verified `Settled(5)` moves the period of batch 5 into the checkpoint, where only its rolled
+//! trades stay. [`Books::rewind`] drops the tail. A checkpoint's size therefore depends on the
+//! member's assets and backlog, and not on its history or the size of a batch.
+
+mod account;
+mod error;
+mod events;
+mod net;
+mod settlement;
+mod trade_table;
+mod views;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+pub(crate) use account::{Amounts, chain_movements};
+pub use account::{Movement, PartyInstructions, TradeInstructions};
+pub use error::BooksError;
+use kairn_protocol::{
+    AssetId, BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
+    MemberId, Outcome, Signature, TradeDate, TradeNumber,
+};
+use serde::{Deserialize, Serialize};
+pub(crate) use settlement::sum_transfers;
+pub use settlement::{SettledBatch, TradeOutcome};
+pub use trade_table::{BookedTrade, PendingTrade};
+pub use views::CallState;
+
+use self::{
+    account::{Account, AccountChange},
+    net::Net,
+    trade_table::TradeTable,
+};
+use crate::signers::SignerHistory;
+
+/// The rolled trades, by the batch that acknowledged them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Backlog(BTreeMap<BatchId, TradeTable>);
+
+impl Backlog {
+    pub fn iter_pending(&self) -> impl Iterator<Item = PendingTrade> + '_ {
+        self.0.values().flat_map(|table| table.iter_pending(TradeNumber(0)))
+    }
+}
+
+/// The verified part of the books.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub(crate) member: MemberId,
+    /// The log index of the freeze of `settled_batch`.
+    pub(crate) cursor: LogIndex,
+    /// The last verified batch, or 0 before the member's first statement.
+    pub(crate) settled_batch: BatchId,
+    pub(crate) settled_digest: Digest,
+    pub(crate) signers: SignerHistory,
+    /// The date of `settled_batch`: that of its close, and never earlier than the one before it.
+    pub(crate) date: TradeDate,
+    pub(crate) backlog: Backlog,
+    /// The sum of the net cash debits of the batches of `date`.
+    daily_cash_paid: u64,
+    shortfalls: Vec<(AssetId, u128)>,
+    account: Account,
+}
+
+/// The member's events from one freeze to the next.
+#[derive(Debug, Default)]
+struct Period {
+    trades: TradeTable,
+    net: Net,
+    changes: Vec<AccountChange>,
+}
+
+#[derive(Debug)]
+struct FrozenBatch {
+    /// Its `net` includes the retried trades.
+    period: Period,
+    call: Arc<FundingCall>,
+    call_digest: Digest,
+    freeze_index: LogIndex,
+    is_open: bool,
+    authorised_cash: Option<u64>,
+}
+
+#[derive(Debug)]
+pub struct Books {
+    checkpoint: Checkpoint,
+    cursor: LogIndex,
+    /// The unsettled batches, oldest first.
+    frozen: VecDeque<FrozenBatch>,
+    collecting_batch: BatchId,
+    collecting: Period,
+    /// The checkpoint's account with the changes of the tail.
+    account: Account,
+}
+
+/// What some pages of events changed, for the node's other tasks.
+#[derive(Debug, Default)]
+pub struct BooksUpdate {
+    pub(crate) recorded: Vec<RecordedOutcome>,
+    pub(crate) statements: Vec<StatementRecord>,
+    pub(crate) days: Vec<DayOpening>,
+    pub(crate) has_funding_changed: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct RecordedOutcome {
+    pub sequence: u64,
+    pub signature: Signature,
+    pub outcome: Outcome,
+}
+
+/// A verified statement, with the movements since the previous one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StatementRecord {
+    pub date: TradeDate,
+    pub certified: CertifiedStatement,
+    pub movements: Vec<Movement>,
+}
+
+/// The books after the last batch before `date`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DayOpening {
+    pub date: TradeDate,
+    pub first_batch: BatchId,
+    pub balances: Amounts,
+    pub movements_digest: Digest,
+    pub backlog: Backlog,
+}
+
+impl Books {
+    pub fn new(genesis: &Genesis, member: MemberId) -> Self {
+        Self::from_checkpoint(Checkpoint {
+            member,
+            cursor: 0,
+            settled_batch: BatchId(0),
+            settled_digest: Digest::ZERO,
+            signers: SignerHistory::new(genesis),
+            date: TradeDate(0),
+            backlog: Backlog::default(),
+            daily_cash_paid: 0,
+            shortfalls: Vec::new(),
+            account: Account::new(),
+        })
+    }
+
+    /// Returns books that continue with the events after [`Self::cursor`].
+    pub fn from_checkpoint(checkpoint: Checkpoint) -> Self {
+        Self {
+            cursor: checkpoint.cursor,
+            frozen: VecDeque::new(),
+            collecting_batch: checkpoint.settled_batch.next(),
+            collecting: Period::default(),
+            account: checkpoint.account.clone(),
+            checkpoint,
+        }
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Drops everything that no certificate confirms, and moves [`Self::cursor`] back.
+    pub fn rewind(&mut self) {
+        *self = Self::from_checkpoint(self.checkpoint.clone());
+    }
+
+    /// Adopts a change of signers from before the member's first statement, if a majority of the
+    /// previous signers certified it.
+    pub fn add_signer_change(&mut self, certificate: &Certificate) -> Result<(), BooksError> {
+        if self.checkpoint.settled_batch != BatchId(0) {
+            return Err(BooksError::UnexpectedBatch(certificate.result.batch_id));
+        }
+        self.checkpoint.signers.verify(certificate)?;
+        self.checkpoint.signers.advance(certificate);
+        Ok(())
+    }
+
+    /// Returns the table of the trades that `batch_id` acknowledged.
+    fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {
+        if batch_id == self.collecting_batch {
+            return Some(&self.collecting.trades);
+        }
+        let frozen = self.frozen.iter().find(|batch| batch.call.batch_id == batch_id);
+        frozen
+            .map(|batch| &batch.period.trades)
+            .or_else(|| self.checkpoint.backlog.0.get(&batch_id))
+    }
+
+    fn get_table_mut(&mut self, batch_id: BatchId) -> Option<&mut TradeTable> {
+        if batch_id == self.collecting_batch {
+            return Some(&mut self.collecting.trades);
+        }
+        let frozen = self.frozen.iter_mut().find(|batch| batch.call.batch_id == batch_id);
+        let backlog = &mut self.checkpoint.backlog.0;
+        frozen.map(|batch| &mut batch.period.trades).or_else(|| backlog.get_mut(&batch_id))
+    }
+
+    /// Finds each of the strictly ascending `numbers` among the pending trades.
+    fn locate_trades(
+        &self,
+        numbers: impl Iterator<Item = TradeNumber>,
+    ) -> impl Iterator<Item = Result<TradeLocation<'_>, BooksError>> {
+        let mut previous: Option<TradeLocation> = None;
+        numbers.map(move |number| {
+            let (table, start_index) = match previous {
+                Some(last) if last.number.batch_id() == number.batch_id() => {
+                    (Some(last.table), last.index + 1)
+                }
+                _ => (self.get_table(number.batch_id()), 0),
+            };
+            previous = table.and_then(|table| {
+                Some(TradeLocation {
+                    number,
+                    table,
+                    index: table.find_pending(number, start_index)?,
+                })
+            });
+            previous.ok_or(BooksError::UnexpectedTrade(number))
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct TradeLocation<'a> {
+    number: TradeNumber,
+    table: &'a TradeTable,
+    index: usize,
+}

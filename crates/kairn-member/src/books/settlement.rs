@@ -1,0 +1,365 @@
+//! Verifies a certified statement against the member's own records, and books it.
+
+use std::sync::Arc;
+
+use kairn_protocol::{
+    AssetAmount, AssetId, BatchId, CertifiedStatement, Digest, FundingCall, LogIndex, Position,
+    RollReason, Statement, TradeDate, TradeNumber,
+};
+
+use super::{
+    Account, AccountChange, BookedTrade, Books, BooksError, BooksUpdate, DayOpening, FrozenBatch,
+    Movement, Net, StatementRecord, account::BatchEffects,
+};
+use crate::Observer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TradeOutcome {
+    Settled,
+    Rolled(RollReason),
+    Cancelled,
+}
+
+/// A batch whose statement has passed every check.
+pub struct SettledBatch<'a> {
+    pub call: &'a FundingCall,
+    pub certified: &'a CertifiedStatement,
+    pub statement: &'a Statement,
+    books: &'a Books,
+    outcomes: &'a Outcomes,
+}
+
+impl SettledBatch<'_> {
+    /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
+    pub fn iter_trades(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
+        let get_table = |batch_id| self.books.get_table(batch_id).expect("the table was located");
+        let earlier = self.outcomes.earlier.iter().map(move |(batch_id, index, outcome)| {
+            (get_table(*batch_id).get_pending(*index).trade, *outcome)
+        });
+        let mut rolled = self.outcomes.new_rolled.iter().peekable();
+        let new_trades = get_table(self.call.batch_id).iter_pending(TradeNumber(0));
+        earlier.chain(new_trades.enumerate().map(move |(index, pending)| {
+            let roll = rolled.next_if(|(rolled_index, _)| *rolled_index == index);
+            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(*reason));
+            (pending.trade, outcome.unwrap_or(TradeOutcome::Settled))
+        }))
+    }
+}
+
+/// The outcomes of a batch's trades, by table index. New trades that settled are not listed, so
+/// that the work is proportional to the exceptions.
+#[derive(Default)]
+struct Outcomes {
+    /// The retried and cancelled trades, with the batch that acknowledged each.
+    earlier: Vec<(BatchId, usize, TradeOutcome)>,
+    new_rolled: Vec<(usize, RollReason)>,
+    rolled_net: Net,
+}
+
+/// Returns the net of the transfers of `statement` per asset, in its order, without zeros.
+pub(crate) fn sum_transfers(statement: &Statement) -> Vec<Position> {
+    let groups = statement.transfers.chunk_by(|left, right| left.asset == right.asset);
+    let positions = groups.map(|transfers| Position {
+        asset: transfers[0].asset,
+        net: transfers.iter().map(|transfer| i128::from(transfer.amount)).sum(),
+    });
+    positions.filter(|position| position.net != 0).collect()
+}
+
+fn find_amount(ascending_amounts: &[AssetAmount], asset: AssetId) -> Option<u64> {
+    let index = ascending_amounts.binary_search_by_key(&asset, |item| item.asset).ok()?;
+    Some(ascending_amounts[index].amount)
+}
+
+/// All that booking a statement needs. Computing it changes nothing, and booking cannot fail, so an
+/// error never leaves the checkpoint partly updated.
+struct VerifiedBatch {
+    statement: Statement,
+    digest: Digest,
+    date: TradeDate,
+    outcomes: Outcomes,
+    cash_paid: u64,
+    /// The account at the batch's freeze, for the checkpoint.
+    frozen_account: Account,
+    /// The account at the end of the tail.
+    account: Account,
+    movements: Vec<Movement>,
+    /// Present for the first batch of a date.
+    opening: Option<DayOpening>,
+}
+
+impl Books {
+    pub(super) fn settle_batch(
+        &mut self,
+        log_index: LogIndex,
+        certified: CertifiedStatement,
+        observer: Option<&dyn Observer>,
+        update: &mut BooksUpdate,
+    ) -> Result<(), BooksError> {
+        let mut verified = self.verify_batch(&certified)?;
+        if let Some(observer) = observer {
+            let VerifiedBatch { statement, outcomes, .. } = &verified;
+            let (call, certified) = (&*self.frozen[0].call, &certified);
+            observer.on_settled(
+                log_index,
+                &SettledBatch { call, certified, statement, books: self, outcomes },
+            );
+        }
+        let batch = self.frozen.pop_front().expect("the batch was verified");
+        self.update_backlog(&batch, verified.outcomes);
+        for account in [&mut verified.frozen_account, &mut verified.account] {
+            account.instructions.retain(|number, _| self.find_pending(*number).is_some());
+        }
+        self.account = verified.account;
+        let paid_earlier = self.get_daily_cash_paid(verified.date);
+        let checkpoint = &mut self.checkpoint;
+        checkpoint.daily_cash_paid = paid_earlier.saturating_add(verified.cash_paid);
+        checkpoint.date = verified.date;
+        checkpoint.account = verified.frozen_account;
+        checkpoint.cursor = batch.freeze_index;
+        checkpoint.settled_batch = batch.call.batch_id;
+        checkpoint.settled_digest = verified.digest;
+        checkpoint.shortfalls = verified.statement.shortfalls;
+        checkpoint.signers.advance(&certified.certificate);
+        update.days.extend(verified.opening);
+        let (date, movements) = (verified.date, verified.movements);
+        update.statements.push(StatementRecord { date, certified, movements });
+        Ok(())
+    }
+
+    fn verify_batch(&self, certified: &CertifiedStatement) -> Result<VerifiedBatch, BooksError> {
+        let result = &certified.certificate.result;
+        let batch_id = result.batch_id;
+        let digest = self.verify_certificate(certified)?;
+        let statement = certified.open_statement(self.checkpoint.member)?;
+        let batch = (self.frozen.front())
+            .filter(|batch| batch.call.batch_id == batch_id && !batch.is_open)
+            .ok_or(BooksError::UnexpectedBatch(batch_id))?;
+        if statement.call_digest != batch.call_digest
+            || !statement.retried.iter().eq(batch.call.retried.iter())
+        {
+            return Err(BooksError::PositionsMismatch(batch_id));
+        }
+        let outcomes = self.resolve_outcomes(&statement)?;
+        let nets = verify_transfers(batch, &statement, &outcomes.rolled_net)?;
+
+        let mut frozen_account = self.checkpoint.account.clone();
+        batch.period.changes.iter().try_for_each(|change| frozen_account.apply_change(change))?;
+        let later_periods = self.frozen.iter().skip(1).map(|batch| &batch.period);
+        let mut later_changes =
+            later_periods.chain([&self.collecting]).flat_map(|period| &period.changes).peekable();
+        let is_before_close = |change: &&AccountChange| !matches!(change, AccountChange::FundingClosed(closed) if *closed == batch_id);
+        let mut account = frozen_account.clone();
+        while let Some(change) = later_changes.next_if(is_before_close) {
+            account.apply_change(change)?;
+        }
+        verify_account(&account, batch, &statement, &nets)?;
+        self.verify_instructions(&account, &statement, &outcomes)?;
+
+        let date = TradeDate::from_time_ms(result.close_time_ms).max(self.checkpoint.date);
+        let is_new_day = date > self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
+        let opening = is_new_day.then(|| self.open_day(date, batch_id, &account)).transpose()?;
+        let movements = account.movements.clone();
+        let effects = Arc::new(BatchEffects {
+            balances: statement.balances.clone(),
+            standing_draws: statement.standing_draws.clone(),
+        });
+        frozen_account.deferred_effects.insert(batch_id, effects.clone());
+        account.deferred_effects.insert(batch_id, effects);
+        later_changes.try_for_each(|change| account.apply_change(change))?;
+        let cash_net = nets.first().filter(|position| position.asset == AssetId::CASH);
+        let cash_paid = cash_net.map_or(0, |position| u64::try_from(-position.net).unwrap_or(0));
+        Ok(VerifiedBatch {
+            statement,
+            digest,
+            date,
+            outcomes,
+            cash_paid,
+            frozen_account,
+            account,
+            movements,
+            opening,
+        })
+    }
+
+    /// Verifies the certificate as the next link of the chain, and returns its digest.
+    fn verify_certificate(&self, certified: &CertifiedStatement) -> Result<Digest, BooksError> {
+        let checkpoint = &self.checkpoint;
+        let result = &certified.certificate.result;
+        let digest = checkpoint.signers.verify(&certified.certificate)?;
+        if checkpoint.settled_batch == BatchId(0) {
+            Ok(digest)
+        } else if result.batch_id != checkpoint.settled_batch.next() {
+            Err(BooksError::UnexpectedBatch(result.batch_id))
+        } else if result.previous_digest != checkpoint.settled_digest {
+            Err(BooksError::Forked(result.batch_id))
+        } else {
+            Ok(digest)
+        }
+    }
+
+    /// Checks that each listed trade is a pending trade of the batch, and is listed once.
+    fn resolve_outcomes(&self, statement: &Statement) -> Result<Outcomes, BooksError> {
+        let rolled_sets = statement.rolled.iter();
+        let mut rolled: Vec<_> = rolled_sets
+            .flat_map(|(reason, numbers)| numbers.iter().map(|number| (number, *reason)))
+            .collect();
+        rolled.sort();
+        let mut rolled = rolled.into_iter().peekable();
+        let retried = statement.retried.iter().map(|number| {
+            let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
+            (number, roll.map_or(TradeOutcome::Settled, |(_, reason)| TradeOutcome::Rolled(reason)))
+        });
+        let cancelled = statement.cancelled.iter().map(|number| (number, TradeOutcome::Cancelled));
+        let mut listed: Vec<_> = retried.chain(cancelled).collect();
+        listed.sort_by_key(|(number, _)| *number);
+        let earlier_count = listed.len();
+        listed.extend(rolled.map(|(number, reason)| (number, TradeOutcome::Rolled(reason))));
+
+        let mut outcomes = Outcomes::default();
+        let locations = self.locate_trades(listed.iter().map(|(number, _)| *number));
+        for (list_index, (location, (number, outcome))) in locations.zip(&listed).enumerate() {
+            let location = location?;
+            match *outcome {
+                _ if list_index < earlier_count && number.batch_id() < statement.batch_id => {
+                    outcomes.earlier.push((number.batch_id(), location.index, *outcome));
+                }
+                TradeOutcome::Rolled(reason) if number.batch_id() == statement.batch_id => {
+                    outcomes.new_rolled.push((location.index, reason));
+                }
+                _ => return Err(BooksError::UnexpectedTrade(*number)),
+            }
+            if let TradeOutcome::Rolled(_) = outcome {
+                outcomes.rolled_net.add_trade(location.table.get_terms(location.index));
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// Checks that no held trade settled, and that the member agreed to each cancellation.
+    fn verify_instructions(
+        &self,
+        account: &Account,
+        statement: &Statement,
+        outcomes: &Outcomes,
+    ) -> Result<(), BooksError> {
+        let held = account.instructions.iter().filter(|(_, instructions)| instructions.own.is_held);
+        for (number, _) in held {
+            let batch_id = number.batch_id();
+            let table = self.get_table(batch_id);
+            let Some(index) = table.and_then(|table| table.find_pending(*number, 0)) else {
+                continue;
+            };
+            let is_settled = if batch_id == statement.batch_id {
+                outcomes.new_rolled.binary_search_by_key(&index, |(index, _)| *index).is_err()
+            } else {
+                let earlier = &outcomes.earlier;
+                let found = earlier.binary_search_by_key(&(batch_id, index), |row| (row.0, row.1));
+                found.is_ok_and(|list_index| earlier[list_index].2 == TradeOutcome::Settled)
+            };
+            if is_settled {
+                return Err(BooksError::InstructionIgnored(*number));
+            }
+        }
+        let is_unrequested = |number: &TradeNumber| {
+            account.instructions.get(number).is_none_or(|item| !item.own.is_cancel_requested)
+        };
+        let unrequested = statement.cancelled.iter().find(is_unrequested);
+        unrequested.map_or(Ok(()), |number| Err(BooksError::InstructionIgnored(number)))
+    }
+
+    /// `account` is at the close of funding of `first_batch`, which is not yet booked.
+    fn open_day(
+        &self,
+        date: TradeDate,
+        first_batch: BatchId,
+        account: &Account,
+    ) -> Result<DayOpening, BooksError> {
+        let mut balances = account.balances.clone();
+        for movement in account.movements.iter().rev() {
+            movement.apply(&mut balances, true)?;
+        }
+        let movements_digest = account.closed_movements_digest;
+        let backlog = self.checkpoint.backlog.clone();
+        Ok(DayOpening { date, first_batch, balances, movements_digest, backlog })
+    }
+
+    fn update_backlog(&mut self, batch: &FrozenBatch, outcomes: Outcomes) {
+        let tables = &mut self.checkpoint.backlog.0;
+        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
+            let table = tables.get_mut(&rows[0].0).expect("the table was located");
+            for (_, index, outcome) in rows {
+                let roll_reason = match outcome {
+                    TradeOutcome::Rolled(reason) => Some(*reason),
+                    TradeOutcome::Settled | TradeOutcome::Cancelled => None,
+                };
+                table.set_outcome(*index, roll_reason);
+            }
+            table.compact();
+        }
+        let rolled = outcomes.new_rolled.iter().map(|(index, reason)| (*index, Some(*reason)));
+        tables.insert(batch.call.batch_id, batch.period.trades.select_rolled(rolled));
+        tables.retain(|_, table| table.pending_count() > 0);
+    }
+}
+
+/// Checks that the transfers equal the frozen net less the rolled trades, and returns their nets.
+fn verify_transfers(
+    batch: &FrozenBatch,
+    statement: &Statement,
+    rolled_net: &Net,
+) -> Result<Vec<Position>, BooksError> {
+    let rolled_positions = rolled_net.compute_positions();
+    let positions = batch.call.positions.iter().chain(&rolled_positions);
+    let mut assets: Vec<_> = positions.map(|position| position.asset).collect();
+    assets.sort();
+    assets.dedup();
+    let expected = assets.into_iter().map(|asset| Position {
+        asset,
+        net: batch.period.net.get_net(asset) - rolled_net.get_net(asset),
+    });
+    let nets = sum_transfers(statement);
+    if expected.filter(|position| position.net != 0).eq(nets.iter().copied()) {
+        Ok(nets)
+    } else {
+        Err(BooksError::TransfersMismatch(statement.batch_id))
+    }
+}
+
+/// Checks the statement against `account`, which is at the batch's close of funding.
+fn verify_account(
+    account: &Account,
+    batch: &FrozenBatch,
+    statement: &Statement,
+    nets: &[Position],
+) -> Result<(), BooksError> {
+    let batch_id = statement.batch_id;
+    if account.compute_movements_digest() != statement.movements_digest {
+        return Err(BooksError::MovementsMismatch(batch_id));
+    }
+    let expected_balances = nets.iter().map(|position| {
+        (position.asset, i128::from(account.balances.get(position.asset)) + position.net)
+    });
+    let balances = statement.balances.iter().map(|item| (item.asset, i128::from(item.amount)));
+    if !expected_balances.eq(balances) {
+        return Err(BooksError::BalancesMismatch(batch_id));
+    }
+    let mut draws = statement.standing_draws.iter();
+    if let Some(draw) = draws.find(|draw| draw.amount > account.standing_caps.get(draw.asset)) {
+        return Err(BooksError::UnauthorisedDebit { batch_id, asset: draw.asset });
+    }
+    let authorisation = (account.authorisations.get(&batch_id))
+        .filter(|authorisation| authorisation.call_digest == batch.call_digest);
+    for Position { asset, net } in nets.iter().copied().filter(|position| position.net < 0) {
+        let batch_cap = authorisation.map_or(0, |authorisation| match asset {
+            AssetId::CASH => u128::from(authorisation.cash_cap),
+            _ => find_amount(&authorisation.delivery_caps, asset)
+                .map_or_else(|| batch.period.net.get_gross_debit(asset), u128::from),
+        });
+        let standing_draw = find_amount(&statement.standing_draws, asset).unwrap_or(0);
+        if net.unsigned_abs() > batch_cap + u128::from(standing_draw) {
+            return Err(BooksError::UnauthorisedDebit { batch_id, asset });
+        }
+    }
+    Ok(())
+}

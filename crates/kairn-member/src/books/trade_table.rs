@@ -1,0 +1,168 @@
+//! The member's trades of one batch, in ascending order of number.
+
+use std::sync::Arc;
+
+use kairn_protocol::{RollReason, TradeDate, TradeId, TradeNumber, TradeTerms};
+use serde::{Deserialize, Serialize};
+
+/// An acknowledged trade to which the member is a party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BookedTrade {
+    pub number: TradeNumber,
+    pub trade_date: TradeDate,
+    pub trade_id: TradeId,
+    pub terms: TradeTerms,
+    pub is_own_submission: bool,
+}
+
+/// A trade that no certified statement has settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingTrade {
+    pub trade: BookedTrade,
+    /// The reason in the last statement that rolled the trade, or `None` before its first one.
+    pub roll_reason: Option<RollReason>,
+    /// Whether the member submitted the trade too, before or after its counterparty.
+    pub has_own_record: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Row {
+    number: TradeNumber,
+    terms: TradeTerms,
+    /// The offset in `Rows::trade_ids` at which the trade id ends.
+    id_end: u64,
+    trade_date: TradeDate,
+    is_own_submission: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Rows {
+    rows: Vec<Row>,
+    trade_ids: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct RowState {
+    is_pending: bool,
+    roll_reason: Option<RollReason>,
+    has_own_record: bool,
+}
+
+/// Clones share the rows, so a checkpoint of a large backlog copies three bytes per trade.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TradeTable {
+    rows: Arc<Rows>,
+    states: Vec<RowState>,
+    pending_count: usize,
+}
+
+impl TradeTable {
+    /// Appends `trade`, whose number is above [`Self::last_number`].
+    #[inline]
+    pub fn push(&mut self, trade: &BookedTrade) {
+        let Rows { rows, trade_ids } = Arc::make_mut(&mut self.rows);
+        let BookedTrade { number, trade_date, terms, is_own_submission, .. } = *trade;
+        trade_ids.extend_from_slice(trade.trade_id.as_bytes());
+        let id_end = trade_ids.len() as u64;
+        rows.push(Row { number, terms, id_end, trade_date, is_own_submission });
+        let has_own_record = is_own_submission;
+        self.states.push(RowState { is_pending: true, roll_reason: None, has_own_record });
+        self.pending_count += 1;
+    }
+
+    #[inline]
+    pub fn last_number(&self) -> Option<TradeNumber> {
+        self.rows.rows.last().map(|row| row.number)
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.pending_count
+    }
+
+    /// Returns the index of the first row at or after `start_index` whose number is at least
+    /// `number`. The search is exponential, so a scan in ascending order costs O(1) per number.
+    #[inline]
+    fn find_lower_bound(&self, number: TradeNumber, start_index: usize) -> usize {
+        let rows = &self.rows.rows[start_index..];
+        let mut end = 1;
+        while end < rows.len() && rows[end].number < number {
+            end *= 2;
+        }
+        start_index + rows[..end.min(rows.len())].partition_point(|row| row.number < number)
+    }
+
+    /// Returns the index of the pending trade `number`, if it is at or after `start_index`.
+    #[inline]
+    pub fn find_pending(&self, number: TradeNumber, start_index: usize) -> Option<usize> {
+        let index = self.find_lower_bound(number, start_index);
+        (self.rows.rows.get(index)?.number == number && self.states[index].is_pending)
+            .then_some(index)
+    }
+
+    #[inline]
+    pub fn get_terms(&self, index: usize) -> &TradeTerms {
+        &self.rows.rows[index].terms
+    }
+
+    #[inline]
+    pub fn get_pending(&self, index: usize) -> PendingTrade {
+        let Rows { rows, trade_ids } = &*self.rows;
+        let Row { number, terms, id_end, trade_date, is_own_submission } = rows[index];
+        let id_start = index.checked_sub(1).map_or(0, |previous| rows[previous].id_end);
+        let trade_id = TradeId::new(&trade_ids[id_start as usize..id_end as usize])
+            .expect("the table holds valid trade ids");
+        let RowState { roll_reason, has_own_record, .. } = self.states[index];
+        let trade = BookedTrade { number, trade_date, trade_id, terms, is_own_submission };
+        PendingTrade { trade, roll_reason, has_own_record }
+    }
+
+    /// Returns the pending trades whose numbers are above `after`.
+    pub fn iter_pending(&self, after: TradeNumber) -> impl Iterator<Item = PendingTrade> + '_ {
+        let start_index = self.find_lower_bound(TradeNumber(after.0.saturating_add(1)), 0);
+        (start_index..self.states.len())
+            .filter(|index| self.states[*index].is_pending)
+            .map(|index| self.get_pending(index))
+    }
+
+    pub fn iter_without_own_record(&self) -> impl Iterator<Item = TradeNumber> + '_ {
+        let rows = self.rows.rows.iter().zip(&self.states);
+        rows.filter(|(_, state)| state.is_pending && !state.has_own_record)
+            .map(|(row, _)| row.number)
+    }
+
+    pub fn has_own_record(&self, index: usize) -> bool {
+        self.states[index].has_own_record
+    }
+
+    pub fn mark_own_record(&mut self, index: usize) {
+        self.states[index].has_own_record = true;
+    }
+
+    /// Records the outcome of a pending trade: it rolled for `roll_reason`, or is final if `None`.
+    #[inline]
+    pub fn set_outcome(&mut self, index: usize, roll_reason: Option<RollReason>) {
+        let state = &mut self.states[index];
+        state.roll_reason = roll_reason;
+        state.is_pending = roll_reason.is_some();
+        self.pending_count -= usize::from(roll_reason.is_none());
+    }
+
+    /// Returns a table of the rows in `rolled`, which is in ascending order of index.
+    pub fn select_rolled(&self, rolled: impl Iterator<Item = (usize, Option<RollReason>)>) -> Self {
+        let mut table = Self::default();
+        for (index, roll_reason) in rolled {
+            table.push(&self.get_pending(index).trade);
+            let state = table.states.last_mut().expect("a row was pushed");
+            *state = RowState { roll_reason, ..self.states[index] };
+        }
+        table
+    }
+
+    /// Drops the final trades once they are the majority, which keeps the amortised cost constant.
+    pub fn compact(&mut self) {
+        if self.pending_count * 2 < self.states.len() {
+            let pending = self.states.iter().enumerate().filter(|(_, state)| state.is_pending);
+            *self = self.select_rolled(pending.map(|(index, state)| (index, state.roll_reason)));
+        }
+    }
+}

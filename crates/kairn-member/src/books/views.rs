@@ -1,0 +1,135 @@
+//! Read access to the books.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kairn_protocol::{
+    Agreement, AssetId, BatchId, Digest, FundingCall, Holding, LogIndex, TradeDate, TradeNumber,
+};
+
+use super::{Books, PendingTrade, TradeInstructions, TradeTable};
+
+/// The funding call of an unsettled batch, whose positions equal the member's own net.
+#[derive(Clone, Debug)]
+pub struct CallState {
+    pub call: Arc<FundingCall>,
+    pub call_digest: Digest,
+    /// The date against whose daily cash limit the batch counts.
+    pub date: TradeDate,
+    /// The sum of the member's payments in the batch, before receipts.
+    pub gross_cash: u128,
+    pub is_open: bool,
+    /// The cash cap of the member's recorded authorisation.
+    pub authorised_cash: Option<u64>,
+}
+
+impl Books {
+    /// Returns the log index up to which the books have read the stream.
+    pub fn cursor(&self) -> LogIndex {
+        self.cursor
+    }
+
+    /// Returns the last verified batch, or 0.
+    pub fn settled_batch(&self) -> BatchId {
+        self.checkpoint.settled_batch
+    }
+
+    /// Returns whether a batch's funding has closed, so that the next page may hold its statement.
+    pub fn is_statement_due(&self) -> bool {
+        self.frozen.front().is_some_and(|batch| !batch.is_open)
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.account.is_suspended
+    }
+
+    /// Returns the last batch whose funding closed, if the member had not authorised it.
+    pub fn missed_batch(&self) -> Option<BatchId> {
+        self.account.missed_batch
+    }
+
+    /// Returns the further cover per asset that the last statement asked for.
+    pub fn shortfalls(&self) -> &[(AssetId, u128)] {
+        &self.checkpoint.shortfalls
+    }
+
+    /// Returns the sum of the net cash debits of the settled batches of `date`, if it is current.
+    pub fn get_daily_cash_paid(&self, date: TradeDate) -> u64 {
+        if date == self.checkpoint.date { self.checkpoint.daily_cash_paid } else { 0 }
+    }
+
+    /// Returns the non-zero holdings in ascending order of asset. `reserved` is always 0: the books
+    /// learn of a debit only from its certified statement.
+    pub fn compute_holdings(&self) -> Vec<Holding> {
+        let (balances, caps) = (&self.account.balances, &self.account.standing_caps);
+        let assets: BTreeSet<_> = balances.0.keys().chain(caps.0.keys()).copied().collect();
+        let to_holding = |asset| Holding {
+            asset,
+            balance: balances.get(asset),
+            reserved: 0,
+            standing_cap: caps.get(asset),
+        };
+        assets.into_iter().map(to_holding).collect()
+    }
+
+    pub fn list_agreements(&self) -> Vec<Agreement> {
+        let agreements = self.account.agreements.iter();
+        agreements.map(|(&submitter, &limit)| Agreement { submitter, limit }).collect()
+    }
+
+    /// Returns the funding calls of the unsettled batches, oldest first.
+    pub fn list_calls(&self) -> Vec<CallState> {
+        let mut date = self.checkpoint.date;
+        let calls = self.frozen.iter().map(|batch| {
+            date = date.max(TradeDate::from_time_ms(batch.call.close_time_ms));
+            let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
+            CallState {
+                call: batch.call.clone(),
+                call_digest: batch.call_digest,
+                date,
+                gross_cash: batch.period.net.get_gross_debit(AssetId::CASH),
+                is_open: batch.is_open,
+                authorised_cash: open_authorisation
+                    .map(|item| item.cash_cap)
+                    .or(batch.authorised_cash),
+            }
+        });
+        calls.collect()
+    }
+
+    fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
+        let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
+        self.checkpoint.backlog.0.values().chain(frozen).chain([&self.collecting.trades])
+    }
+
+    pub fn count_pending(&self) -> u64 {
+        self.iter_tables().map(|table| table.pending_count() as u64).sum()
+    }
+
+    /// Returns the pending trades whose numbers are above `after`, in ascending order.
+    pub fn iter_pending(&self, after: TradeNumber) -> impl Iterator<Item = PendingTrade> {
+        self.iter_tables().flat_map(move |table| table.iter_pending(after))
+    }
+
+    pub fn find_pending(&self, number: TradeNumber) -> Option<PendingTrade> {
+        let table = self.get_table(number.batch_id())?;
+        Some(table.get_pending(table.find_pending(number, 0)?))
+    }
+
+    pub fn get_instructions(&self, number: TradeNumber) -> TradeInstructions {
+        self.account.instructions.get(&number).copied().unwrap_or_default()
+    }
+
+    /// Returns the trades of the frozen batch `batch_id` that only the counterparty submitted, and
+    /// that the member does not hold.
+    pub fn iter_unmatched(&self, batch_id: BatchId) -> impl Iterator<Item = TradeNumber> {
+        let batch = self.frozen.iter().find(move |batch| batch.call.batch_id == batch_id);
+        let numbers = batch.into_iter().flat_map(|batch| {
+            let retried = self.locate_trades(batch.call.retried.iter()).flatten();
+            retried
+                .filter(|location| !location.table.has_own_record(location.index))
+                .map(|location| location.number)
+                .chain(batch.period.trades.iter_without_own_record())
+        });
+        numbers.filter(|number| !self.get_instructions(*number).own.is_held)
+    }
+}

@@ -1,0 +1,107 @@
+//! What the tasks of one member node share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use kairn_client::Client;
+use kairn_protocol::{BatchId, Command, LogIndex, MemberId, Receipt};
+use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
+
+use crate::{
+    Books, MemberError, Observer,
+    archive::HeldCertificate,
+    disk::Disk,
+    metrics::Metrics,
+    outbox::{CommandRequest, Message, OutboxLog, RequestKey},
+};
+
+/// How far the books have come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    pub cursor: LogIndex,
+    pub checkpoint_cursor: LogIndex,
+    pub settled_batch: BatchId,
+    /// The newest certificate, which is ahead of `settled_batch` while a restarted node catches up.
+    pub held: HeldCertificate,
+}
+
+impl Progress {
+    pub fn new(books: &Books, held: Option<HeldCertificate>) -> Self {
+        let checkpoint = books.checkpoint();
+        let settled_batch = checkpoint.settled_batch;
+        let held = held.filter(|held| held.batch_id > settled_batch);
+        let digest = checkpoint.settled_digest;
+        Self {
+            cursor: books.cursor(),
+            checkpoint_cursor: checkpoint.cursor,
+            settled_batch,
+            held: held.unwrap_or(HeldCertificate { batch_id: settled_batch, digest }),
+        }
+    }
+}
+
+pub(crate) struct Context {
+    pub member: MemberId,
+    pub client: Client,
+    pub disk: Arc<Disk>,
+    pub outbox: Arc<OutboxLog>,
+    pub observer: Option<Arc<dyn Observer>>,
+    pub metrics: Metrics,
+    pub books: Arc<RwLock<Books>>,
+    pub progress: watch::Sender<Progress>,
+    /// The last batch whose statement is on disk.
+    pub archived_batch: watch::Sender<BatchId>,
+    /// The end of the log when the node started. The books are current once they have read it.
+    pub start_index: LogIndex,
+    /// Notified when a batch freezes or closes, or funding is switched on.
+    pub funding_changed: Notify,
+    pub messages: mpsc::UnboundedSender<Message>,
+    /// The highest sequence that the network has confirmed.
+    pub applied_sequence: AtomicU64,
+}
+
+impl Context {
+    pub fn note_applied_sequence(&self, sequence: u64) {
+        self.applied_sequence.fetch_max(sequence, Ordering::Relaxed);
+    }
+
+    pub fn send_message(&self, message: Message) -> Result<(), MemberError> {
+        self.messages.send(message).map_err(|_| MemberError::Stopped)
+    }
+
+    /// Sends `command` ahead of all queued trades, and waits for its final outcome.
+    pub async fn execute_command(
+        &self,
+        command: Command,
+        key: Option<RequestKey>,
+        is_durable: bool,
+    ) -> Result<Receipt, MemberError> {
+        let (reply, receiver) = oneshot::channel();
+        let request = CommandRequest { command, key, is_durable, reply };
+        self.send_message(Message::Command(Box::new(request)))?;
+        receiver.await.map_err(|_| MemberError::Stopped)?
+    }
+
+    /// Makes the effects of all earlier messages on the outbox durable.
+    pub async fn flush_outbox(&self) -> Result<(), MemberError> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_message(Message::Barrier(reply))?;
+        receiver.await.map_err(|_| MemberError::Stopped)?;
+        self.outbox.flush().await
+    }
+
+    /// Runs `read`, which may take long, without blocking the runtime.
+    pub async fn read_books<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Books) -> T + Send + 'static,
+    ) -> T {
+        let books = self.books.clone().read_owned().await;
+        self.disk.environment.run_blocking(move || read(&books)).await
+    }
+
+    pub async fn wait_for_progress(&self, is_reached: impl FnMut(&Progress) -> bool) {
+        self.progress.subscribe().wait_for(is_reached).await.expect("self holds the sender");
+    }
+}

@@ -1,0 +1,103 @@
+//! Checks that the cluster still has the history that the member holds, and finds past signers.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use kairn_client::{Client, ClientError};
+use kairn_protocol::{BatchId, Certificate, Identity};
+
+use crate::{
+    MemberError, Rollback,
+    context::{Context, Progress},
+    signers::SignerHistory,
+};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Retries for as long as the cluster is unavailable.
+pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, ClientError> {
+    loop {
+        match client.get_identity().await {
+            Err(error @ (ClientError::Unavailable { .. } | ClientError::InvalidResponse(_))) => {
+                tracing::warn!(%error, "waiting for the cluster");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Compares the linearizable `identity` with what the member held before it asked.
+pub(crate) fn check_identity(
+    identity: &Identity,
+    progress: &Progress,
+    applied_sequence: u64,
+) -> Result<(), Rollback> {
+    let (held, settled) = (progress.held.batch_id, identity.settled_batch);
+    if settled < held {
+        Err(Rollback::SettledBatch { held, settled })
+    } else if identity.log_index < progress.checkpoint_cursor {
+        Err(Rollback::LogIndex { held: progress.checkpoint_cursor, last: identity.log_index })
+    } else if identity.next_sequence <= applied_sequence {
+        Err(Rollback::Acknowledgement(applied_sequence))
+    } else {
+        Ok(())
+    }
+}
+
+async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certificate> {
+    let certificate = client.get_batch(batch_id).await.ok()??.certificate?;
+    (certificate.result.batch_id == batch_id).then_some(certificate)
+}
+
+pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberError> {
+    let progress = *context.progress.borrow();
+    let applied_sequence = context.applied_sequence.load(Ordering::Relaxed);
+    let identity = wait_for_identity(&context.client).await?;
+    check_identity(&identity, &progress, applied_sequence)?;
+    let held = progress.held;
+    if held.batch_id == BatchId(0)
+        || (identity.settled_batch, identity.settled_digest) == (held.batch_id, held.digest)
+    {
+        return Ok(());
+    }
+    // Only a majority's signatures prove a fork: one replica's digest may just be wrong.
+    let Some(certificate) = get_certificate(&context.client, held.batch_id).await else {
+        return Ok(());
+    };
+    match context.books.read().await.checkpoint().signers.verify(&certificate) {
+        Ok(digest) if digest != held.digest => Err(Rollback::Certificate(held.batch_id).into()),
+        _ => Ok(()),
+    }
+}
+
+/// A cluster that was restored from a backup may send nothing at all for the member's cursor, so
+/// the stream alone cannot reveal it.
+pub(crate) async fn monitor_continuity(context: &Context) -> Result<(), MemberError> {
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        check_continuity(context).await?;
+    }
+}
+
+/// Returns a certificate up to `last_batch` in which the signers of `history` name other signers.
+/// The binary search trusts no answer: the caller verifies the certificate that it ends at.
+pub(crate) async fn find_signer_change(
+    client: &Client,
+    history: &SignerHistory,
+    last_batch: BatchId,
+) -> Option<Certificate> {
+    let (mut low, mut high) = (history.last_change().0 + 1, last_batch.0);
+    let mut change = None;
+    while low <= high {
+        let middle = low + (high - low) / 2;
+        let certificate = get_certificate(client, BatchId(middle)).await?;
+        if certificate.result.next_signers == history.signers {
+            low = middle + 1;
+        } else {
+            high = middle - 1;
+            change = Some(certificate);
+        }
+    }
+    change
+}

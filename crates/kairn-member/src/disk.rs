@@ -1,0 +1,80 @@
+//! The data directory, which one node holds at a time.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kairn_platform::Environment;
+use kairn_storage::{Format, read_value, write_value};
+use parking_lot::RwLock;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::MemberError;
+
+/// A file that holds one value, with its path relative to the data directory.
+pub(crate) struct ValueFile {
+    pub path: PathBuf,
+    pub format: Format,
+}
+
+impl ValueFile {
+    pub fn new(path: impl Into<PathBuf>, magic: &[u8; 8]) -> Self {
+        Self { path: path.into(), format: Format { magic: *magic, version: 1 } }
+    }
+}
+
+pub(crate) struct Disk {
+    pub environment: Environment,
+    directory: PathBuf,
+    /// Each job holds the read lock, so that none outlives the directory lock.
+    directory_lock: RwLock<Option<Box<dyn Send + Sync>>>,
+}
+
+impl Disk {
+    pub async fn open(
+        environment: Environment,
+        directory: PathBuf,
+    ) -> Result<Arc<Self>, MemberError> {
+        let runner = environment.clone();
+        let open = move || {
+            environment.file_system.create_directory(&directory)?;
+            let directory_lock =
+                RwLock::new(Some(environment.file_system.lock_directory(&directory)?));
+            Ok(Arc::new(Self { environment, directory, directory_lock }))
+        };
+        runner.run_blocking(open).await
+    }
+
+    /// Runs a `job` that blocks on this directory. It fails after [`Self::close`].
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> Result<T, MemberError> + Send + 'static,
+    ) -> Result<T, MemberError> {
+        let disk = self.clone();
+        let guarded_job = move || match *disk.directory_lock.read() {
+            Some(_) => job(&disk),
+            None => Err(MemberError::Stopped),
+        };
+        self.environment.run_blocking(guarded_job).await
+    }
+
+    /// Waits for the running jobs, and releases the directory.
+    pub async fn close(self: &Arc<Self>) {
+        let disk = self.clone();
+        self.environment.run_blocking(move || *disk.directory_lock.write() = None).await;
+    }
+
+    pub fn resolve(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.directory.join(path)
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, file: &ValueFile) -> Result<Option<T>, MemberError> {
+        Ok(read_value(&self.environment, &self.resolve(&file.path), file.format)?)
+    }
+
+    /// Replaces `file`, atomically and durably.
+    pub fn write(&self, file: &ValueFile, value: &impl Serialize) -> Result<(), MemberError> {
+        Ok(write_value(&self.environment, &self.resolve(&file.path), file.format, value)?)
+    }
+}

@@ -1,0 +1,60 @@
+//! The errors of a member node.
+
+use std::sync::Arc;
+
+use kairn_client::ClientError;
+use kairn_protocol::{BatchId, LogIndex, Principal, Rejection};
+use kairn_storage::StorageError;
+
+use crate::BooksError;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum MemberError {
+    /// Final: the command changed nothing.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("the idempotency key was already used for another command")]
+    IdempotencyKeyReused,
+    #[error("the member node has stopped; the outcome of a waiting request is unknown")]
+    Stopped,
+    #[error("the key belongs to {0}, not to a member")]
+    NotMember(Principal),
+    #[error("data_directory holds the data of another member or network")]
+    ForeignDataDirectory,
+    #[error("cannot use data_directory: {0}")]
+    Storage(Arc<StorageError>),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(
+        "the cluster has gone back behind what this member holds: {0}. Keep data_directory as \
+         evidence, and contact the operator"
+    )]
+    RolledBack(#[from] Rollback),
+    #[error("every replica sent data that the books refuse, the last time because {0}")]
+    Unverifiable(BooksError),
+}
+
+/// Evidence that the cluster has lost something that it confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rollback {
+    #[error("the member holds the certificate of batch {held}, but the last settled is {settled}")]
+    SettledBatch { held: BatchId, settled: BatchId },
+    #[error("the member holds a certificate that contradicts that of batch {0}")]
+    Certificate(BatchId),
+    #[error("the member verified log index {held}, but the log ends at {last}")]
+    LogIndex { held: LogIndex, last: LogIndex },
+    #[error("the acknowledged command with sequence {0} is not in the log")]
+    Acknowledgement(u64),
+}
+
+impl From<StorageError> for MemberError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(Arc::new(error))
+    }
+}
+
+impl From<std::io::Error> for MemberError {
+    fn from(error: std::io::Error) -> Self {
+        StorageError::from(error).into()
+    }
+}

@@ -1,0 +1,41 @@
+//! The member node: one member's key, outbox, books, funding policy and back-office API.
+//!
+//! ```text
+//! submit_trades ──> queue ──> outbox (sign, store, resend) ──> replicas
+//!                               ^                                 │ the member's event stream
+//!          funder (policy) ─────┘ <── books (verify, fold) <──────┘
+//!                                       └──> archive (statements, checkpoints)
+//! ```
+//!
+//! The outbox, the books and the funder are separate tasks, so that verifying a large batch delays
+//! no acknowledgement, and no queue of trades delays an authorisation.
+
+mod archive;
+mod books;
+mod config;
+mod context;
+mod continuity;
+mod disk;
+mod error;
+mod follower;
+mod funding;
+mod metrics;
+mod node;
+mod observer;
+mod outbox;
+mod process;
+mod signers;
+
+pub use books::{
+    BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
+    PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
+};
+pub use config::{ApiConfig, MemberConfig, TlsConfig};
+pub use error::{MemberError, Rollback};
+pub use funding::{FundingDecision, FundingPolicy, FundingRule, MAX_POLICY_HOLDS};
+pub use node::{MemberNode, NodeConfig};
+pub use observer::Observer;
+pub use outbox::{
+    MAX_IDEMPOTENCY_KEYS, MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress,
+};
+pub use process::run_process;

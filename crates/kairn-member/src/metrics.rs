@@ -1,0 +1,33 @@
+//! The counters of one member node.
+
+use kairn_protocol::{TradeAck, TradeAcks};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub accepted_trades: Counter,
+    pub duplicate_trades: Counter,
+    pub rejected_trades: Counter,
+    pub authorised_batches: Counter,
+    pub refused_pages: Counter,
+    pub queued_trades: Gauge,
+    pub open_commands: Gauge,
+}
+
+impl Metrics {
+    pub fn count_acks(&self, acks: &TradeAcks) {
+        let accepted_count = (acks.row_count as usize).saturating_sub(acks.exceptions.len());
+        self.accepted_trades.inc_by(accepted_count as u64);
+        for (_, ack) in &acks.exceptions {
+            match ack {
+                TradeAck::Duplicate(_) => self.duplicate_trades.inc(),
+                _ => self.rejected_trades.inc(),
+            };
+        }
+    }
+
+    pub fn set_outbox_size(&self, queued_trade_count: usize, open_command_count: usize) {
+        self.queued_trades.set(queued_trade_count as i64);
+        self.open_commands.set(open_command_count as i64);
+    }
+}

@@ -1,0 +1,22 @@
+//! A hook through which a simulation or an embedding program follows a member node.
+
+use kairn_protocol::{AssetAmount, FundingCall, LogIndex, RecordedCommand, TradeAcks, TradeGroup};
+
+use crate::{BookedTrade, SettledBatch};
+
+/// Receives what a member sees. No method may block or call back into the node.
+///
+/// The methods with a `log_index` are called in stream order. After a restart or a rewind they
+/// repeat from the last checkpoint, and from the start of the stream on an empty disk.
+pub trait Observer: Send + Sync {
+    /// Called once per group and process, also for a group that was resent from the outbox.
+    fn on_trades_acknowledged(&self, _group: &TradeGroup, _acks: &TradeAcks) {}
+    fn on_trade_received(&self, _log_index: LogIndex, _trade: &BookedTrade) {}
+    /// Called for every recorded command, trade groups included.
+    fn on_command_recorded(&self, _log_index: LogIndex, _command: &RecordedCommand) {}
+    fn on_deposited(&self, _log_index: LogIndex, _amounts: &[AssetAmount]) {}
+    /// Called once the positions of `call` are known to equal the member's own net.
+    fn on_funding_called(&self, _log_index: LogIndex, _call: &FundingCall) {}
+    /// Called when a statement has passed every check: the member's instant of finality.
+    fn on_settled(&self, _log_index: LogIndex, _batch: &SettledBatch<'_>) {}
+}

@@ -1,0 +1,22 @@
+//! The outbox: signs commands, stores them, and sends them until each has a final outcome.
+//!
+//! A command applies at most once, because the outbox resends the same signed bytes. It signs a
+//! command under a new sequence only after the network has rejected the old one *and* the member's
+//! stream, read up to a later log index, does not record it.
+//!
+//! A trade group is sent while it is being stored. The acknowledgement already means that a
+//! majority of replicas has it on disk, and trade ids make a second submission harmless, so waiting
+//! for the local disk would add latency and no safety. Every other command of the back office is
+//! stored first: a withdrawal has no identity but its sequence.
+
+mod log;
+mod queue;
+mod requests;
+mod sender;
+
+pub(crate) use log::{OutboxLog, RecoveredOutbox};
+pub(crate) use queue::QueuedTrades;
+pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
+pub use requests::MAX_IDEMPOTENCY_KEYS;
+pub(crate) use requests::RequestKey;
+pub(crate) use sender::{CommandRequest, Message, Sender};

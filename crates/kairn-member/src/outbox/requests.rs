@@ -1,0 +1,54 @@
+//! The outcomes of recent commands, by idempotency key.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kairn_protocol::{Digest, Receipt, Rejection};
+use serde::{Deserialize, Serialize};
+
+/// The number of most recent idempotency keys that a node remembers.
+pub const MAX_IDEMPOTENCY_KEYS: usize = 100_000;
+
+/// The digests of an idempotency key, and of the request that first used it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RequestKey {
+    pub key: Digest,
+    pub request: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FinishedRequest {
+    pub key: RequestKey,
+    pub result: Result<Receipt, Rejection>,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestTable {
+    by_key: BTreeMap<Digest, FinishedRequest>,
+    oldest_first: VecDeque<Digest>,
+}
+
+impl RequestTable {
+    pub fn get(&self, key: &Digest) -> Option<&FinishedRequest> {
+        self.by_key.get(key)
+    }
+
+    pub fn insert(&mut self, request: FinishedRequest) {
+        let key = request.key.key;
+        if self.by_key.insert(key, request).is_none() {
+            self.oldest_first.push_back(key);
+        }
+        if self.oldest_first.len() > MAX_IDEMPOTENCY_KEYS
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.by_key.remove(&oldest);
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.oldest_first.len()
+    }
+
+    pub fn list(&self) -> Vec<FinishedRequest> {
+        self.oldest_first.iter().map(|key| self.by_key[key].clone()).collect()
+    }
+}

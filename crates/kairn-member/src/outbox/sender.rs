@@ -1,0 +1,430 @@
+//! The task that owns the member's sequence numbers and its unfinished commands.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{AbortHandle, Abortable, BoxFuture},
+    stream::FuturesUnordered,
+};
+use kairn_protocol::{
+    BatchId, Command, Identity, LogIndex, Outcome, Principal, Receipt, Rejection, SignedCommand,
+    TradeAcks,
+    limits::{MAX_GROUP_TRADES, SEQUENCE_WINDOW},
+};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    QueuedTrades, RecoveredOutbox,
+    log::{Record, StoredCommand},
+    queue::{GroupWaiters, TradeQueue},
+    requests::{FinishedRequest, RequestKey, RequestTable},
+};
+use crate::{
+    MemberError, Rollback, books::RecordedOutcome, context::Context, continuity::wait_for_identity,
+};
+
+/// The least time between two groups that are not full: messages cost more than trades.
+const GROUP_INTERVAL: Duration = Duration::from_millis(20);
+/// Trades use half of the sequence window, which leaves the rest to funding commands.
+const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
+
+type CommandReply = oneshot::Sender<Result<Receipt, MemberError>>;
+
+pub(crate) struct CommandRequest {
+    pub command: Command,
+    pub key: Option<RequestKey>,
+    /// False for the node's own commands, which it derives from its books again after a restart.
+    pub is_durable: bool,
+    pub reply: CommandReply,
+}
+
+pub(crate) enum Message {
+    Trades(QueuedTrades),
+    Command(Box<CommandRequest>),
+    /// The books have read the stream up to `cursor`.
+    Stream {
+        recorded: Vec<RecordedOutcome>,
+        cursor: LogIndex,
+        settled_batch: BatchId,
+    },
+    /// Answered once all earlier messages are handled.
+    Barrier(oneshot::Sender<()>),
+}
+
+enum Attempt {
+    /// Dropping the guard stops the client's resending.
+    Sending(#[expect(dead_code, reason = "held for its Drop")] AbortGuard),
+    /// Not being sent, so that a funding command can pass the end of the sequence window.
+    Displaced,
+    /// The sequence was rejected. Once the books have read this log index without finding the
+    /// command, it is known not to have applied.
+    AwaitingStream(LogIndex),
+}
+
+struct AbortGuard(AbortHandle);
+
+impl Drop for AbortGuard {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+struct OpenCommand {
+    stored: StoredCommand,
+    /// `None` for a command that is not durable.
+    record_index: Option<u64>,
+    attempt: Attempt,
+    group_waiters: GroupWaiters,
+    replies: Vec<CommandReply>,
+}
+
+/// A group with accepted trades, whose batch has not settled.
+struct AcknowledgedGroup {
+    batch_id: BatchId,
+    record_index: Option<u64>,
+    /// `None` after a restart.
+    outcome: Option<Outcome>,
+    is_in_stream: bool,
+}
+
+enum AttemptResult {
+    Final(Outcome),
+    SequenceRejected(Identity),
+}
+
+type AttemptFuture = BoxFuture<'static, (u64, Result<AttemptResult, MemberError>)>;
+
+pub(crate) struct Sender {
+    context: Arc<Context>,
+    queue: TradeQueue,
+    next_group_time: Instant,
+    next_sequence: u64,
+    cursor: LogIndex,
+    /// By sequence, like `acknowledged`.
+    open: BTreeMap<u64, OpenCommand>,
+    acknowledged: BTreeMap<u64, AcknowledgedGroup>,
+    requests: RequestTable,
+    attempts: FuturesUnordered<Abortable<AttemptFuture>>,
+    settled_batch: BatchId,
+}
+
+impl Sender {
+    pub fn new(context: Arc<Context>, recovered: RecoveredOutbox, next_sequence: u64) -> Self {
+        let mut sender = Self {
+            context,
+            queue: TradeQueue::default(),
+            next_group_time: Instant::now(),
+            next_sequence: next_sequence.max(recovered.highest_sequence + 1),
+            cursor: 0,
+            open: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            requests: recovered.requests,
+            attempts: FuturesUnordered::new(),
+            settled_batch: BatchId(0),
+        };
+        for command in recovered.commands.into_values() {
+            let sequence = command.stored.command.sequence;
+            let record_index = Some(command.record_index);
+            if let Some(batch_id) = command.batch_id {
+                let group = AcknowledgedGroup {
+                    batch_id,
+                    record_index,
+                    outcome: None,
+                    is_in_stream: false,
+                };
+                sender.acknowledged.insert(sequence, group);
+                sender.context.note_applied_sequence(sequence);
+            } else {
+                sender.open.insert(sequence, OpenCommand::new(command.stored, record_index));
+            }
+        }
+        sender
+    }
+
+    pub async fn run(
+        mut self,
+        mut messages: mpsc::UnboundedReceiver<Message>,
+    ) -> Result<(), MemberError> {
+        loop {
+            self.resume_displaced();
+            self.sign_groups();
+            self.context.metrics.set_outbox_size(self.queue.trade_count(), self.open.len());
+            let is_group_waiting = self.queue.trade_count() > 0 && self.has_room_for_group();
+            tokio::select! {
+                biased;
+                Some(attempt) = self.attempts.next() => {
+                    if let Ok((sequence, result)) = attempt {
+                        self.handle_attempt(sequence, result?);
+                    }
+                }
+                message = messages.recv() => match message {
+                    Some(message) => self.handle_message(message)?,
+                    None => return Ok(()),
+                },
+                () = sleep_until(self.next_group_time), if is_group_waiting => {}
+            }
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) -> Result<(), MemberError> {
+        match message {
+            Message::Trades(trades) => self.queue.push(trades),
+            Message::Command(request) => self.handle_request(*request),
+            Message::Stream { recorded, cursor, settled_batch } => {
+                recorded.into_iter().for_each(|recorded| self.handle_recorded(recorded));
+                self.cursor = cursor;
+                self.sign_rejected_again();
+                self.release_settled(settled_batch)?;
+            }
+            Message::Barrier(reply) => drop(reply.send(())),
+        }
+        Ok(())
+    }
+
+    fn has_room_for_group(&self) -> bool {
+        let oldest = self.open.first_key_value();
+        oldest.is_none_or(|(oldest, _)| self.next_sequence - oldest < TRADE_WINDOW)
+    }
+
+    fn sign_groups(&mut self) {
+        let now = Instant::now();
+        let is_due = now >= self.next_group_time;
+        while self.has_room_for_group() && (is_due || self.queue.trade_count() >= MAX_GROUP_TRADES)
+        {
+            let Some((group, group_waiters)) = self.queue.take_group() else { return };
+            self.open_command(&Command::SubmitTrades(group), None, true).group_waiters =
+                group_waiters;
+            self.next_group_time = now + GROUP_INTERVAL;
+        }
+    }
+
+    fn handle_request(&mut self, request: CommandRequest) {
+        let CommandRequest { command, key, is_durable, reply } = request;
+        if let Some(key) = key {
+            let finished = self.requests.get(&key.key);
+            let open = (self.open.values_mut())
+                .find(|open| open.stored.request_key.is_some_and(|other| other.key == key.key));
+            let first_use = finished.map(|finished| finished.key);
+            let first_use = first_use.or(open.as_ref().and_then(|open| open.stored.request_key));
+            if first_use.is_some_and(|first_use| first_use.request != key.request) {
+                return drop(reply.send(Err(MemberError::IdempotencyKeyReused)));
+            } else if let Some(finished) = finished {
+                return drop(reply.send(finished.result.clone().map_err(MemberError::from)));
+            } else if let Some(open) = open {
+                open.replies.retain(|reply| !reply.is_closed());
+                return open.replies.push(reply);
+            }
+        }
+        self.open_command(&command, key, is_durable).replies.push(reply);
+    }
+
+    fn sign_next(&mut self, command: &Command) -> SignedCommand {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let Context { client, member, .. } = &*self.context;
+        let signer = Principal::Member(*member);
+        SignedCommand::sign(client.network_id(), signer, sequence, command, client.key())
+    }
+
+    fn open_command(
+        &mut self,
+        command: &Command,
+        request_key: Option<RequestKey>,
+        is_durable: bool,
+    ) -> &mut OpenCommand {
+        let command = self.sign_next(command);
+        let stored = StoredCommand { id: command.sequence, request_key, command };
+        self.store_and_send(OpenCommand::new(stored, None), is_durable)
+    }
+
+    fn store_and_send(&mut self, mut open: OpenCommand, is_durable: bool) -> &mut OpenCommand {
+        let sequence = open.stored.command.sequence;
+        if is_durable {
+            open.record_index =
+                Some(self.context.outbox.append(Record::Signed(open.stored.clone())));
+        }
+        // The client does not send past the window of its oldest unanswered command, and a group
+        // can be refused for as long as the member does not fund.
+        let outside_window =
+            self.open.range_mut(..=sequence.saturating_sub(SEQUENCE_WINDOW as u64));
+        for (_, older) in outside_window.filter(|(_, older)| older.stored.command.is_trade_group())
+        {
+            if let Attempt::Sending(_) = older.attempt {
+                older.attempt = Attempt::Displaced;
+            }
+        }
+        open.send(&self.context, &self.attempts);
+        self.open.entry(sequence).insert_entry(open).into_mut()
+    }
+
+    /// Sends the displaced and recovered commands, unless that would hold back a later one.
+    fn resume_displaced(&mut self) {
+        if !self.open.values().any(|open| matches!(open.attempt, Attempt::Displaced)) {
+            return;
+        }
+        let mut newest_first = self.open.iter().rev();
+        let newest_command = newest_first.find(|(_, open)| {
+            !open.stored.command.is_trade_group() && matches!(open.attempt, Attempt::Sending(_))
+        });
+        let first_sequence = newest_command
+            .map_or(0, |(sequence, _)| (sequence + 1).saturating_sub(SEQUENCE_WINDOW as u64));
+        for (_, open) in self.open.range_mut(first_sequence..) {
+            if let Attempt::Displaced = open.attempt {
+                open.send(&self.context, &self.attempts);
+            }
+        }
+    }
+
+    fn handle_attempt(&mut self, sequence: u64, result: AttemptResult) {
+        match result {
+            AttemptResult::Final(outcome) => self.complete_command(sequence, outcome, false),
+            AttemptResult::SequenceRejected(identity) => {
+                self.next_sequence = self.next_sequence.max(identity.next_sequence);
+                if let Some(open) = self.open.get_mut(&sequence) {
+                    open.attempt = Attempt::AwaitingStream(identity.log_index);
+                }
+                self.sign_rejected_again();
+            }
+        }
+    }
+
+    fn handle_recorded(&mut self, recorded: RecordedOutcome) {
+        let RecordedOutcome { sequence, signature, outcome } = recorded;
+        if let Some(group) = self.acknowledged.get_mut(&sequence) {
+            group.is_in_stream |= match &group.outcome {
+                Some(acknowledged) => *acknowledged == outcome,
+                None => get_accepted_batch(&outcome) == Some(group.batch_id),
+            };
+        }
+        if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
+            self.complete_command(sequence, outcome, true);
+        }
+    }
+
+    fn sign_rejected_again(&mut self) {
+        let cursor = self.cursor;
+        let is_unapplied = |_: &u64, open: &mut OpenCommand| matches!(open.attempt, Attempt::AwaitingStream(log_index) if log_index <= cursor);
+        let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
+        for (_, mut open) in unapplied {
+            let command = open.stored.command.decode_command().expect("the node encoded it");
+            open.stored.command = self.sign_next(&command);
+            let is_durable = open.record_index.is_some();
+            self.store_and_send(open, is_durable);
+        }
+    }
+
+    fn complete_command(&mut self, sequence: u64, outcome: Outcome, is_in_stream: bool) {
+        let result = match &outcome {
+            Outcome::Applied(receipt) => Ok(receipt.clone()),
+            Outcome::Rejected(rejection) => Err(rejection.clone()),
+            Outcome::Refused(_) => return,
+        };
+        let Some(open) = self.open.remove(&sequence) else { return };
+        let OpenCommand { stored, record_index, group_waiters, replies, .. } = open;
+        let batch_id = get_accepted_batch(&outcome);
+        let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
+        request.iter().for_each(|request| self.requests.insert(request.clone()));
+        if record_index.is_some() {
+            self.context.outbox.append(Record::Completed { id: stored.id, batch_id, request });
+        }
+        self.context.note_applied_sequence(sequence);
+        if let Some(batch_id) = batch_id {
+            let group =
+                AcknowledgedGroup { batch_id, record_index, outcome: Some(outcome), is_in_stream };
+            self.acknowledged.insert(sequence, group);
+        }
+        match &result {
+            Ok(Receipt::Trades(acks)) => {
+                self.report_acks(&stored.command, acks);
+                group_waiters.complete(Ok(acks));
+            }
+            Err(rejection) => group_waiters.complete(Err(rejection.clone())),
+            Ok(_) => {}
+        }
+        for reply in replies {
+            drop(reply.send(result.clone().map_err(MemberError::from)));
+        }
+    }
+
+    fn report_acks(&self, command: &SignedCommand, acks: &TradeAcks) {
+        self.context.metrics.count_acks(acks);
+        if let Some(observer) = &self.context.observer
+            && let Ok(Command::SubmitTrades(group)) = command.decode_command()
+        {
+            observer.on_trades_acknowledged(&group, acks);
+        }
+    }
+
+    /// Drops the groups that a certified statement covers. A group that was acknowledged for such
+    /// a batch and is not in the verified stream has been lost.
+    fn release_settled(&mut self, settled_batch: BatchId) -> Result<(), MemberError> {
+        if std::mem::replace(&mut self.settled_batch, settled_batch) == settled_batch {
+            return Ok(());
+        }
+        let mut settled =
+            self.acknowledged.extract_if(.., |_, group| group.batch_id <= settled_batch);
+        if let Some((sequence, _)) = settled.find(|(_, group)| !group.is_in_stream) {
+            return Err(Rollback::Acknowledgement(sequence).into());
+        }
+        drop(settled);
+        let open = self.open.values().map(|open| open.record_index);
+        let acknowledged = self.acknowledged.values().map(|group| group.record_index);
+        self.context.outbox.purge(open.chain(acknowledged).flatten().min(), &self.requests);
+        Ok(())
+    }
+}
+
+fn get_accepted_batch(outcome: &Outcome) -> Option<BatchId> {
+    match outcome {
+        Outcome::Applied(Receipt::Trades(acks))
+            if acks.row_count as usize > acks.exceptions.len() =>
+        {
+            Some(acks.first_number.batch_id())
+        }
+        _ => None,
+    }
+}
+
+impl OpenCommand {
+    fn new(stored: StoredCommand, record_index: Option<u64>) -> Self {
+        let (group_waiters, replies) = Default::default();
+        Self { stored, record_index, attempt: Attempt::Displaced, group_waiters, replies }
+    }
+
+    fn send(
+        &mut self,
+        context: &Arc<Context>,
+        attempts: &FuturesUnordered<Abortable<AttemptFuture>>,
+    ) {
+        let command = self.stored.command.clone();
+        let sequence = command.sequence;
+        // A group that is signed again is stored first too, or a restart would sign it a third time.
+        let is_stored_first = self.record_index.is_some()
+            && (!command.is_trade_group() || sequence != self.stored.id);
+        let attempt = run_attempt(context.clone(), command, is_stored_first);
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        let attempt = attempt.map(move |result| (sequence, result)).boxed();
+        attempts.push(Abortable::new(attempt, registration));
+        self.attempt = Attempt::Sending(AbortGuard(abort_handle));
+    }
+}
+
+async fn run_attempt(
+    context: Arc<Context>,
+    command: SignedCommand,
+    is_stored_first: bool,
+) -> Result<AttemptResult, MemberError> {
+    if is_stored_first {
+        context.outbox.flush().await?;
+    }
+    match context.client.submit_without_timeout(command).await? {
+        Outcome::Rejected(rejection) if !Rejection::is_recorded(&rejection) => {
+            Ok(AttemptResult::SequenceRejected(wait_for_identity(&context.client).await?))
+        }
+        outcome => Ok(AttemptResult::Final(outcome)),
+    }
+}
