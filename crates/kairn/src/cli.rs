@@ -23,6 +23,16 @@ pub enum Command {
     Status(status::StatusArgs),
     /// Show a batch's phase, digests and counts
     Batch(batch::BatchArgs),
+    /// List the members or the instruments
+    Directory(directory::DirectoryArgs),
+    /// Issuer: credit cash or securities to members
+    Deposit(deposit::DepositArgs),
+    /// Operator: admit, list, suspend, schedule, and change parameters and replicas
+    Operator(operator::OperatorArgs),
+    /// Generate a key, and for a member also a recovery key and an admission request
+    Keygen(keygen::KeygenArgs),
+    /// Show, rotate or recover a key
+    Key(key::KeyArgs),
 }
 
 impl Command {
@@ -30,6 +40,11 @@ impl Command {
         match self {
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
+            Self::Directory(args) => directory::run(args, output),
+            Self::Deposit(args) => deposit::run(args, output),
+            Self::Operator(args) => operator::run(args, output),
+            Self::Keygen(args) => keygen::run(args, output),
+            Self::Key(args) => key::run(args, output),
         }
     }
 }

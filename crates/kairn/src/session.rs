@@ -94,8 +94,13 @@ impl SessionArgs {
 
     /// Returns a client for the chosen key, or that of `default_role`. Call it inside a runtime.
     pub fn create_client(&self, default_role: &str) -> anyhow::Result<Client> {
-        let network = self.network.load_network()?;
-        let key = load_key(&self.find_key_file(default_role)?)?;
+        // The network file is checked first, because its absence explains that of the key.
+        self.network.load_network()?;
+        self.create_client_for_key(&self.find_key_file(default_role)?)
+    }
+
+    pub fn create_client_for_key(&self, key_file: &Path) -> anyhow::Result<Client> {
+        let (network, key) = (self.network.load_network()?, load_key(key_file)?);
         Ok(Client::new_tls(&network, key).with_timeout(Duration::from_millis(self.timeout_ms)))
     }
 }

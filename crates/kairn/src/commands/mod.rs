@@ -1,4 +1,9 @@
 //! One module per command group. Each has a clap `Args` type and a `run` function.
 
 pub mod batch;
+pub mod deposit;
+pub mod directory;
+pub mod key;
+pub mod keygen;
+pub mod operator;
 pub mod status;

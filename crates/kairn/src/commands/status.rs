@@ -23,26 +23,30 @@ pub struct StatusArgs {
 }
 
 #[derive(Serialize)]
-struct NetworkStatus {
+pub struct NetworkStatus {
     network_id: NetworkId,
     /// Whether a majority of the replicas serves.
     is_available: bool,
-    replicas: Vec<ReplicaEntry>,
+    pub replicas: Vec<ReplicaEntry>,
 }
 
 #[derive(Serialize)]
-struct ReplicaEntry {
-    id: ReplicaId,
+pub struct ReplicaEntry {
+    pub id: ReplicaId,
     address: String,
     status: Option<ReplicaStatus>,
     error: Option<String>,
 }
 
+impl ReplicaEntry {
+    pub fn is_serving(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.is_serving)
+    }
+}
+
 pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
-    let status = crate::block_on(async {
-        let timeout = REPLICA_TIMEOUT.min(Duration::from_millis(args.session.timeout_ms));
-        collect_status(&args.session.create_client("operator")?.with_timeout(timeout)).await
-    })?;
+    let status =
+        crate::block_on(async { collect_status(&args.session.create_client("operator")?).await })?;
     output.print(&status, || format_status(&status))?;
     if !status.is_available {
         bail!("no majority of the {} replicas is serving", status.replicas.len());
@@ -50,7 +54,8 @@ pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
+pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
+    let client = &client.with_timeout(REPLICA_TIMEOUT);
     // This updates the replica set. Without a majority, that of the network file is shown.
     match client.get_directory(u32::MAX, u32::MAX).await {
         Ok(_) | Err(ClientError::Unavailable { .. }) => {}
@@ -65,7 +70,7 @@ async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         ReplicaEntry { id: replica.id, address: replica.address, status: result.ok(), error }
     }))
     .await;
-    let serving = replicas.iter().flat_map(|it| &it.status).filter(|status| status.is_serving);
+    let serving = replicas.iter().filter(|replica| replica.is_serving());
     let is_available = serving.count() > replicas.len() / 2;
     Ok(NetworkStatus { network_id: client.network_id(), is_available, replicas })
 }

@@ -1,0 +1,70 @@
+//! `kairn keygen`: a new principal's keys. It does not use the network.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use kairn_api::{Validate, generate_key_file, save_toml};
+use kairn_protocol::{MemberAdmission, is_valid_bic};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::output::{Output, format_fields};
+
+#[derive(Debug, clap::Args)]
+pub struct KeygenArgs {
+    /// The directory in which to create key.pem
+    directory: PathBuf,
+    /// For a member: also create recovery-key.pem, and admission.toml for the operator
+    #[arg(long)]
+    bic: Option<String>,
+}
+
+/// The contents of `admission.toml`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct AdmissionRequest(pub MemberAdmission);
+
+impl Validate for AdmissionRequest {
+    fn validate(&self) -> Result<(), String> {
+        check_bic(&self.0.bic)
+    }
+}
+
+fn check_bic(bic: &str) -> Result<(), String> {
+    let error = || format!("{bic:?} is not a BIC of 8 or 11 upper-case characters (ISO 9362)");
+    is_valid_bic(bic).then_some(()).ok_or_else(error)
+}
+
+pub fn run(args: KeygenArgs, output: Output) -> anyhow::Result<()> {
+    let [key_file, recovery_key_file, admission_file] =
+        ["key.pem", "recovery-key.pem", "admission.toml"].map(|name| args.directory.join(name));
+    let Some(bic) = args.bic else {
+        let public_key = generate_key_file(&key_file)?.public_key();
+        let result = json!({ "key_file": key_file, "public_key": public_key });
+        return output.print(&result, || {
+            let key_file = key_file.display().to_string();
+            format_fields([("private key", key_file), ("public key", public_key.to_string())])
+        });
+    };
+
+    check_bic(&bic).map_err(anyhow::Error::msg)?;
+    for path in [&key_file, &recovery_key_file, &admission_file] {
+        ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
+    }
+    let key = generate_key_file(&key_file)?.public_key();
+    let recovery_key = generate_key_file(&recovery_key_file)?.public_key();
+    save_toml(&admission_file, &AdmissionRequest(MemberAdmission { bic, key, recovery_key }))?;
+    let result = json!({
+        "key_file": key_file,
+        "recovery_key_file": recovery_key_file,
+        "admission_file": admission_file,
+        "public_key": key,
+    });
+    output.print(&result, || {
+        format_fields([
+            ("signing key", key_file.display().to_string()),
+            ("recovery key", format!("{} (move it offline)", recovery_key_file.display())),
+            ("admission", format!("{} (send it to the operator)", admission_file.display())),
+        ])
+    })
+}

@@ -1,0 +1,107 @@
+//! `kairn operator`: the association's commands.
+
+mod admission;
+mod genesis;
+mod replicas;
+mod rules;
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use kairn_client::Client;
+use kairn_protocol::{Command, Principal, PublicKey};
+
+use crate::{output::Output, session::SessionArgs};
+
+#[derive(Debug, clap::Args)]
+pub struct OperatorArgs {
+    #[command(subcommand)]
+    command: OperatorCommand,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum OperatorCommand {
+    /// Write the network.toml of a new network, from the public keys of its founders
+    CreateNetwork(genesis::CreateNetworkArgs),
+    #[command(flatten)]
+    Online(OnlineCommand),
+}
+
+/// The commands that need a running network.
+#[derive(Debug, clap::Subcommand)]
+enum OnlineCommand {
+    /// Admit members, from the admission.toml files that `kairn keygen --bic` wrote
+    AdmitMember {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
+    /// Admit a depository, and print its issuer id
+    AdmitIssuer { public_key: PublicKey },
+    /// Admit an auditor, who can read everything and write nothing
+    AdmitAuditor { public_key: PublicKey },
+    /// List instruments. Those that are already listed for the issuer are skipped
+    ListInstruments(admission::ListInstrumentsArgs),
+    /// Reject a member's new trades, and keep its pending ones out of the batches
+    Suspend { bic: String },
+    /// End a member's suspension
+    Reinstate { bic: String },
+    /// Show the network's parameters, or change those that are given
+    Parameters(rules::ParametersArgs),
+    /// Start or move the batch schedule. No batch closes before the first such command
+    Schedule(rules::ScheduleArgs),
+    /// Apply newer settlement rules from a future batch, once every replica supports them
+    ActivateRules(rules::ActivateRulesArgs),
+    /// Add a replica, or change the address of one with the same id and key
+    AddReplica(replicas::AddReplicaArgs),
+    /// Remove a replica, and revoke its key
+    RemoveReplica(replicas::RemoveReplicaArgs),
+    /// Remove a replica, and add one with a new id and key
+    ReplaceReplica(replicas::ReplaceReplicaArgs),
+    /// Write a network.toml with the current replicas
+    ExportNetwork { file: PathBuf },
+}
+
+pub fn run(args: OperatorArgs, output: Output) -> anyhow::Result<()> {
+    match args.command {
+        OperatorCommand::CreateNetwork(args) => genesis::create_network(args, output),
+        OperatorCommand::Online(command) => {
+            crate::block_on(run_online(command, &args.session, output))
+        }
+    }
+}
+
+async fn run_online(
+    command: OnlineCommand,
+    session: &SessionArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    use OnlineCommand::*;
+    let client: &Client = &session.create_client("operator")?;
+    let principal = client.get_principal().await?;
+    let is_read = matches!(&command, ExportNetwork { .. } | Parameters(_));
+    ensure!(
+        is_read || principal == Principal::Operator,
+        "this command needs the operator's key, and the key is that of {principal}"
+    );
+    match command {
+        AdmitMember { files } => admission::admit_members(client, &files, output).await,
+        AdmitIssuer { public_key: key } => {
+            admission::admit_key(client, "issuer", Command::AdmitIssuer { key }, output).await
+        }
+        AdmitAuditor { public_key: key } => {
+            admission::admit_key(client, "auditor", Command::AdmitAuditor { key }, output).await
+        }
+        ListInstruments(args) => admission::list_instruments(client, args, output).await,
+        Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
+        Reinstate { bic } => admission::set_suspended(client, &bic, false, output).await,
+        Parameters(args) => rules::update_parameters(client, args, output).await,
+        Schedule(args) => rules::set_schedule(client, args, output).await,
+        ActivateRules(args) => rules::activate_rules(client, args, output).await,
+        AddReplica(args) => replicas::add_replica(client, args, output).await,
+        RemoveReplica(args) => replicas::remove_replica(client, args, output).await,
+        ReplaceReplica(args) => replicas::replace_replica(client, args, output).await,
+        ExportNetwork { file } => replicas::export_network(client, session, &file, output).await,
+    }
+}

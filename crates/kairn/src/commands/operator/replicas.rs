@@ -1,0 +1,160 @@
+//! Changes of the replica set.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use kairn_api::{NetworkConfig, validate_address};
+use kairn_client::Client;
+use kairn_protocol::{Command, PublicKey, ReplicaId, ReplicaInfo};
+use serde_json::json;
+
+use crate::{
+    commands::status::collect_status,
+    output::{Output, format_table},
+    session::SessionArgs,
+};
+
+#[derive(Debug, clap::Args)]
+pub struct AddReplicaArgs {
+    /// The new replica's id. The id of a removed replica cannot be used again
+    #[arg(long)]
+    id: u64,
+    /// The new replica's public key, as `kairn keygen` printed it
+    #[arg(long)]
+    public_key: PublicKey,
+    /// Where the other nodes reach it
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    address: String,
+    #[command(flatten)]
+    guard: MajorityGuard,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RemoveReplicaArgs {
+    id: u64,
+    #[command(flatten)]
+    guard: MajorityGuard,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ReplaceReplicaArgs {
+    /// The replica to remove
+    old_id: u64,
+    #[command(flatten)]
+    new: AddReplicaArgs,
+}
+
+#[derive(Debug, clap::Args)]
+struct MajorityGuard {
+    /// Proceed even if the replicas that serve now would be no majority afterwards, which stops
+    /// settlement until more of them serve
+    #[arg(long)]
+    force: bool,
+}
+
+fn parse_address(text: &str) -> Result<String, String> {
+    validate_address(text).map(|()| text.to_owned())
+}
+
+impl AddReplicaArgs {
+    fn to_replica_info(&self) -> ReplicaInfo {
+        ReplicaInfo { id: ReplicaId(self.id), key: self.public_key, address: self.address.clone() }
+    }
+}
+
+impl MajorityGuard {
+    async fn check_change(
+        &self,
+        client: &Client,
+        removed: Option<ReplicaId>,
+        added: Option<ReplicaId>,
+    ) -> anyhow::Result<()> {
+        let mut replicas = collect_status(client).await?.replicas;
+        replicas.retain(|replica| Some(replica.id) != removed);
+        let is_growing = added.is_some_and(|id| replicas.iter().all(|replica| replica.id != id));
+        let replica_count = replicas.len() + usize::from(is_growing);
+        let serving_count = replicas.iter().filter(|replica| replica.is_serving()).count();
+        ensure!(
+            self.force || serving_count > replica_count / 2,
+            "only {serving_count} of the resulting {replica_count} replicas serve now, which is no \
+             majority; repair a replica first, or pass --force"
+        );
+        Ok(())
+    }
+}
+
+pub async fn add_replica(
+    client: &Client,
+    args: AddReplicaArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    args.guard.check_change(client, None, Some(ReplicaId(args.id))).await?;
+    client.execute(&Command::AddReplica(args.to_replica_info())).await?;
+    print_replicas(client, output).await
+}
+
+pub async fn remove_replica(
+    client: &Client,
+    args: RemoveReplicaArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let replica = ReplicaId(args.id);
+    args.guard.check_change(client, Some(replica), None).await?;
+    client.execute(&Command::RemoveReplica { replica }).await?;
+    print_replicas(client, output).await
+}
+
+/// The removal goes first: the other order would count two absent replicas against the majority.
+pub async fn replace_replica(
+    client: &Client,
+    ReplaceReplicaArgs { old_id, new: args }: ReplaceReplicaArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (old, new) = (ReplicaId(old_id), args.to_replica_info());
+    args.guard.check_change(client, Some(old), Some(new.id)).await?;
+    for replica in client.list_replicas() {
+        ensure!(
+            replica.id != new.id && replica.key != new.key,
+            "--id and --public-key must be new, but replica {} has one of them",
+            replica.id
+        );
+    }
+    client.execute(&Command::RemoveReplica { replica: old }).await?;
+    let result = client.execute(&Command::AddReplica(new)).await;
+    result.with_context(|| format!("replica {old} was removed; finish with `add-replica`"))?;
+    print_replicas(client, output).await
+}
+
+async fn fetch_replicas(client: &Client) -> anyhow::Result<Vec<ReplicaInfo>> {
+    client.get_directory(u32::MAX, u32::MAX).await?;
+    Ok(client.list_replicas())
+}
+
+async fn print_replicas(client: &Client, output: Output) -> anyhow::Result<()> {
+    let replicas = fetch_replicas(client).await.context("the change was applied")?;
+    output.print(&replicas, || {
+        let rows =
+            replicas.iter().map(|it| [it.id.to_string(), it.address.clone(), it.key.to_string()]);
+        format_table([">replica", "address", "key"], rows)
+            + "\nDistribute the file that `kairn operator export-network FILE` writes."
+    })
+}
+
+pub async fn export_network(
+    client: &Client,
+    session: &SessionArgs,
+    file: &Path,
+    output: Output,
+) -> anyhow::Result<()> {
+    let genesis = session.network.load_network()?.genesis;
+    ensure!(
+        !file.exists() || NetworkConfig::load(file).is_ok_and(|old| old.genesis == genesis),
+        "{} exists, and is not a network.toml of this network",
+        file.display()
+    );
+    let network = NetworkConfig { genesis, replicas: fetch_replicas(client).await? };
+    network.save(file)?;
+    output.print(&json!({ "network_file": file, "replicas": network.replicas }), || {
+        format!("wrote {} with {} replicas", file.display(), network.replicas.len())
+    })
+}
