@@ -9,6 +9,10 @@ use serde::Deserialize;
 /// The issuer of every instrument of a scenario: the first one that the operator admits.
 pub const DEPOSITORY: IssuerId = IssuerId(1);
 
+/// A run settles every batch up to its last row, so a Unix time must not pass as a `time_ms`.
+pub(crate) const MAX_SCENARIO_DAYS: u16 = 3650;
+const MAX_FUNDING_TIMEOUT_MS: u64 = 3_600_000;
+
 /// The contents of `scenario.toml`. Other keys are ignored, because the format may gain keys.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default)]
@@ -105,7 +109,13 @@ impl Scenario {
     pub fn build_parameters(&self, is_readmission_enabled: bool) -> Parameters {
         let Settings { batch_interval_ms, funding_timeout_ms, .. } = self.settings;
         let defaults = Parameters::default();
-        Parameters { batch_interval_ms, funding_timeout_ms, is_readmission_enabled, ..defaults }
+        Parameters {
+            batch_interval_ms,
+            funding_timeout_ms: funding_timeout_ms.clamp(1, MAX_FUNDING_TIMEOUT_MS),
+            is_readmission_enabled,
+            max_clock_step_ms: defaults.max_clock_step_ms.max(batch_interval_ms),
+            ..defaults
+        }
     }
 
     /// Returns the operator's commands that list every instrument under [`DEPOSITORY`]. They must

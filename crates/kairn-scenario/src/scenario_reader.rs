@@ -3,17 +3,14 @@
 use std::{collections::HashSet, path::Path};
 
 use kairn_protocol::{
-    AssetAmount, AssetId, Deposit, MemberId, is_valid_bic, is_valid_isin,
+    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, is_valid_bic, is_valid_isin,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
 };
 
 use crate::{
     Action, InputError, Row, Scenario, ScenarioEvent, ScenarioMember, Settings, Table,
-    name_index::NameIndex,
+    name_index::NameIndex, scenario::MAX_SCENARIO_DAYS,
 };
-
-/// The latest `time_ms`. A run settles every batch up to it, so a Unix time must not pass as one.
-const MAX_TIME_MS: u64 = 3_650 * kairn_protocol::DAY_MS;
 
 impl Scenario {
     /// Loads the scenario in `directory`. A [`crate::TradeReader`] streams its trades.
@@ -50,8 +47,8 @@ fn read_settings(path: &Path) -> Result<Settings, InputError> {
         let cause = format!("currency {:?} is not three upper-case letters", settings.currency);
         return Err(build_error(text.find("currency"), &cause));
     }
-    if settings.batch_interval_ms == 0 {
-        let cause = "batch_interval_ms must be at least 1";
+    if !(1..=DAY_MS).contains(&settings.batch_interval_ms) {
+        let cause = "batch_interval_ms must be from 1 to 86400000";
         return Err(build_error(text.find("batch_interval_ms"), cause));
     }
     Ok(settings)
@@ -133,7 +130,7 @@ pub(crate) fn read_time_ms(row: Row, previous_time_ms: &mut u64) -> Result<u64, 
             format!("is below the previous row's {previous_time_ms}; rows must be in time order");
         return Err(row.build_field_error(0, predicate));
     }
-    if time_ms > MAX_TIME_MS {
+    if time_ms > u64::from(MAX_SCENARIO_DAYS) * DAY_MS {
         let predicate = "is more than ten years; count from the start of the scenario";
         return Err(row.build_field_error(0, predicate));
     }

@@ -11,7 +11,7 @@ use kairn_protocol::{
 
 use super::{
     OutputError, TableWriter, TradeTotals, account_events::AccountEventWriter,
-    outcomes::OutcomeWriter,
+    outcomes::OutcomeWriter, prepare_output_directory,
 };
 use crate::Scenario;
 
@@ -65,6 +65,7 @@ pub struct ResultCollector {
 
 impl ResultCollector {
     pub fn create(output_directory: &Path, scenario: &Scenario) -> Result<Self, OutputError> {
+        prepare_output_directory(output_directory)?;
         let create_table = |name, header| TableWriter::create(output_directory, name, header);
         let opening_balance_count = scenario.opening_balances.len();
         Ok(Self {

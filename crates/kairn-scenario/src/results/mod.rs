@@ -6,7 +6,7 @@ mod collector;
 mod outcomes;
 mod writer;
 
-use std::path::Path;
+use std::{io, path::Path};
 
 pub use acks::AckWriter;
 pub use collector::{CollectError, ResultCollector};
@@ -15,6 +15,22 @@ pub use outcomes::TradeTotals;
 use serde::Serialize;
 pub use writer::OutputError;
 use writer::TableWriter;
+
+const REPORT_FILE: &str = "report.json";
+
+/// Refuses a directory that holds a scenario, whose `balances.csv` a run would overwrite. Removes
+/// an earlier run's report, so that a run that fails does not appear complete.
+fn prepare_output_directory(output_directory: &Path) -> Result<(), OutputError> {
+    if output_directory.join("scenario.toml").exists() {
+        let source = io::Error::other("it holds a scenario; choose another output directory");
+        return Err(OutputError { path: output_directory.into(), source });
+    }
+    let path = output_directory.join(REPORT_FILE);
+    if path.exists() {
+        std::fs::remove_file(&path).map_err(|source| OutputError { path, source })?;
+    }
+    Ok(())
+}
 
 /// Writes `replica_digests.csv`: what each replica returned for each batch.
 pub fn write_replica_digests(
@@ -34,7 +50,7 @@ pub fn write_replica_digests(
 
 /// Writes `report.json`.
 pub fn write_report(output_directory: &Path, report: &impl Serialize) -> Result<(), OutputError> {
-    let path = output_directory.join("report.json");
+    let path = output_directory.join(REPORT_FILE);
     let write_file = || {
         std::fs::create_dir_all(output_directory)?;
         std::fs::write(&path, serde_json::to_string_pretty(report)? + "\n")

@@ -13,7 +13,7 @@ const FLUSH_BYTES: usize = 256 * 1024;
 
 /// A result file that cannot be written.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot write {}: {source}", path.display())]
+#[error("cannot write {}", path.display())]
 pub struct OutputError {
     pub path: PathBuf,
     pub source: io::Error,

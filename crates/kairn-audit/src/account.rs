@@ -1,0 +1,62 @@
+//! One member's balances and standing caps, and the netting of its trades.
+
+use hashbrown::HashMap;
+use kairn_protocol::{AssetId, Digest, MemberId, Position, Trade};
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Holding {
+    pub(crate) balance: u64,
+    /// Neither drawn nor reserved.
+    pub(crate) standing_cap: u64,
+}
+
+pub(crate) struct Account {
+    pub(crate) holdings: HashMap<AssetId, Holding>,
+    pub(crate) movements_digest: Digest,
+}
+
+impl Account {
+    pub(crate) fn new() -> Self {
+        Self { holdings: HashMap::new(), movements_digest: Digest::ZERO }
+    }
+
+    #[inline]
+    pub(crate) fn get_holding(&self, asset: AssetId) -> Holding {
+        self.holdings.get(&asset).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub(crate) fn get_holding_mut(&mut self, asset: AssetId) -> &mut Holding {
+        self.holdings.entry(asset).or_default()
+    }
+}
+
+/// Sums signed amounts per asset. Returns the non-zero sums, in ascending order of asset.
+pub(crate) fn sum_by_asset(amounts: impl Iterator<Item = (AssetId, i128)>) -> Vec<Position> {
+    let mut sums = HashMap::<AssetId, i128>::new();
+    amounts.for_each(|(asset, amount)| *sums.entry(asset).or_default() += amount);
+    let non_zero = sums.into_iter().filter(|(_, net)| *net != 0);
+    let mut positions: Vec<_> = non_zero.map(|(asset, net)| Position { asset, net }).collect();
+    positions.sort_unstable_by_key(|position| position.asset);
+    positions
+}
+
+/// Returns `member`'s net positions in `trades`, to all of which it is a party.
+pub(crate) fn net_trades<'a>(
+    member: MemberId,
+    trades: impl Iterator<Item = &'a Trade>,
+) -> Vec<Position> {
+    sum_by_asset(trades.flat_map(|trade| {
+        let sign = if trade.buyer == member { 1 } else { -1 };
+        [
+            (trade.instrument, sign * i128::from(trade.quantity)),
+            (AssetId::CASH, -sign * i128::from(trade.amount)),
+        ]
+    }))
+}
+
+/// Returns the debits among `positions`.
+pub(crate) fn iter_debits(positions: &[Position]) -> impl Iterator<Item = (AssetId, u128)> {
+    let debits = positions.iter().filter(|position| position.net < 0);
+    debits.map(|position| (position.asset, position.net.unsigned_abs()))
+}

@@ -1,0 +1,170 @@
+//! Splits one chunk of history into the inputs of the ledger and the events that they must explain.
+//!
+//! The inputs are the recorded commands and the control events. Replaying one consumes the events
+//! that it should have caused, so a chunk is valid only if nothing is missing and nothing remains.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kairn_protocol::{
+    BatchId, BatchReport, Command, Digest, Event, EventFrame, LogIndex, NetworkId, RecordedCommand,
+    StreamId, TradeId, TradeKey, decode, decode_sequence, encode_into,
+};
+
+use crate::{
+    ViolationKind,
+    violation::{Check, require},
+    workers::Workers,
+};
+
+pub(crate) struct Input {
+    pub(crate) log_index: LogIndex,
+    pub(crate) index_in_entry: u32,
+    pub(crate) stream: StreamId,
+    pub(crate) kind: InputKind,
+}
+
+pub(crate) enum InputKind {
+    Command(Box<DecodedCommand>),
+    Freeze { batch_id: BatchId, time_ms: u64 },
+    CloseFunding { batch_id: BatchId },
+    Settle(Box<BatchReport>),
+}
+
+pub(crate) struct DecodedCommand {
+    pub(crate) recorded: RecordedCommand,
+    /// What the signature signs.
+    pub(crate) digest: Digest,
+    /// Absent if the payload is malformed, which is valid only for a rejected command.
+    pub(crate) command: Option<Command>,
+    /// For a trade group, the key of each row; arbitrary where the trade id is invalid.
+    pub(crate) trade_keys: Vec<TradeKey>,
+}
+
+/// An encoded event, or `None` for an event that is itself an [`Input`].
+type Frame<'a> = (LogIndex, Option<&'a [u8]>);
+
+/// The events of a chunk that have not been explained yet.
+pub(crate) struct Streams<'a> {
+    /// By stream id.
+    frames: Vec<VecDeque<Frame<'a>>>,
+    /// The index of the entry being replayed.
+    log_index: LogIndex,
+    scratch: Vec<u8>,
+}
+
+/// Returns the inputs in log order, and all streams.
+pub(crate) fn split_chunk<'a>(
+    pages: impl Iterator<Item = (StreamId, &'a [u8])>,
+    network_id: NetworkId,
+    workers: &Workers,
+) -> Check<(Vec<Input>, Streams<'a>)> {
+    let mut pages_by_stream = BTreeMap::<StreamId, Vec<&[u8]>>::new();
+    for (stream, frames) in pages {
+        let is_valid = stream.to_index() <= kairn_protocol::limits::MAX_MEMBERS;
+        require(is_valid, ViolationKind::UnexpectedEvent(stream))?;
+        pages_by_stream.entry(stream).or_default().push(frames);
+    }
+    let split_streams = workers.try_map_items(&pages_by_stream, |(stream, pages)| {
+        split_stream(*stream, pages, network_id)
+    })?;
+    let mut streams = Streams { frames: Vec::new(), log_index: 0, scratch: Vec::new() };
+    let mut inputs = Vec::new();
+    for (stream, (stream_inputs, frames)) in pages_by_stream.keys().zip(split_streams) {
+        streams.frames.resize_with(stream.to_index(), VecDeque::new);
+        streams.frames.push(frames);
+        inputs.extend(stream_inputs);
+    }
+    inputs.sort_by_key(|input| (input.log_index, input.index_in_entry));
+    Ok((inputs, streams))
+}
+
+fn split_stream<'a>(
+    stream: StreamId,
+    pages: &[&'a [u8]],
+    network_id: NetworkId,
+) -> Check<(Vec<Input>, VecDeque<Frame<'a>>)> {
+    let (mut inputs, mut frames) = (Vec::<Input>::new(), VecDeque::new());
+    for frame in pages.iter().flat_map(|page| decode_sequence::<EventFrame>(page)) {
+        let EventFrame { log_index, event } = frame?;
+        let (index_in_entry, kind) = match (decode(event)?, stream) {
+            (Event::CommandRecorded(recorded), _) => {
+                (recorded.index_in_entry, InputKind::Command(decode_command(*recorded, network_id)))
+            }
+            (Event::BatchFrozen { batch_id, time_ms }, StreamId::NETWORK) => {
+                (0, InputKind::Freeze { batch_id, time_ms })
+            }
+            (Event::FundingClosed { batch_id }, StreamId::NETWORK) => {
+                (0, InputKind::CloseFunding { batch_id })
+            }
+            (Event::BatchSettled(report), StreamId::NETWORK) => (0, InputKind::Settle(report)),
+            _ => {
+                frames.push_back((log_index, Some(event)));
+                continue;
+            }
+        };
+        let previous = inputs.last().map(|input| (input.log_index, input.index_in_entry));
+        require(previous < Some((log_index, index_in_entry)), ViolationKind::OutOfOrder)?;
+        frames.push_back((log_index, None));
+        inputs.push(Input { log_index, index_in_entry, stream, kind });
+    }
+    Ok((inputs, frames))
+}
+
+fn decode_command(recorded: RecordedCommand, network_id: NetworkId) -> Box<DecodedCommand> {
+    let command = recorded.command.decode_command().ok();
+    let mut trade_keys = Vec::new();
+    if let Some(Command::SubmitTrades(group)) = &command {
+        trade_keys.extend(group.iter_rows().map_while(Result::ok).map(|row| {
+            let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
+            trade_id.map_or(TradeKey(0), |trade_id| trade_id.compute_key())
+        }));
+    }
+    let digest = recorded.command.compute_digest(network_id);
+    Box::new(DecodedCommand { recorded, digest, command, trade_keys })
+}
+
+impl<'a> Streams<'a> {
+    /// Starts to replay `input`, which must be the next event of its stream.
+    pub(crate) fn consume_input(&mut self, input: &Input) -> Check {
+        self.log_index = input.log_index;
+        let frame = self.frames[input.stream.to_index()].pop_front();
+        require(
+            frame == Some((input.log_index, None)),
+            ViolationKind::UnexpectedEvent(input.stream),
+        )
+    }
+
+    /// Consumes the next event of `stream`, which the current entry must have caused.
+    #[inline]
+    pub(crate) fn take_event(&mut self, stream: StreamId, name: &'static str) -> Check<&'a [u8]> {
+        match self.frames.get_mut(stream.to_index()).and_then(VecDeque::pop_front) {
+            Some((log_index, Some(event))) if log_index == self.log_index => Ok(event),
+            _ => Err(ViolationKind::MissingEvent { stream, event: name }),
+        }
+    }
+
+    /// Like [`Self::take_event`], but the event must equal `expected`.
+    #[inline]
+    pub(crate) fn expect_event(
+        &mut self,
+        stream: StreamId,
+        name: &'static str,
+        expected: &Event,
+    ) -> Check {
+        self.scratch.clear();
+        encode_into(expected, &mut self.scratch);
+        let is_equal = self.take_event(stream, name)? == self.scratch;
+        require(is_equal, ViolationKind::MissingEvent { stream, event: name })
+    }
+
+    /// Returns the last event of `stream`, which for a called member is the chunk's statement.
+    pub(crate) fn peek_last_event(&self, stream: StreamId) -> Option<&'a [u8]> {
+        self.frames.get(stream.to_index())?.back()?.1
+    }
+
+    pub(crate) fn check_all_consumed(&self) -> Check {
+        let remaining = self.frames.iter().position(|frames| !frames.is_empty());
+        remaining
+            .map_or(Ok(()), |index| Err(ViolationKind::UnexpectedEvent(StreamId(index as u32))))
+    }
+}

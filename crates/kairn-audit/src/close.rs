@@ -1,0 +1,285 @@
+//! Checks the outcome of a batch at `CloseFunding`, and applies it at `Settle`.
+//!
+//! Statements are published at `Settle`, but describe the state at `CloseFunding`. Both entries are
+//! in one chunk, so the check reads ahead.
+
+use kairn_protocol::{
+    AgreementBacklog, AssetId, BatchId, BatchReport, Event, MemberId, RollReason,
+    StatementTransfer, TradeNumber, compute_backlog_digest, compute_positions_digest,
+};
+
+use crate::{
+    Auditor, BatchSummary, TradeStep, ViolationKind,
+    chunk::Streams,
+    freeze::iter_member_ids,
+    pending::{FrozenBatch, PendingTrade},
+    statement::{MemberOutcome, StatementContext},
+    violation::{Check, find_mismatch, require},
+};
+
+/// A batch between `CloseFunding` and `Settle`. Its debits are reserved.
+pub(crate) struct ClosedBatch {
+    batch: FrozenBatch,
+    /// By member id.
+    outcomes: Vec<MemberOutcome>,
+    /// For each trade of `batch` that rolls, the reasons by party index.
+    roll_reasons: Vec<Option<[RollReason; 2]>>,
+    /// Rolled trades that both parties cancelled, and that end with this batch.
+    cancelled: Vec<PendingTrade>,
+}
+
+impl ClosedBatch {
+    pub(crate) fn get_reserved(&self, member: MemberId, asset: AssetId) -> u128 {
+        let net = self.outcomes.get(member.to_index()).map_or(&[][..], |outcome| &outcome.net);
+        let index = net.binary_search_by_key(&asset, |position| position.asset);
+        index.map_or(0, |index| net[index].net.min(0).unsigned_abs())
+    }
+
+    pub(crate) fn find_rolled_trade(&self, number: TradeNumber) -> Option<&PendingTrade> {
+        let index = self.batch.find_trade_index(number)?;
+        self.roll_reasons[index].map(|_| &self.batch.trades[index])
+    }
+}
+
+impl Auditor {
+    pub(crate) fn replay_close_funding(
+        &mut self,
+        batch_id: BatchId,
+        report: &BatchReport,
+        streams: &mut Streams,
+    ) -> Check {
+        let is_in_order = batch_id == self.chain.batch_id.next() && self.closed.is_none();
+        let batch = self.pending.frozen.pop_front().filter(|_| is_in_order);
+        let batch = batch.ok_or(ViolationKind::WrongPhase { step: "CloseFunding", batch_id })?;
+        let member_count = batch.calls.len();
+        for member in iter_member_ids(member_count) {
+            streams.expect_event(
+                member.into(),
+                "FundingClosed",
+                &Event::FundingClosed { batch_id },
+            )?;
+        }
+
+        let certificate = &report.certificate;
+        let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
+        let positions_digest = compute_positions_digest(&call_digests);
+        find_mismatch(&[
+            ("positions_digest", certificate.result.positions_digest == positions_digest),
+            ("next_signers", certificate.result.next_signers == self.directory.list_replica_keys()),
+        ])
+        .map_err(ViolationKind::WrongReport)?;
+
+        let cancelled = self.take_cancelled_trades();
+        let outcomes = self.workers.try_map_items(iter_member_ids(member_count), |member| {
+            let (call, account) =
+                (&batch.calls[member.to_index()], &self.accounts[member.to_index()]);
+            StatementContext {
+                member,
+                batch: &batch,
+                call,
+                account,
+                cancelled: &cancelled,
+                certificate,
+            }
+            .check_statement(streams.peek_last_event(member.into()))
+        })?;
+        let roll_reasons = self.check_rolled_trades(&batch, &outcomes)?;
+        self.workers.try_map_items(iter_member_ids(member_count), |member| {
+            check_transfers_match(member, &outcomes)
+        })?;
+        for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
+            for draw in &outcome.standing_draws {
+                account.get_holding_mut(draw.asset).standing_cap -= draw.amount;
+            }
+        }
+        self.closed = Some(ClosedBatch { batch, outcomes, roll_reasons, cancelled });
+        Ok(())
+    }
+
+    pub(crate) fn replay_settle(
+        &mut self,
+        report: &BatchReport,
+        streams: &mut Streams,
+    ) -> Check<BatchSummary> {
+        let batch_id = report.certificate.result.batch_id;
+        let closed =
+            self.closed.take().ok_or(ViolationKind::WrongPhase { step: "Settle", batch_id })?;
+        for member in iter_member_ids(closed.outcomes.len()) {
+            streams.take_event(member.into(), "Settled")?;
+        }
+        self.workers.map_items(
+            self.accounts.iter_mut().zip(&closed.outcomes),
+            |(account, outcome)| {
+                for position in &outcome.net {
+                    let balance = &mut account.get_holding_mut(position.asset).balance;
+                    *balance = (i128::from(*balance) + position.net) as u64;
+                }
+            },
+        );
+        self.trace_outcomes(&closed, report);
+        let summary = self.retire_trades(&closed, report);
+        self.check_report(&closed, report)?;
+        Ok(summary)
+    }
+
+    fn take_cancelled_trades(&mut self) -> Vec<PendingTrade> {
+        let cancelled = self.pending.instructions.iter().filter(|(_, it)| it.is_cancelled());
+        cancelled.filter_map(|(number, _)| self.pending.rolled.remove(number)).collect()
+    }
+
+    /// Checks that both parties were told the same outcome of each trade, and that it was allowed.
+    fn check_rolled_trades(
+        &self,
+        batch: &FrozenBatch,
+        outcomes: &[MemberOutcome],
+    ) -> Check<Vec<Option<[RollReason; 2]>>> {
+        let mut stated = vec![[None; 2]; batch.trades.len()];
+        for (member, outcome) in iter_member_ids(outcomes.len()).zip(outcomes) {
+            for (index, reason) in &outcome.rolled {
+                let party_index = usize::from(batch.trades[*index as usize].trade.seller == member);
+                stated[*index as usize][party_index] = Some(*reason);
+            }
+        }
+        let mut is_roll_justified = outcomes.iter().any(|outcome| !outcome.was_covered);
+        let mut roll_reasons = Vec::with_capacity(stated.len());
+        for (PendingTrade { trade, .. }, [for_buyer, for_seller]) in batch.trades.iter().zip(stated)
+        {
+            let is_agreed = for_buyer.is_some() == for_seller.is_some();
+            require(is_agreed, ViolationKind::PartiesDisagree(trade.number))?;
+            let reasons = for_buyer.zip(for_seller).map(<[RollReason; 2]>::from);
+            let withholding = self.pending.find_withholding(trade, &self.directory);
+            let is_allowed = match withholding {
+                Some(_) => reasons == withholding,
+                None => reasons.iter().flatten().all(|reason| is_shortage(*reason)),
+            };
+            require(is_allowed, ViolationKind::WrongWithholding(trade.number))?;
+            is_roll_justified |= withholding.is_some();
+            roll_reasons.push(reasons);
+        }
+        match roll_reasons.iter().position(Option::is_some) {
+            Some(index) if !is_roll_justified => {
+                Err(ViolationKind::UnjustifiedRoll(batch.trades[index].trade.number))
+            }
+            _ => Ok(roll_reasons),
+        }
+    }
+
+    /// Moves each trade of the batch to the rolled trades, or forgets it.
+    fn retire_trades(&mut self, closed: &ClosedBatch, report: &BatchReport) -> BatchSummary {
+        let mut summary = BatchSummary::new(report.clone());
+        let outcomes = closed.batch.trades.iter().zip(&closed.roll_reasons);
+        for (index, (pending, roll_reasons)) in outcomes.enumerate() {
+            let (is_new, is_settled) =
+                (index >= closed.batch.retried_count, roll_reasons.is_none());
+            if is_new {
+                summary.count_new_trade(pending.trade.amount, is_settled);
+            }
+            if is_settled {
+                self.forget_trade(pending, !is_new);
+                continue;
+            }
+            self.pending.rolled.insert(pending.trade.number, *pending);
+            if is_new {
+                let (trade_count, value) = self.backlog.entry(pending.get_agreement()).or_default();
+                *trade_count += 1;
+                *value += u128::from(pending.trade.amount);
+            }
+        }
+        closed.cancelled.iter().for_each(|pending| self.forget_trade(pending, true));
+        self.backlog.retain(|_, (trade_count, _)| *trade_count > 0);
+        self.summary.cancelled += closed.cancelled.len() as u64;
+        self.summary.first_batch_settled += summary.new_settled_count;
+        summary
+    }
+
+    #[inline]
+    fn forget_trade(&mut self, pending: &PendingTrade, is_in_backlog: bool) {
+        let (agreement, amount) = (pending.get_agreement(), u128::from(pending.trade.amount));
+        self.summary.settled += 1;
+        self.intake.get_agreement_mut(agreement).used_value -= amount;
+        self.pending.instructions.remove(&pending.trade.number);
+        if is_in_backlog && let Some((trade_count, value)) = self.backlog.get_mut(&agreement) {
+            *trade_count -= 1;
+            *value -= amount;
+        }
+    }
+
+    fn check_report(&self, closed: &ClosedBatch, report: &BatchReport) -> Check {
+        let ClosedBatch { batch, outcomes, roll_reasons, cancelled } = closed;
+        let BatchReport { certificate, counts, .. } = report;
+        let backlog: Vec<_> = (self.backlog.iter())
+            .map(|(&(submitter, counterparty), &(trade_count, value))| AgreementBacklog {
+                submitter,
+                counterparty,
+                trade_count,
+                value,
+            })
+            .collect();
+        let amounts = batch.trades.iter().map(|pending| u128::from(pending.trade.amount));
+        let settled = amounts.clone().zip(roll_reasons).filter(|(_, reasons)| reasons.is_none());
+        let rolled_count = roll_reasons.iter().flatten().count();
+        let transfer_count = outcomes.iter().map(|it| it.transfers.len()).sum::<usize>() / 2;
+        let backlog_count: u64 = backlog.iter().map(|agreement| agreement.trade_count).sum();
+        find_mismatch(&[
+            (
+                "backlog_digest",
+                certificate.result.backlog_digest == compute_backlog_digest(&backlog),
+            ),
+            ("trade_count", counts.trade_count == batch.trades.len() as u64),
+            ("retried_count", counts.retried_count == batch.retried_count as u64),
+            ("settled_count", counts.settled_count == (batch.trades.len() - rolled_count) as u64),
+            ("rolled_count", counts.rolled_count == rolled_count as u64),
+            ("cancelled_count", counts.cancelled_count == cancelled.len() as u64),
+            ("transfer_count", counts.transfer_count == transfer_count as u64),
+            ("backlog_count", counts.backlog_count == backlog_count),
+            ("value", counts.value == amounts.sum::<u128>()),
+            ("settled_value", counts.settled_value == settled.map(|(it, _)| it).sum::<u128>()),
+        ])
+        .map_err(ViolationKind::WrongReport)
+    }
+
+    fn trace_outcomes(&mut self, closed: &ClosedBatch, report: &BatchReport) {
+        let (log_index, batch_id) = (self.log_position.0, closed.batch.batch_id);
+        let build_settled = |is_cancelled| TradeStep::Settled {
+            is_cancelled,
+            settlement_digest: report.certificate.result.compute_digest(),
+            certificate: Box::new(report.certificate.clone()),
+        };
+        self.trace.record_batch(log_index, &closed.batch, |index| {
+            match closed.roll_reasons[index] {
+                Some([buyer_reason, seller_reason]) => {
+                    TradeStep::Rolled { batch_id, buyer_reason, seller_reason }
+                }
+                None => build_settled(false),
+            }
+        });
+        for pending in &closed.cancelled {
+            if self.trace.is_traced_number(pending.trade.number) {
+                self.trace.record_step(log_index, build_settled(true));
+            }
+        }
+    }
+}
+
+fn is_shortage(reason: RollReason) -> bool {
+    use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
+    matches!(reason, OwnCash | OwnSecurities | CounterpartyCash | CounterpartySecurities)
+}
+
+/// Checks that each of `member`'s transfers is in its counterparty's statement, with the opposite
+/// sign. This conserves the supply of every asset.
+fn check_transfers_match(member: MemberId, outcomes: &[MemberOutcome]) -> Check {
+    let get_key = |transfer: &StatementTransfer| (transfer.asset, transfer.counterparty);
+    let mut previous_key = None;
+    for transfer in &outcomes[member.to_index()].transfers {
+        let opposite = outcomes.get(transfer.counterparty.to_index()).and_then(|outcome| {
+            let index = outcome.transfers.binary_search_by_key(&(transfer.asset, member), get_key);
+            Some(outcome.transfers[index.ok()?].amount)
+        });
+        let is_matched = transfer.amount != 0
+            && opposite.is_some_and(|amount| amount.checked_neg() == Some(transfer.amount))
+            && previous_key.replace(get_key(transfer)) != Some(get_key(transfer));
+        require(is_matched, ViolationKind::UnmatchedTransfer { member, asset: transfer.asset })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! Who and what exists: keys, members, instruments and parameters, as the operator set them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kairn_protocol::{
+    AssetId, Genesis, IssuerId, MemberId, Parameters, Principal, PublicKey, ReplicaKey,
+    limits::SEQUENCE_WINDOW,
+};
+
+pub(crate) struct Directory {
+    pub(crate) parameters: Parameters,
+    pub(crate) keys: BTreeMap<Principal, PublicKey>,
+    /// By member id.
+    pub(crate) bics: Vec<String>,
+    /// The name and issuer of each asset, by asset id.
+    pub(crate) assets: Vec<(String, IssuerId)>,
+    pub(crate) issuer_count: u16,
+    pub(crate) auditor_count: u16,
+    pub(crate) suspended_members: BTreeSet<MemberId>,
+    sequences: BTreeMap<Principal, UsedSequences>,
+}
+
+#[derive(Default)]
+struct UsedSequences {
+    /// No sequence up to this one may be used any more.
+    floor: u64,
+    highest: BTreeSet<u64>,
+}
+
+impl Directory {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
+        let replicas = genesis.replicas.iter().map(|it| (Principal::Replica(it.id), it.key));
+        let founders = [
+            (Principal::Operator, genesis.operator_key),
+            (Principal::Issuer(IssuerId::CENTRAL_BANK), genesis.central_bank_key),
+        ];
+        Self {
+            parameters: genesis.parameters.clone(),
+            keys: replicas.chain(founders).collect(),
+            bics: Vec::new(),
+            assets: vec![(genesis.currency.clone(), IssuerId::CENTRAL_BANK)],
+            issuer_count: 1,
+            auditor_count: 0,
+            suspended_members: BTreeSet::new(),
+            sequences: BTreeMap::new(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn has_member(&self, member: MemberId) -> bool {
+        member.to_index() < self.bics.len()
+    }
+
+    #[inline]
+    pub(crate) fn has_asset(&self, asset: AssetId) -> bool {
+        asset.to_index() < self.assets.len()
+    }
+
+    #[inline]
+    pub(crate) fn is_any_suspended(&self, members: [MemberId; 2]) -> bool {
+        members.iter().any(|member| self.suspended_members.contains(member))
+    }
+
+    pub(crate) fn list_replica_keys(&self) -> Vec<ReplicaKey> {
+        let to_replica_key = |(principal, key): (&Principal, &PublicKey)| match principal {
+            Principal::Replica(id) => Some(ReplicaKey { id: *id, key: *key }),
+            _ => None,
+        };
+        self.keys.iter().filter_map(to_replica_key).collect()
+    }
+
+    /// Returns whether `sequence` was still free.
+    pub(crate) fn consume_sequence(&mut self, signer: Principal, sequence: u64) -> bool {
+        let used = self.sequences.entry(signer).or_default();
+        let is_free = sequence > used.floor && used.highest.insert(sequence);
+        if used.highest.len() > SEQUENCE_WINDOW {
+            used.floor = used.highest.pop_first().expect("the set is not empty");
+        }
+        is_free
+    }
+}

@@ -1,0 +1,125 @@
+//! Recomputes the trades and net positions of a frozen batch.
+
+use hashbrown::HashMap;
+use kairn_protocol::{
+    BatchId, Event, FundingCall, MemberId, Trade, TradeNumberSet, compute_call_digest, decode,
+    limits::MAX_BATCHES_IN_FLIGHT,
+};
+
+use crate::{
+    Auditor, TradeStep, ViolationKind,
+    account::net_trades,
+    chunk::Streams,
+    pending::{FrozenBatch, MemberCall, PendingTrade, get_parties},
+    violation::{Check, find_mismatch, require},
+};
+
+/// Returns the ids from 0, in order.
+pub(crate) fn iter_member_ids(member_count: usize) -> impl Iterator<Item = MemberId> {
+    (0..member_count as u16).map(MemberId)
+}
+
+impl Auditor {
+    pub(crate) fn replay_freeze(
+        &mut self,
+        batch_id: BatchId,
+        time_ms: u64,
+        streams: &mut Streams,
+    ) -> Check {
+        let is_in_order = batch_id == self.pending.collecting_batch
+            && batch_id.0 < self.chain.batch_id.0 + MAX_BATCHES_IN_FLIGHT;
+        require(is_in_order, ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
+        self.intake.advance_clock(time_ms, &self.directory.parameters);
+
+        let events = iter_member_ids(self.accounts.len())
+            .map(|member| Ok((member, streams.take_event(member.into(), "FundingCalled")?)))
+            .collect::<Check<Vec<_>>>()?;
+        let calls = self.workers.try_map_items(events, |(member, event)| match decode(event)? {
+            Event::FundingCalled(call) => Ok(call),
+            _ => Err(ViolationKind::MissingEvent { stream: member.into(), event: "FundingCalled" }),
+        })?;
+        let mut trades = self.take_retried_trades(&calls)?;
+        let retried_count = trades.len();
+        trades.append(&mut self.pending.collecting);
+        self.pending.collecting_batch = batch_id.next();
+
+        let mut trade_indexes = vec![Vec::new(); calls.len()];
+        for (index, pending) in (0..).zip(&trades) {
+            for party in get_parties(&pending.trade) {
+                trade_indexes[party.to_index()].push(index);
+            }
+        }
+        let mut batch = FrozenBatch { batch_id, trades, retried_count, calls: Vec::new() };
+        let jobs = iter_member_ids(calls.len()).zip(calls).zip(trade_indexes);
+        batch.calls = self.workers.try_map_items(jobs, |((member, call), trade_indexes)| {
+            check_call(&batch, member, *call, trade_indexes)
+        })?;
+        self.trace.record_batch(self.log_position.0, &batch, |_| TradeStep::Frozen { batch_id });
+        self.pending.frozen.push_back(batch);
+        Ok(())
+    }
+
+    /// Moves the trades that `calls` retry out of the rolled trades.
+    ///
+    /// The ledger chooses the slice of a backlog that exceeds `max_retry_trades`. A smaller backlog
+    /// must rejoin whole.
+    fn take_retried_trades(&mut self, calls: &[Box<FundingCall>]) -> Check<Vec<PendingTrade>> {
+        let mut numbers: Vec<_> = calls.iter().flat_map(|call| call.retried.iter()).collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        let rolled = &mut self.pending.rolled;
+        let retried = (numbers.into_iter())
+            .map(|number| rolled.remove(&number).ok_or(ViolationKind::InvalidRetry(number)))
+            .collect::<Check<Vec<_>>>()?;
+
+        let room =
+            (self.directory.parameters.max_retry_trades as usize).saturating_sub(retried.len());
+        let omitted_count = (self.pending.rolled.values())
+            .filter(|it| self.pending.find_withholding(&it.trade, &self.directory).is_none())
+            .take(room + 1)
+            .count();
+        require(
+            !(1..=room).contains(&omitted_count),
+            ViolationKind::MissingRetries(omitted_count),
+        )?;
+        Ok(retried)
+    }
+}
+
+fn check_call(
+    batch: &FrozenBatch,
+    member: MemberId,
+    call: FundingCall,
+    trade_indexes: Vec<u32>,
+) -> Check<MemberCall> {
+    let trades: Vec<Trade> =
+        trade_indexes.iter().map(|index| batch.trades[*index as usize].trade).collect();
+    let numbers = trades.iter().map(|trade| trade.number);
+    let retried: TradeNumberSet = numbers.take_while(|it| it.batch_id() < batch.batch_id).collect();
+    let positions = net_trades(member, trades.iter());
+    find_mismatch(&[
+        ("batch_id", call.batch_id == batch.batch_id),
+        ("retried", call.retried == retried),
+        ("positions", call.positions == positions),
+        ("worst_case_cash", call.worst_case_cash == sum_debit_edges(member, &trades)),
+    ])
+    .map_err(|field| ViolationKind::WrongFundingCall { member, field })?;
+    Ok(MemberCall {
+        trade_indexes,
+        retried,
+        digest: compute_call_digest(batch.batch_id, member, &positions),
+        positions,
+        close_time_ms: call.close_time_ms,
+        authorisation: None,
+    })
+}
+
+fn sum_debit_edges(member: MemberId, trades: &[Trade]) -> u128 {
+    let mut debits = HashMap::<MemberId, i128>::new();
+    for trade in trades {
+        let sign = if trade.buyer == member { 1 } else { -1 };
+        *debits.entry(trade.to_terms(member).counterparty).or_default() +=
+            sign * i128::from(trade.amount);
+    }
+    debits.into_values().map(|debit| debit.max(0).unsigned_abs()).sum()
+}

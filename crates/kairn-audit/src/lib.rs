@@ -1,0 +1,24 @@
+//! Recomputes a network's history from its signed commands, and checks every promise.
+//!
+//! The [`Auditor`] is a second implementation of the ledger's rules, written for clarity. It shares
+//! only the types of `kairn-protocol` with the replicas, so a defect in their netting or ledger
+//! cannot hide itself. It does not choose which trades settle: it takes that choice from the
+//! certified statements, and verifies that it was allowed and was carried out exactly.
+
+mod account;
+mod auditor;
+mod chunk;
+mod close;
+mod commands;
+mod directory;
+mod freeze;
+mod intake;
+mod pending;
+mod statement;
+mod trace;
+mod violation;
+mod workers;
+
+pub use auditor::*;
+pub use trace::*;
+pub use violation::*;

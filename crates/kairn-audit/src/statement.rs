@@ -1,0 +1,133 @@
+//! Checks one member's certified statement against its trades, account and authorisations.
+
+use kairn_protocol::{
+    AssetAmount, AssetId, BatchAuthorisation, Certificate, Event, MemberId, Position, RollReason,
+    StatementTransfer, TradeNumberSet, decode,
+};
+
+use crate::{
+    ViolationKind,
+    account::{Account, iter_debits, net_trades, sum_by_asset},
+    pending::{FrozenBatch, MemberCall, PendingTrade, get_parties},
+    violation::{Check, find_mismatch, require},
+};
+
+/// What a batch does to one member.
+pub(crate) struct MemberOutcome {
+    /// The member's rolled trades, as indexes into the batch, with the reasons that it was given.
+    pub(crate) rolled: Vec<(u32, RollReason)>,
+    /// The net of the member's settled trades.
+    pub(crate) net: Vec<Position>,
+    /// In ascending order of asset and counterparty.
+    pub(crate) transfers: Vec<StatementTransfer>,
+    pub(crate) standing_draws: Vec<AssetAmount>,
+    /// Whether the member could have paid its frozen debits.
+    pub(crate) was_covered: bool,
+}
+
+/// The state at `CloseFunding` that a member's statement must follow from.
+pub(crate) struct StatementContext<'a> {
+    pub(crate) member: MemberId,
+    pub(crate) batch: &'a FrozenBatch,
+    pub(crate) call: &'a MemberCall,
+    pub(crate) account: &'a Account,
+    pub(crate) cancelled: &'a [PendingTrade],
+    pub(crate) certificate: &'a Certificate,
+}
+
+impl StatementContext<'_> {
+    pub(crate) fn check_statement(&self, encoded_event: Option<&[u8]>) -> Check<MemberOutcome> {
+        let Self { member, batch, call, account, .. } = *self;
+        let Some(Event::Settled(certified)) = encoded_event.map(decode).transpose()? else {
+            return Err(ViolationKind::MissingEvent { stream: member.into(), event: "Settled" });
+        };
+        let statement = certified.open_statement(member)?;
+
+        let rolled = self.resolve_rolled_trades(&statement.rolled)?;
+        let net = if rolled.is_empty() {
+            call.positions.clone()
+        } else {
+            let mut rolled = rolled.iter().peekable();
+            let settled = (call.trade_indexes.iter()).filter(|index| {
+                rolled.next_if(|(rolled_index, _)| rolled_index == *index).is_none()
+            });
+            net_trades(member, settled.map(|index| &batch.trades[*index as usize].trade))
+        };
+        let mut transfers = statement.transfers;
+        transfers.sort_unstable_by_key(|transfer| (transfer.asset, transfer.counterparty));
+        let transferred = sum_by_asset(transfers.iter().map(|it| (it.asset, it.amount.into())));
+        require(transferred == net, ViolationKind::WrongTransfers(member))?;
+
+        let mut standing_draws = Vec::new();
+        for (asset, debit) in iter_debits(&net) {
+            let amount = self.compute_standing_draw(asset, debit)?;
+            standing_draws.extend((amount > 0).then_some(AssetAmount { asset, amount }));
+        }
+        let balances = net.iter().map(|position| {
+            (position.asset, i128::from(account.get_holding(position.asset).balance) + position.net)
+        });
+        let stated_balances = statement.balances.iter().map(|it| (it.asset, i128::from(it.amount)));
+        let cancelled = self.cancelled.iter().map(|pending| &pending.trade);
+        let cancelled = cancelled.filter(|trade| get_parties(trade).contains(&member));
+        find_mismatch(&[
+            ("certificate", certified.certificate == *self.certificate),
+            ("close_time_ms", self.certificate.result.close_time_ms == call.close_time_ms),
+            ("call_digest", statement.call_digest == call.digest),
+            ("retried", statement.retried == call.retried),
+            ("balances", stated_balances.eq(balances)),
+            ("standing_draws", statement.standing_draws == standing_draws),
+            ("cancelled", statement.cancelled.iter().eq(cancelled.map(|trade| trade.number))),
+            ("movements_digest", statement.movements_digest == account.movements_digest),
+        ])
+        .map_err(|field| ViolationKind::WrongStatement { member, field })?;
+
+        let was_covered = rolled.is_empty()
+            || iter_debits(&call.positions)
+                .all(|(asset, debit)| self.compute_standing_draw(asset, debit).is_ok());
+        Ok(MemberOutcome { rolled, net, transfers, standing_draws, was_covered })
+    }
+
+    /// Each listed trade must be the member's, in this batch, and listed once.
+    fn resolve_rolled_trades(
+        &self,
+        sets: &[(RollReason, TradeNumberSet)],
+    ) -> Check<Vec<(u32, RollReason)>> {
+        let mut listed: Vec<_> = sets
+            .iter()
+            .flat_map(|(reason, set)| set.iter().map(|number| (number, *reason)))
+            .collect();
+        listed.sort();
+        let mut indexes = self.call.trade_indexes.iter().copied();
+        let resolve_trade = |(number, reason)| {
+            let index =
+                indexes.find(|index| self.batch.trades[*index as usize].trade.number == number);
+            let violation = ViolationKind::WrongStatement { member: self.member, field: "rolled" };
+            Ok((index.ok_or(violation)?, reason))
+        };
+        listed.into_iter().map(resolve_trade).collect()
+    }
+
+    /// Returns the part of `debit` that the batch authorisation leaves to the standing cap.
+    fn compute_standing_draw(&self, asset: AssetId, debit: u128) -> Check<u64> {
+        let (member, holding) = (self.member, self.account.get_holding(asset));
+        let available = holding.balance.into();
+        require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })?;
+        let batch_cap = self.call.authorisation.as_ref().map_or(0, |it| get_batch_cap(it, asset));
+        let authorised = u128::from(batch_cap) + u128::from(holding.standing_cap);
+        require(
+            debit <= authorised,
+            ViolationKind::UnauthorisedDebit { member, asset, debit, authorised },
+        )?;
+        Ok((debit as u64).saturating_sub(batch_cap))
+    }
+}
+
+fn get_batch_cap(authorisation: &BatchAuthorisation, asset: AssetId) -> u64 {
+    let caps = &authorisation.delivery_caps;
+    match caps.binary_search_by_key(&asset, |cap| cap.asset) {
+        _ if asset == AssetId::CASH => authorisation.cash_cap,
+        Ok(index) => caps[index].amount,
+        // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
+        Err(_) => u64::MAX,
+    }
+}

@@ -1,0 +1,131 @@
+//! The history of one trade id, collected while the audit passes over it.
+
+use kairn_protocol::{
+    BatchId, Certificate, Digest, Instruction, LogIndex, PublicKey, RollReason, Signature,
+    TradeAck, TradeDate, TradeId, TradeNumber,
+};
+use serde::Serialize;
+
+use crate::{
+    Auditor,
+    chunk::DecodedCommand,
+    pending::{FrozenBatch, PendingTrade},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TraceEntry {
+    pub log_index: LogIndex,
+    #[serde(flatten)]
+    pub step: TradeStep,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "step", rename_all = "snake_case")]
+pub enum TradeStep {
+    Submitted(Box<Submission>),
+    /// `member` is a BIC.
+    Instructed {
+        member: String,
+        instruction: Instruction,
+    },
+    Frozen {
+        batch_id: BatchId,
+    },
+    Rolled {
+        batch_id: BatchId,
+        buyer_reason: RollReason,
+        seller_reason: RollReason,
+    },
+    /// A cancelled trade settles together with its linked opposite trade, with no movement.
+    Settled {
+        is_cancelled: bool,
+        settlement_digest: Digest,
+        certificate: Box<Certificate>,
+    },
+}
+
+/// One row of a signed trade group. Members are BICs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Submission {
+    pub trade_date: String,
+    pub submitter: String,
+    pub buyer: String,
+    pub seller: String,
+    pub isin: String,
+    pub quantity: u64,
+    pub amount: u64,
+    pub ack: TradeAck,
+    pub sequence: u64,
+    /// The digest of the whole group, which `signature` signs with `key`.
+    pub command_digest: Digest,
+    pub signature: Signature,
+    pub key: PublicKey,
+}
+
+#[derive(Default)]
+pub(crate) struct Trace {
+    pub(crate) trade_id: Option<TradeId>,
+    /// The trades accepted under `trade_id`: at most one per trade date.
+    numbers: Vec<TradeNumber>,
+    pub(crate) entries: Vec<TraceEntry>,
+}
+
+impl Trace {
+    #[inline]
+    pub(crate) fn is_traced_id(&self, trade_id: &TradeId) -> bool {
+        self.trade_id.as_ref() == Some(trade_id)
+    }
+
+    pub(crate) fn is_traced_number(&self, number: TradeNumber) -> bool {
+        self.numbers.contains(&number)
+    }
+
+    pub(crate) fn record_step(&mut self, log_index: LogIndex, step: TradeStep) {
+        self.entries.push(TraceEntry { log_index, step });
+    }
+
+    /// Records a step for each traced trade of `batch`. `build_step` takes the trade's index.
+    pub(crate) fn record_batch(
+        &mut self,
+        log_index: LogIndex,
+        batch: &FrozenBatch,
+        build_step: impl Fn(usize) -> TradeStep,
+    ) {
+        let indexes = self.numbers.iter().filter_map(|number| batch.find_trade_index(*number));
+        self.entries.extend(indexes.map(|index| TraceEntry { log_index, step: build_step(index) }));
+    }
+}
+
+impl Auditor {
+    pub(crate) fn trace_submission(
+        &mut self,
+        trade_date: TradeDate,
+        PendingTrade { trade, submitter }: &PendingTrade,
+        ack: TradeAck,
+        decoded: &DecodedCommand,
+    ) {
+        let directory = &self.directory;
+        let command = &decoded.recorded.command;
+        let to_name = |name: Option<&String>| name.map_or("(unknown)", String::as_str).to_owned();
+        let [submitter, buyer, seller] = [*submitter, trade.buyer, trade.seller]
+            .map(|member| to_name(directory.bics.get(member.to_index())));
+        let submission = Submission {
+            trade_date: trade_date.to_string(),
+            submitter,
+            buyer,
+            seller,
+            isin: to_name(directory.assets.get(trade.instrument.to_index()).map(|(isin, _)| isin)),
+            quantity: trade.quantity,
+            amount: trade.amount,
+            ack,
+            sequence: command.sequence,
+            command_digest: decoded.digest,
+            signature: command.signature,
+            key: directory.keys[&command.signer],
+        };
+        if let TradeAck::Accepted(number) = ack {
+            self.trace.numbers.push(number);
+        }
+        self.trace.record_step(self.log_position.0, TradeStep::Submitted(Box::new(submission)));
+    }
+}

@@ -1,0 +1,140 @@
+//! What an audit can find.
+
+use std::fmt;
+
+use kairn_protocol::{
+    AssetId, BatchId, CertificateError, DecodeError, LogIndex, MemberId, Principal, Receipt,
+    StatementError, StreamId, TradeAck, TradeNumber,
+};
+
+/// The first point at which the history breaks a rule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("violation of \"{}\" in the history of batch {batch_id}, at log index {log_index}: {kind}",
+    kind.get_promise())]
+pub struct Violation {
+    /// The batch whose chunk holds the violation.
+    pub batch_id: BatchId,
+    pub log_index: LogIndex,
+    pub kind: ViolationKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    ExactlyOnce,
+    FrozenPositions,
+    AllOrNothing,
+    WithinAuthorisation,
+    SingleHistory,
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::ExactlyOnce => "an acknowledged trade settles exactly once or rolls",
+            Self::FrozenPositions => "frozen positions are correct and never change",
+            Self::AllOrNothing => "each batch applies whole and in order",
+            Self::WithinAuthorisation => "no debit exceeds its balance or authorisation",
+            Self::SingleHistory => "a majority of replicas certifies one history",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ViolationKind {
+    #[error("{signer} used sequence {sequence} twice")]
+    RepeatedSequence { signer: Principal, sequence: u64 },
+    #[error("row {row} of a group of member {submitter} got {actual:?}, expected {expected:?}")]
+    WrongAck { submitter: MemberId, row: usize, expected: TradeAck, actual: TradeAck },
+    #[error("trade {0} is retried, but it is not a rolled trade outside every batch")]
+    InvalidRetry(TradeNumber),
+    #[error("{0} rolled trades could rejoin the batch, but did not")]
+    MissingRetries(usize),
+    #[error("the parties of trade {0} were told different outcomes")]
+    PartiesDisagree(TradeNumber),
+    #[error("trade {0} settled or rolled against its holds, cancellation or suspension")]
+    WrongWithholding(TradeNumber),
+    #[error("trade {0} rolled although every debit of the batch was covered")]
+    UnjustifiedRoll(TradeNumber),
+
+    #[error("the {field} in the funding call of member {member} differs from its trades")]
+    WrongFundingCall { member: MemberId, field: &'static str },
+
+    #[error("{step} of batch {batch_id} is out of order")]
+    WrongPhase { step: &'static str, batch_id: BatchId },
+    #[error("the transfers of member {0} differ from the net of its settled trades")]
+    WrongTransfers(MemberId),
+    #[error("a transfer of asset {asset} by member {member} has no equal and opposite transfer")]
+    UnmatchedTransfer { member: MemberId, asset: AssetId },
+    #[error("the {field} in the statement of member {member} differs from the recomputed value")]
+    WrongStatement { member: MemberId, field: &'static str },
+
+    #[error("the signature of sequence {sequence} does not match the key of {signer}")]
+    InvalidSignature { signer: Principal, sequence: u64 },
+    #[error("a command of {signer} was applied although {cause}")]
+    InvalidCommand { signer: Principal, cause: &'static str },
+    #[error("a command of {signer} got {actual:?}, expected {expected:?}")]
+    WrongReceipt { signer: Principal, expected: Box<Receipt>, actual: Box<Receipt> },
+    #[error("member {member} is debited {debit} of asset {asset}, but has only {available}")]
+    Overdraft { member: MemberId, asset: AssetId, debit: u128, available: u128 },
+    #[error("member {member} is debited {debit} of asset {asset}, but authorised {authorised}")]
+    UnauthorisedDebit { member: MemberId, asset: AssetId, debit: u128, authorised: u128 },
+
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
+    #[error("the {0} of the batch's report differs from the recomputed value")]
+    WrongReport(&'static str),
+    #[error("stream {stream} lacks the expected {event} event, or has a different one")]
+    MissingEvent { stream: StreamId, event: &'static str },
+    #[error("stream {0} has an event that no command or control entry caused")]
+    UnexpectedEvent(StreamId),
+    #[error("an event is not after the previous one in log order")]
+    OutOfOrder,
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+impl ViolationKind {
+    pub fn get_promise(&self) -> Promise {
+        match self {
+            Self::RepeatedSequence { .. }
+            | Self::WrongAck { .. }
+            | Self::InvalidRetry(_)
+            | Self::MissingRetries(_)
+            | Self::PartiesDisagree(_)
+            | Self::WrongWithholding(_)
+            | Self::UnjustifiedRoll(_) => Promise::ExactlyOnce,
+            Self::WrongFundingCall { .. } => Promise::FrozenPositions,
+            Self::WrongPhase { .. }
+            | Self::WrongTransfers(_)
+            | Self::UnmatchedTransfer { .. }
+            | Self::WrongStatement { .. } => Promise::AllOrNothing,
+            Self::InvalidSignature { .. }
+            | Self::InvalidCommand { .. }
+            | Self::WrongReceipt { .. }
+            | Self::Overdraft { .. }
+            | Self::UnauthorisedDebit { .. } => Promise::WithinAuthorisation,
+            Self::Certificate(_)
+            | Self::Statement(_)
+            | Self::WrongReport(_)
+            | Self::MissingEvent { .. }
+            | Self::UnexpectedEvent(_)
+            | Self::OutOfOrder
+            | Self::Decode(_) => Promise::SingleHistory,
+        }
+    }
+}
+
+pub(crate) type Check<T = ()> = Result<T, ViolationKind>;
+
+/// Returns `violation` unless `condition` holds.
+#[inline]
+pub(crate) fn require(condition: bool, violation: ViolationKind) -> Check {
+    if condition { Ok(()) } else { Err(violation) }
+}
+
+/// Returns the name of the first comparison that failed.
+pub(crate) fn find_mismatch(comparisons: &[(&'static str, bool)]) -> Result<(), &'static str> {
+    comparisons.iter().find(|(_, is_equal)| !is_equal).map_or(Ok(()), |(name, _)| Err(name))
+}

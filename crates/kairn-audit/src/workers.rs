@@ -1,0 +1,34 @@
+//! Runs independent jobs on the calling thread, or on a pool if the caller asked for one.
+
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+
+#[derive(Default)]
+pub(crate) struct Workers(Option<ThreadPool>);
+
+impl Workers {
+    /// If the pool cannot start, jobs run on the calling thread, with the same results.
+    pub(crate) fn new(thread_count: usize) -> Self {
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+        Self((thread_count > 1).then(|| builder.build().ok()).flatten())
+    }
+
+    /// Returns the results in the order of `items`.
+    pub(crate) fn map_items<T: Send, R: Send>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        job: impl Fn(T) -> R + Send + Sync,
+    ) -> Vec<R> {
+        let Some(pool) = &self.0 else { return items.into_iter().map(job).collect() };
+        let items: Vec<T> = items.into_iter().collect();
+        pool.install(|| items.into_par_iter().with_max_len(1).map(job).collect())
+    }
+
+    /// Returns the error of the earliest item that has one.
+    pub(crate) fn try_map_items<T: Send, R: Send, E: Send>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        job: impl Fn(T) -> Result<R, E> + Send + Sync,
+    ) -> Result<Vec<R>, E> {
+        self.map_items(items, job).into_iter().collect()
+    }
+}
