@@ -1,4 +1,6 @@
 //! Coordination rules without I/O. Time and messages are parameters and decisions are return
 //! values, so the replica and the model check run the same code.
 
+pub mod attestation;
 pub mod rejoin;
+pub mod schedule;

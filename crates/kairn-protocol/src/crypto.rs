@@ -75,6 +75,12 @@ define_byte_array! {
     Signature(64)
 }
 
+impl Default for Digest {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}
+
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 

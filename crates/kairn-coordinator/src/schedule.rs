@@ -1,0 +1,259 @@
+//! The leader's batch timers: when to propose `Freeze`, `CloseFunding` and `Settle`.
+//!
+//! Safety does not depend on this module. The ledger ignores a control entry in the wrong phase, so
+//! a repeated proposal, or one from a deposed leader, changes nothing. A new leader starts a new
+//! [`Scheduler`], which restarts the funding timeout.
+
+use kairn_protocol::{BatchId, PipelineState, limits::MAX_BATCHES_IN_FLIGHT};
+
+/// The time after which a proposal that has not been applied is repeated.
+const PROPOSAL_RETRY_MS: u64 = 500;
+/// The time, after computing a result, for which a leader tries to gather its certificate.
+const CERTIFICATE_TIMEOUT_MS: u64 = 10_000;
+
+/// What the leader knows of the pipeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PipelineView {
+    /// The phases in the log, as `Admission` has applied them.
+    pub pipeline: PipelineState,
+    /// The ledger's clock, as a Unix time.
+    pub ledger_time_ms: u64,
+    pub batch_interval_ms: u64,
+    pub funding_timeout_ms: u64,
+    /// The last batch whose funding calls `Settlement` has issued.
+    pub last_called: BatchId,
+    /// The last batch in which nobody is short, or all awaited members have answered.
+    pub last_funded: BatchId,
+    /// The last batch whose result `Settlement` has computed.
+    pub last_computed: BatchId,
+    /// The last batch for which the leader holds a majority certificate.
+    pub last_certified: BatchId,
+}
+
+/// One reading of the leader's clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    pub monotonic_ms: u64,
+    pub unix_time_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    Freeze {
+        batch_id: BatchId,
+        time_ms: u64,
+    },
+    CloseFunding {
+        batch_id: BatchId,
+    },
+    Settle {
+        batch_id: BatchId,
+    },
+    /// The leader cannot gather a certificate, so another replica should lead.
+    StepDown,
+}
+
+/// What to do now, and when to call [`Scheduler::poll`] again if the view does not change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub actions: Vec<Action>,
+    pub wake_after_ms: u64,
+}
+
+/// The monotonic time at which a value was first seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Timer(Option<(u64, u64)>);
+
+impl Timer {
+    /// Returns the time since `value` was first passed.
+    fn observe(&mut self, value: u64, now: Now) -> u64 {
+        let (_, start_ms) = *self
+            .0
+            .insert(self.0.filter(|(seen, _)| *seen == value).unwrap_or((value, now.monotonic_ms)));
+        now.monotonic_ms - start_ms
+    }
+
+    /// Returns true the first time that `value` is passed, and then once per `period_ms`.
+    fn fire_periodically(&mut self, value: u64, period_ms: u64, now: Now) -> bool {
+        let is_new = self.0.is_none_or(|(seen, _)| seen != value);
+        let is_due = is_new || self.observe(value, now) >= period_ms;
+        if is_due {
+            self.0 = Some((value, now.monotonic_ms));
+        }
+        is_due
+    }
+}
+
+/// The timers of one leader in one term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Scheduler {
+    ledger_clock: Timer,
+    last_freeze: Timer,
+    /// The start of funding, for even and odd batches: two can be frozen at one time.
+    funding: [Timer; 2],
+    certification: Timer,
+    freeze_proposal: Timer,
+    close_proposal: Timer,
+    settle_proposal: Timer,
+}
+
+impl Scheduler {
+    /// Call this whenever `view` changes, and after [`Plan::wake_after_ms`].
+    pub fn poll(&mut self, view: &PipelineView, now: Now) -> Plan {
+        let mut plan = Plan { actions: Vec::new(), wake_after_ms: PROPOSAL_RETRY_MS };
+        self.plan_settlement(view, now, &mut plan);
+        self.plan_funding(view, now, &mut plan);
+        self.plan_freeze(view, now, &mut plan);
+        plan
+    }
+
+    fn plan_freeze(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
+        // A leader whose clock is behind the ledger's keeps the schedule by its monotonic clock.
+        let ledger_age_ms = self.ledger_clock.observe(view.ledger_time_ms, now);
+        let time_ms = now.unix_time_ms.max(view.ledger_time_ms.saturating_add(ledger_age_ms));
+        let has_frozen =
+            self.freeze_proposal.0.is_some_and(|(batch, _)| batch == view.pipeline.last_frozen.0);
+        let freeze_age_ms = self.last_freeze.observe(view.pipeline.last_frozen.0, now);
+        let Some(close_ms) = view.pipeline.next_close_ms else { return };
+        if view.pipeline.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT {
+            return;
+        }
+        // The ledger's clock advances by a bounded step. While it is far behind, freeze at the normal
+        // rate, so that a leader whose clock is wrong cannot drag it ahead quickly.
+        let is_catching_up = has_frozen
+            && time_ms.saturating_sub(view.ledger_time_ms)
+                > freeze_age_ms.saturating_add(view.batch_interval_ms.max(60_000));
+        let remaining_ms = if is_catching_up {
+            view.batch_interval_ms.saturating_sub(freeze_age_ms)
+        } else {
+            close_ms.saturating_sub(time_ms)
+        };
+        let batch_id = view.pipeline.collecting_batch();
+        if remaining_ms > 0 {
+            plan.wake_after_ms = plan.wake_after_ms.min(remaining_ms);
+        } else if self.freeze_proposal.fire_periodically(batch_id.0, PROPOSAL_RETRY_MS, now) {
+            plan.actions.push(Action::Freeze { batch_id, time_ms });
+        }
+    }
+
+    fn plan_funding(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
+        let batch_id = view.pipeline.last_closed.next();
+        let mut observe = |batch: BatchId| self.funding[batch.to_index() % 2].observe(batch.0, now);
+        observe(view.last_called);
+        if view.last_called < batch_id || view.pipeline.last_settled < view.pipeline.last_closed {
+            return;
+        }
+        let remaining_ms = view.funding_timeout_ms.saturating_sub(observe(batch_id));
+        if view.last_funded < batch_id && remaining_ms > 0 {
+            plan.wake_after_ms = plan.wake_after_ms.min(remaining_ms);
+        } else if self.close_proposal.fire_periodically(batch_id.0, PROPOSAL_RETRY_MS, now) {
+            plan.actions.push(Action::CloseFunding { batch_id });
+        }
+    }
+
+    fn plan_settlement(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
+        let batch_id = view.pipeline.last_settled.next();
+        if view.last_certified >= batch_id {
+            if self.settle_proposal.fire_periodically(batch_id.0, PROPOSAL_RETRY_MS, now) {
+                plan.actions.push(Action::Settle { batch_id });
+            }
+        } else if view.last_computed >= batch_id
+            && self.certification.observe(batch_id.0, now) >= CERTIFICATE_TIMEOUT_MS
+        {
+            self.certification = Timer::default();
+            plan.actions.push(Action::StepDown);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 1_000_000_000;
+
+    fn make_view(last_frozen: u64, last_closed: u64, last_settled: u64) -> PipelineView {
+        PipelineView {
+            pipeline: PipelineState {
+                last_frozen: BatchId(last_frozen),
+                last_closed: BatchId(last_closed),
+                last_settled: BatchId(last_settled),
+                next_close_ms: Some(START_MS + 10_000),
+            },
+            ledger_time_ms: START_MS,
+            batch_interval_ms: 10_000,
+            funding_timeout_ms: 2_000,
+            last_called: BatchId(last_frozen),
+            last_computed: BatchId(last_closed),
+            ..PipelineView::default()
+        }
+    }
+
+    fn poll_at(scheduler: &mut Scheduler, view: &PipelineView, elapsed_ms: u64) -> Vec<Action> {
+        scheduler
+            .poll(view, Now { monotonic_ms: elapsed_ms, unix_time_ms: START_MS + elapsed_ms })
+            .actions
+    }
+
+    #[test]
+    fn freezes_at_the_scheduled_close_and_repeats_a_lost_proposal() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(0, 0, 0));
+        let freeze_at =
+            |elapsed_ms| [Action::Freeze { batch_id: BatchId(1), time_ms: START_MS + elapsed_ms }];
+        assert_eq!(poll_at(&mut scheduler, &view, 9_999), []);
+        assert_eq!(poll_at(&mut scheduler, &view, 10_000), freeze_at(10_000));
+        assert_eq!(poll_at(&mut scheduler, &view, 10_499), []);
+        assert_eq!(poll_at(&mut scheduler, &view, 10_500), freeze_at(10_500));
+    }
+
+    #[test]
+    fn full_pipeline_delays_freeze_and_funding_waits_for_the_previous_batch() {
+        let view = PipelineView { last_funded: BatchId(2), ..make_view(2, 1, 0) };
+        assert_eq!(poll_at(&mut Scheduler::default(), &view, 30_000), []);
+    }
+
+    #[test]
+    fn funding_closes_when_funded_or_at_a_timeout_that_a_new_leader_restarts() {
+        let close = [Action::CloseFunding { batch_id: BatchId(1) }];
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
+        assert_eq!(poll_at(&mut scheduler, &view, 0), []);
+        assert_eq!(poll_at(&mut scheduler, &view, 1_999), []);
+        assert_eq!(poll_at(&mut scheduler, &view, 2_000), close);
+        assert_eq!(poll_at(&mut Scheduler::default(), &view, 2_000), []);
+        let funded = PipelineView { last_funded: BatchId(1), ..view };
+        assert_eq!(poll_at(&mut Scheduler::default(), &funded, 0), close);
+    }
+
+    #[test]
+    fn settles_with_a_certificate_and_steps_down_without_one() {
+        let mut view = make_view(2, 1, 0);
+        let mut scheduler = Scheduler::default();
+        assert_eq!(poll_at(&mut scheduler, &view, 0), []);
+        assert_eq!(poll_at(&mut scheduler, &view, CERTIFICATE_TIMEOUT_MS), [Action::StepDown]);
+        view.last_certified = BatchId(1);
+        assert_eq!(
+            poll_at(&mut scheduler, &view, 10_001),
+            [Action::Settle { batch_id: BatchId(1) }]
+        );
+    }
+
+    #[test]
+    fn leader_with_a_slow_clock_keeps_the_interval() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 1, 1));
+        let mut poll = |monotonic_ms| {
+            scheduler.poll(&view, Now { monotonic_ms, unix_time_ms: 0 }).actions.len()
+        };
+        assert_eq!([poll(0), poll(9_999), poll(10_000)], [0, 0, 1]);
+    }
+
+    #[test]
+    fn leader_with_a_fast_clock_freezes_once_per_interval() {
+        let mut scheduler = Scheduler::default();
+        let mut poll = |view, monotonic_ms| {
+            scheduler.poll(&view, Now { monotonic_ms, unix_time_ms: 2 * START_MS }).actions.len()
+        };
+        assert_eq!(poll(make_view(0, 0, 0), 0), 1);
+        let view = make_view(1, 1, 1);
+        assert_eq!([poll(view, 1), poll(view, 10_000), poll(view, 10_001)], [0, 0, 1]);
+    }
+}
