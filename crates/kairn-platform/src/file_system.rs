@@ -42,9 +42,14 @@ pub trait FileSystem: Send + Sync {
     /// Takes an exclusive lock on the directory `path` until the result is dropped, or fails at once.
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>>;
 
+    /// Opens an existing file that the caller only reads, and may have no permission to write.
+    fn open_file_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open_file(path)
+    }
+
     /// Returns the contents of `path`, or `None` if it does not exist.
     fn read_file(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
-        let file = match self.open_file(path) {
+        let file = match self.open_file_read_only(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };

@@ -22,7 +22,7 @@ fn add_path<T>(result: io::Result<T>, path: &Path) -> io::Result<T> {
 }
 
 fn open_with(path: &Path, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
-    let file = add_path(options.read(true).write(true).open(path), path)?;
+    let file = add_path(options.read(true).open(path), path)?;
     Ok(Arc::new(LocalFile { file, path: path.to_owned() }))
 }
 
@@ -50,10 +50,14 @@ impl File for LocalFile {
 
 impl FileSystem for LocalFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        open_with(path, fs::OpenOptions::new().create(true).truncate(true).mode(0o600))
+        open_with(path, fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600))
     }
 
     fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        open_with(path, fs::OpenOptions::new().write(true))
+    }
+
+    fn open_file_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         open_with(path, &mut fs::OpenOptions::new())
     }
 

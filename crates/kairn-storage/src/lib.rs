@@ -4,10 +4,18 @@
 //! a [`kairn_platform::Environment`], and no call waits for a task, so the same code runs in the
 //! single-threaded simulation.
 
+mod background;
 mod error;
+mod files;
 mod format;
+mod history;
 mod log;
+mod snapshot;
+mod trade_index;
 
 pub use error::{Result, StorageError};
 pub use format::{Format, read_value, write_value};
+pub use history::{Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage};
 pub use log::{Log, LogOptions};
+pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
+pub use trade_index::{IndexCheckpoint, TradeIndex, TradeIndexOptions, TradeIndexReader};

@@ -1,6 +1,9 @@
 //! Behaviour, crash and corruption tests of the storage crate, through its public interface.
 
 mod faults;
+mod history;
 mod log;
 mod memory_file_system;
+mod snapshot;
+mod trade_index;
 mod value;

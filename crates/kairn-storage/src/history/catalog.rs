@@ -1,0 +1,254 @@
+//! The sealed chunks on disk: which are present, where they are, and their import and archiving.
+//!
+//! Memory holds only the ranges of present batch ids and a few open chunks. A cursor's chunk is
+//! found by a binary search over the files' headers.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kairn_platform::Environment;
+use kairn_protocol::{BatchId, LogIndex};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use super::chunk::{Chunk, ChunkHeader, get_chunk_path};
+use crate::{
+    Result, StorageError,
+    files::{ImmutableFile, TemporaryFile, prepare_directory},
+};
+
+const MAX_OPEN_CHUNKS: usize = 8;
+
+#[derive(Default)]
+struct Contents {
+    /// The newest batch whose chunk is, or should be, on disk.
+    last_batch: BatchId,
+    present_batches: RangeSet<u64>,
+    /// The most recently opened chunk is first.
+    open_chunks: VecDeque<Arc<Chunk>>,
+}
+
+impl Contents {
+    fn get_batch_range(&self) -> Range<u64> {
+        1..self.last_batch.0 + 1
+    }
+}
+
+pub(super) struct Catalog {
+    pub environment: Environment,
+    pub directory: PathBuf,
+    archive_directory: Option<PathBuf>,
+    /// Held while a sealed chunk's file is replaced, moved or removed.
+    maintenance: Mutex<()>,
+    /// Never held during I/O.
+    contents: Mutex<Contents>,
+}
+
+impl Catalog {
+    pub(super) fn open(
+        environment: &Environment,
+        directory: PathBuf,
+        archive_directory: Option<PathBuf>,
+    ) -> Result<Self> {
+        prepare_directory(environment, &directory)?;
+        if let Some(archive_directory) = &archive_directory {
+            prepare_directory(environment, archive_directory)?;
+            // Archiving a directory into itself, under any alias, would remove the only copy.
+            let mut probe = TemporaryFile::create(environment, &directory)?;
+            let name = probe.flush()?.path.file_name().expect("a temporary file has a name");
+            if environment.file_system.read_file(&archive_directory.join(name))?.is_some() {
+                let reason = "archive_directory is the history directory itself".to_owned();
+                return Err(StorageError::InvalidArgument(reason));
+            }
+        }
+        let (maintenance, contents) = Default::default();
+        let environment = environment.clone();
+        Ok(Self { environment, directory, archive_directory, maintenance, contents })
+    }
+
+    /// Removes the local chunks after `last_batch`, and lists the others again.
+    pub(super) fn reset(&self, last_batch: BatchId) -> Result<()> {
+        let _maintenance = self.maintenance.lock();
+        let mut contents = Contents { last_batch, ..Contents::default() };
+        for directory in std::iter::once(&self.directory).chain(&self.archive_directory) {
+            for batch_id in Chunk::list(&self.environment, directory)? {
+                if batch_id <= last_batch {
+                    contents.present_batches.insert(batch_id.0..batch_id.0 + 1);
+                } else if *directory == self.directory {
+                    let path = get_chunk_path(directory, batch_id);
+                    self.environment.file_system.remove_file(&path)?;
+                }
+            }
+        }
+        self.environment.file_system.sync_directory(&self.directory)?;
+        *self.contents.lock() = contents;
+        Ok(())
+    }
+
+    pub(super) fn get_last_batch(&self) -> BatchId {
+        self.contents.lock().last_batch
+    }
+
+    pub(super) fn mark_present(&self, batch_id: BatchId) {
+        let mut contents = self.contents.lock();
+        contents.last_batch = contents.last_batch.max(batch_id);
+        contents.present_batches.insert(batch_id.0..batch_id.0 + 1);
+        contents.open_chunks.retain(|chunk| chunk.header.batch_id != batch_id);
+    }
+
+    /// Marks the chunk as missing if `result` shows that its file is damaged or gone.
+    pub(super) fn record_damage<T>(&self, batch_id: BatchId, result: Result<T>) -> Result<T> {
+        result.map_err(|error| {
+            if !error.is_corrupt() && !error.is_missing() {
+                return error;
+            }
+            tracing::warn!(%error, %batch_id, "a history chunk must be copied from a peer");
+            let mut contents = self.contents.lock();
+            contents.present_batches.remove(batch_id.0..batch_id.0 + 1);
+            contents.open_chunks.retain(|chunk| chunk.header.batch_id != batch_id);
+            build_missing_error(batch_id)
+        })
+    }
+
+    pub(super) fn list_missing_chunks(&self, max_count: usize) -> Vec<BatchId> {
+        let contents = self.contents.lock();
+        let gaps: Vec<_> = contents.present_batches.gaps(&contents.get_batch_range()).collect();
+        gaps.into_iter().flatten().rev().map(BatchId).take(max_count).collect()
+    }
+
+    /// A chunk reaches the archive before it leaves `directory`, so this order misses none.
+    fn open_file(&self, batch_id: BatchId) -> Result<ImmutableFile> {
+        let open_in =
+            |directory| ImmutableFile::open(&self.environment, get_chunk_path(directory, batch_id));
+        match (open_in(&self.directory), &self.archive_directory) {
+            (Err(error), Some(archive)) if error.is_missing() => open_in(archive),
+            (result, _) => result,
+        }
+    }
+
+    /// Opens the file without using or changing the list of open chunks.
+    pub(super) fn load_chunk(&self, batch_id: BatchId) -> Result<Chunk> {
+        if !self.contents.lock().present_batches.contains(&batch_id.0) {
+            return Err(build_missing_error(batch_id));
+        }
+        let chunk = self.open_file(batch_id).and_then(|file| Chunk::load(file, batch_id));
+        self.record_damage(batch_id, chunk)
+    }
+
+    fn find_open_chunk(&self, is_match: impl Fn(&ChunkHeader) -> bool) -> Option<Arc<Chunk>> {
+        self.contents.lock().open_chunks.iter().find(|chunk| is_match(&chunk.header)).cloned()
+    }
+
+    pub(super) fn open_chunk(&self, batch_id: BatchId) -> Result<Arc<Chunk>> {
+        if let Some(chunk) = self.find_open_chunk(|header| header.batch_id == batch_id) {
+            return Ok(chunk);
+        }
+        let chunk = Arc::new(self.load_chunk(batch_id)?);
+        let mut contents = self.contents.lock();
+        contents.open_chunks.truncate(MAX_OPEN_CHUNKS - 1);
+        contents.open_chunks.push_front(Arc::clone(&chunk));
+        Ok(chunk)
+    }
+
+    /// Returns the chunk in which a read after `after_index` starts.
+    pub(super) fn find_chunk(&self, after_index: LogIndex) -> Result<Arc<Chunk>> {
+        if let Some(chunk) = self.find_open_chunk(|header| header.contains_cursor(after_index)) {
+            return Ok(chunk);
+        }
+        let mut batches = self.contents.lock().get_batch_range();
+        while !batches.is_empty() {
+            let middle = batches.start.midpoint(batches.end);
+            match self.read_first_header(middle..batches.end)? {
+                Some(header) if header.contains_cursor(after_index) => {
+                    return self.open_chunk(header.batch_id);
+                }
+                Some(header) if header.after_index <= after_index => {
+                    batches.start = header.batch_id.0 + 1;
+                }
+                _ => batches.end = middle,
+            }
+        }
+        Err(StorageError::Missing(format!("the history after log index {after_index}")))
+    }
+
+    /// Returns the header of the first present chunk in `batches`.
+    fn read_first_header(&self, batches: Range<u64>) -> Result<Option<ChunkHeader>> {
+        loop {
+            let present =
+                self.contents.lock().present_batches.overlapping(&batches).next().cloned();
+            let Some(present) = present else { return Ok(None) };
+            let batch_id = BatchId(present.start.max(batches.start));
+            let header =
+                self.open_file(batch_id).and_then(|file| ChunkHeader::read(&file, batch_id));
+            match self.record_damage(batch_id, header) {
+                Err(error) if error.is_missing() => {}
+                result => return result.map(Some),
+            }
+        }
+    }
+
+    pub(super) fn import_chunk(&self, batch_id: BatchId, mut file: TemporaryFile) -> Result<()> {
+        let chunk = Chunk::load(file.flush()?.clone(), batch_id)?;
+        chunk.verify()?;
+        let _maintenance = self.maintenance.lock();
+        if !self.contents.lock().get_batch_range().contains(&batch_id.0) {
+            return Err(StorageError::InvalidArgument(format!("batch {batch_id} is not sealed")));
+        }
+        let previous = self.read_first_header(batch_id.0 - 1..batch_id.0)?;
+        let next = self.read_first_header(batch_id.0 + 1..batch_id.0 + 2)?;
+        if previous.is_some_and(|header| header.through_index != chunk.get_after_index())
+            || next.is_some_and(|header| header.after_index != chunk.get_through_index())
+        {
+            let reason = "its log indexes do not continue those of the adjacent chunks";
+            return Err(chunk.file.build_corruption_error(reason));
+        }
+        file.publish(get_chunk_path(&self.directory, batch_id))?;
+        self.mark_present(batch_id);
+        Ok(())
+    }
+
+    pub(super) fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
+        let Some(archive_directory) = &self.archive_directory else { return Ok(0) };
+        let mut moved_count = 0;
+        let batch_ids = Chunk::list(&self.environment, &self.directory)?;
+        for batch_id in batch_ids.into_iter().filter(|batch_id| *batch_id <= through_batch) {
+            match self.move_chunk(batch_id, archive_directory) {
+                Ok(()) => moved_count += 1,
+                // A damaged chunk is archived after its repair.
+                Err(error) if error.is_missing() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(moved_count)
+    }
+
+    fn move_chunk(&self, batch_id: BatchId, archive_directory: &Path) -> Result<()> {
+        let _maintenance = self.maintenance.lock();
+        let file_system = &self.environment.file_system;
+        let chunk = self.load_chunk(batch_id)?;
+        let local_path = get_chunk_path(&self.directory, batch_id);
+        if chunk.file.path != local_path {
+            return Err(build_missing_error(batch_id));
+        }
+        self.record_damage(batch_id, chunk.verify())?;
+        let mut copy = TemporaryFile::create(&self.environment, archive_directory)?;
+        chunk.file.scan(|bytes| copy.append(bytes))?;
+        let path = get_chunk_path(archive_directory, batch_id);
+        // After a restore from a backup, an earlier copy can record a different history.
+        let extension = format!("{:016x}.replaced", self.environment.generate_u64());
+        match file_system.rename_file(&path, &path.with_added_extension(extension)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+        copy.publish(path)?;
+        Ok(file_system.remove_file(&local_path)?)
+    }
+}
+
+fn build_missing_error(batch_id: BatchId) -> StorageError {
+    StorageError::Missing(format!("the history of batch {batch_id}"))
+}

@@ -1,0 +1,212 @@
+//! One batch's events in one immutable file: a header, compressed blocks, and the block index.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use kairn_platform::Environment;
+use kairn_protocol::{BatchId, LogIndex, StreamId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::span::{HistoryPage, Span, StreamBuffer};
+use crate::{
+    Format, Result,
+    files::{ImmutableFile, TemporaryFile},
+};
+
+const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
+const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 1 };
+/// No LZ4 block expands by more.
+const MAX_COMPRESSION_RATIO: u64 = 255;
+
+pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
+    directory.join(format!("{:012}.chunk", batch_id.0))
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct ChunkHeader {
+    pub batch_id: BatchId,
+    pub after_index: LogIndex,
+    pub through_index: LogIndex,
+    index_offset: u64,
+}
+
+impl ChunkHeader {
+    pub(super) fn read(file: &ImmutableFile, batch_id: BatchId) -> Result<Self> {
+        let [stored_id, after_index, through_index, index_offset] = file.read_header(FORMAT)?;
+        if stored_id != batch_id.0 {
+            let reason = format!("expected batch {batch_id}, found batch {stored_id}");
+            return Err(file.build_corruption_error(reason));
+        }
+        Ok(Self { batch_id, after_index, through_index, index_offset })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let Self { batch_id, after_index, through_index, index_offset } = *self;
+        FORMAT.encode_header([batch_id.0, after_index, through_index, index_offset])
+    }
+
+    /// Returns whether a read after `after_index` starts in this chunk.
+    pub(super) fn contains_cursor(&self, after_index: LogIndex) -> bool {
+        (self.after_index..self.through_index).contains(&after_index)
+    }
+}
+
+/// Consecutive frames of one stream, ending on a log-index boundary.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Block {
+    offset: u64,
+    compressed_length: u64,
+    length: u64,
+    last_index: LogIndex,
+    checksum: u64,
+}
+
+type BlockIndex = BTreeMap<StreamId, Vec<Block>>;
+
+/// The events of all streams after the previous batch's `Settle`, up to and including this batch's.
+pub struct Chunk {
+    pub(super) file: ImmutableFile,
+    pub(super) header: ChunkHeader,
+    blocks: BlockIndex,
+}
+
+impl Chunk {
+    /// Opens the chunk of `batch_id` in a history or archive directory, without writing anything.
+    pub fn open(environment: &Environment, directory: &Path, batch_id: BatchId) -> Result<Self> {
+        Self::load(ImmutableFile::open(environment, get_chunk_path(directory, batch_id))?, batch_id)
+    }
+
+    /// Returns the batches that have a chunk in `directory`, in ascending order.
+    pub fn list(environment: &Environment, directory: &Path) -> Result<Vec<BatchId>> {
+        let names = environment.file_system.list_directory(directory)?;
+        let ids = names.iter().filter_map(|name| name.strip_suffix(".chunk")?.parse().ok());
+        Ok(ids.map(BatchId).collect())
+    }
+
+    pub(super) fn load(file: ImmutableFile, batch_id: BatchId) -> Result<Self> {
+        let header = ChunkHeader::read(&file, batch_id)?;
+        let index = file.read_bytes(header.index_offset, usize::MAX)?;
+        let blocks = INDEX_FORMAT.decode_value(&file.path, &index)?;
+        Ok(Self { file, header, blocks })
+    }
+
+    /// Returns the log index of the previous batch's `Settle`.
+    pub fn get_after_index(&self) -> LogIndex {
+        self.header.after_index
+    }
+
+    /// Returns the log index of this batch's `Settle`.
+    pub fn get_through_index(&self) -> LogIndex {
+        self.header.through_index
+    }
+
+    /// Returns the streams that have events in this chunk, in ascending order.
+    pub fn list_streams(&self) -> Vec<StreamId> {
+        self.blocks.keys().copied().collect()
+    }
+
+    /// Returns this chunk's frames of `stream` after `after_index`: at most `max_bytes`, but at
+    /// least one whole log index. The last page reaches [`Self::get_through_index`].
+    pub fn read(
+        &self,
+        stream: StreamId,
+        after_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<HistoryPage> {
+        let mut page = HistoryPage::begin_after(after_index);
+        let blocks = self.blocks.get(&stream).map_or(&[][..], Vec::as_slice);
+        for block in &blocks[blocks.partition_point(|block| block.last_index <= after_index)..] {
+            if !self.read_block(block)?.extend_page(&mut page, max_bytes) {
+                return Ok(page);
+            }
+        }
+        page.advance_to(self.header.through_index);
+        Ok(page)
+    }
+
+    /// Returns the length of the file.
+    pub fn get_length(&self) -> u64 {
+        self.file.length
+    }
+
+    /// Returns up to `max_bytes` of the file, for a peer's [`super::ChunkImport`].
+    pub fn read_bytes(&self, offset: u64, max_bytes: usize) -> Result<Vec<u8>> {
+        self.file.read_bytes(offset, max_bytes)
+    }
+
+    /// Reads and checks every block.
+    pub(super) fn verify(&self) -> Result<()> {
+        self.blocks.values().flatten().try_for_each(|block| self.read_block(block).map(drop))
+    }
+
+    fn read_block(&self, block: &Block) -> Result<StreamBuffer> {
+        let compressed = self.file.read_bytes(block.offset, block.compressed_length as usize)?;
+        let is_intact = xxh3_64(&compressed) == block.checksum
+            && block.length <= compressed.len() as u64 * MAX_COMPRESSION_RATIO;
+        is_intact
+            .then(|| lz4_flex::block::decompress(&compressed, block.length as usize).ok())
+            .and_then(|frames| StreamBuffer::parse(frames?).ok())
+            .ok_or_else(|| {
+                let reason = format!("the block at offset {} is invalid", block.offset);
+                self.file.build_corruption_error(reason)
+            })
+    }
+}
+
+/// The chunk of the batch that settles next.
+pub(super) struct ChunkWriter {
+    file: TemporaryFile,
+    header: ChunkHeader,
+    blocks: BlockIndex,
+}
+
+impl ChunkWriter {
+    pub(super) fn create(
+        environment: &Environment,
+        directory: &Path,
+        after_index: LogIndex,
+    ) -> Result<Self> {
+        let header = ChunkHeader { after_index, ..ChunkHeader::default() };
+        let mut file = TemporaryFile::create(environment, directory)?;
+        file.append(&header.encode())?;
+        Ok(Self { file, header, blocks: BlockIndex::new() })
+    }
+
+    pub(super) fn append_span(&mut self, span: &Span) -> Result<()> {
+        let mut buffer = Vec::new();
+        for (stream, stream_buffer) in span.iter_streams() {
+            for (frames, last_index) in stream_buffer.iter_blocks() {
+                let max_length = lz4_flex::block::get_maximum_output_size(frames.len());
+                buffer.resize(buffer.len().max(max_length), 0);
+                let length = lz4_flex::block::compress_into(frames, &mut buffer);
+                let compressed = &buffer[..length.expect("the buffer has the maximum size")];
+                self.blocks.entry(stream).or_default().push(Block {
+                    offset: self.file.get_length(),
+                    compressed_length: compressed.len() as u64,
+                    length: frames.len() as u64,
+                    last_index,
+                    checksum: xxh3_64(compressed),
+                });
+                self.file.append(compressed)?;
+            }
+        }
+        self.header.through_index = span.through_index;
+        Ok(())
+    }
+
+    /// Returns a reader of the spans appended so far.
+    pub(super) fn open_reader(&mut self) -> Result<Chunk> {
+        let file = self.file.flush()?.clone();
+        Ok(Chunk { file, header: self.header, blocks: self.blocks.clone() })
+    }
+
+    pub(super) fn publish(mut self, directory: &Path, batch_id: BatchId) -> Result<()> {
+        let header = ChunkHeader { batch_id, index_offset: self.file.get_length(), ..self.header };
+        self.file.append(&INDEX_FORMAT.encode_value(&self.blocks))?;
+        self.file.overwrite_header(&header.encode())?;
+        self.file.publish(get_chunk_path(directory, batch_id)).map(drop)
+    }
+}

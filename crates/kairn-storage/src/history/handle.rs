@@ -1,0 +1,129 @@
+//! Concurrent reading and maintenance of the history.
+
+use std::sync::Arc;
+
+use kairn_protocol::{BatchId, LogIndex, StreamId};
+
+use super::{Chunk, HistoryPage, Shared};
+use crate::{Result, files::TemporaryFile};
+
+/// Everything that other threads do with a [`super::History`].
+#[derive(Clone)]
+pub struct HistoryHandle(pub(super) Arc<Shared>);
+
+impl HistoryHandle {
+    /// Returns the last appended log index. It does not block.
+    pub fn get_through_index(&self) -> LogIndex {
+        self.0.tail.read().active.through_index
+    }
+
+    /// Returns the last sealed batch. It does not block.
+    pub fn get_sealed_batch(&self) -> BatchId {
+        self.0.tail.read().sealed_batch
+    }
+
+    /// Like [`Self::read`], but it does not block: it returns `None` if it needs the disk.
+    pub fn read_recent(
+        &self,
+        stream: StreamId,
+        after_index: LogIndex,
+        max_bytes: usize,
+    ) -> Option<HistoryPage> {
+        let tail = self.0.tail.read();
+        let first = tail.frozen.partition_point(|span| span.through_index <= after_index);
+        let spans = tail.frozen.range(first..).map(Arc::as_ref).chain([&tail.active]);
+        let mut page = HistoryPage::begin_after(after_index);
+        for span in spans {
+            if span.after_index > page.through_index {
+                return None;
+            }
+            if !span.extend_page(stream, &mut page, max_bytes) {
+                break;
+            }
+        }
+        Some(page)
+    }
+
+    /// Returns the frames of `stream` after `after_index`: at most `max_bytes`, but at least one
+    /// whole log index. A page may end early, even empty, at the end of a chunk.
+    ///
+    /// It fails with [`crate::StorageError::Missing`] if the chunk is absent or corrupt.
+    pub fn read(
+        &self,
+        stream: StreamId,
+        after_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<HistoryPage> {
+        // Events move from memory to the unsealed chunk to the catalog, and reach each before they
+        // leave the previous one.
+        if let Some(page) = self.read_recent(stream, after_index, max_bytes) {
+            return Ok(page);
+        }
+        let unsealed_chunk = self.0.tail.read().unsealed_chunk.clone();
+        if let Some(chunk) =
+            unsealed_chunk.filter(|chunk| chunk.header.contains_cursor(after_index))
+        {
+            return chunk.read(stream, after_index, max_bytes);
+        }
+        let chunk = self.0.catalog.find_chunk(after_index)?;
+        let page = chunk.read(stream, after_index, max_bytes);
+        self.0.catalog.record_damage(chunk.header.batch_id, page)
+    }
+
+    /// Fails with [`crate::StorageError::Missing`] if the chunk is not sealed, absent or corrupt.
+    pub fn open_chunk(&self, batch_id: BatchId) -> Result<Arc<Chunk>> {
+        if batch_id <= self.get_sealed_batch() {
+            self.0.write_through_batch(batch_id)?;
+        }
+        self.0.catalog.open_chunk(batch_id)
+    }
+
+    /// Makes every chunk that is sealed so far durable.
+    pub fn sync(&self) -> Result<()> {
+        self.0.write_through_batch(self.get_sealed_batch())
+    }
+
+    /// Returns up to `max_count` batches whose chunks are absent or were found corrupt, newest
+    /// first. It does not block.
+    pub fn list_missing_chunks(&self, max_count: usize) -> Vec<BatchId> {
+        self.0.catalog.list_missing_chunks(max_count)
+    }
+
+    /// Checks every byte of a chunk on disk. A corrupt chunk becomes missing, and is reported so.
+    pub fn verify_chunk(&self, batch_id: BatchId) -> Result<()> {
+        let chunk = self.0.catalog.load_chunk(batch_id)?;
+        self.0.catalog.record_damage(batch_id, chunk.verify())
+    }
+
+    /// Starts to copy a missing chunk from a peer.
+    pub fn begin_import(&self, batch_id: BatchId) -> Result<ChunkImport> {
+        let file = TemporaryFile::create(&self.0.catalog.environment, &self.0.catalog.directory)?;
+        Ok(ChunkImport { history: Arc::clone(&self.0), batch_id, file })
+    }
+
+    /// Moves the chunks up to `through_batch` to the archive, and returns their number. Without an
+    /// archive it does nothing. `through_batch` should not exceed the newest snapshot's batch,
+    /// because a restart writes later chunks again.
+    pub fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
+        self.0.catalog.archive_chunks(through_batch)
+    }
+}
+
+/// A chunk that is being copied from a peer. Dropping it discards the copy.
+pub struct ChunkImport {
+    history: Arc<Shared>,
+    batch_id: BatchId,
+    file: TemporaryFile,
+}
+
+impl ChunkImport {
+    /// Appends the next result of the peer's [`Chunk::read_bytes`].
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.append(bytes)
+    }
+
+    /// Verifies the checksums, the batch id and the log indexes, and publishes the chunk durably.
+    pub fn finish(self) -> Result<()> {
+        self.history.catalog.import_chunk(self.batch_id, self.file)
+    }
+}

@@ -1,0 +1,245 @@
+//! The event streams, cut into one immutable chunk file per batch.
+//!
+//! The writer appends to the active *span* in memory. A span is frozen when it is large or its
+//! batch is sealed. A background worker compresses frozen spans into the batch's chunk, and
+//! publishes the chunk after its last span. Written spans stay in memory for a while, so that
+//! subscribers near the tail never read the disk.
+//!
+//! Only sealed chunks are durable. After a restart the log's replay appends the rest again.
+
+mod catalog;
+mod chunk;
+mod handle;
+mod span;
+
+use std::{
+    collections::VecDeque,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use catalog::Catalog;
+pub use chunk::Chunk;
+use chunk::ChunkWriter;
+pub use handle::{ChunkImport, HistoryHandle};
+use kairn_platform::Environment;
+use kairn_protocol::{BatchId, EventBuffer, LogIndex};
+use parking_lot::{Mutex, RwLock};
+pub use span::HistoryPage;
+use span::Span;
+
+use crate::{Result, StorageError, background::BackgroundWorker, error::FailureLatch};
+
+/// Bounds the memory of nearly empty spans, which `cache_bytes` does not.
+const MAX_CACHED_SPANS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryOptions {
+    /// The size at which a span is written to disk.
+    pub spill_bytes: usize,
+    /// The size of the frozen spans in memory. If all of them are unwritten, appends block.
+    pub cache_bytes: usize,
+    /// Where [`HistoryHandle::archive_chunks`] moves chunks. No two nodes may share one.
+    pub archive_directory: Option<PathBuf>,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self { spill_bytes: 8 << 20, cache_bytes: 64 << 20, archive_directory: None }
+    }
+}
+
+/// The part of the history that is not only in sealed chunks.
+#[derive(Default)]
+struct Tail {
+    active: Span,
+    /// Consecutive spans that end where `active` starts.
+    frozen: VecDeque<Arc<Span>>,
+    /// The number of spans at the front of `frozen` that are on disk.
+    written_count: usize,
+    sealed_batch: BatchId,
+    /// The written spans after the last published chunk.
+    unsealed_chunk: Option<Arc<Chunk>>,
+}
+
+impl Tail {
+    fn freeze_active_span(&mut self) {
+        let next = Span::begin_after(self.active.through_index);
+        self.frozen.push_back(Arc::new(std::mem::replace(&mut self.active, next)));
+    }
+
+    fn count_frozen_bytes(&self, first_position: usize) -> usize {
+        self.frozen.range(first_position..).map(|span| span.byte_count).sum()
+    }
+
+    /// Returns the evicted spans, so that the caller frees them without holding the lock.
+    fn evict_spans(&mut self, cache_bytes: usize) -> Vec<Arc<Span>> {
+        let mut evicted = Vec::new();
+        while self.written_count > 0
+            && (self.frozen.len() > MAX_CACHED_SPANS || self.count_frozen_bytes(0) > cache_bytes)
+        {
+            evicted.extend(self.frozen.pop_front());
+            self.written_count -= 1;
+        }
+        evicted
+    }
+}
+
+#[derive(Default)]
+struct Output {
+    chunk: Option<ChunkWriter>,
+    is_closed: bool,
+}
+
+struct Shared {
+    options: HistoryOptions,
+    catalog: Catalog,
+    failure: FailureLatch,
+    /// Held while a span is written.
+    output: Mutex<Output>,
+    /// Never held during I/O.
+    tail: RwLock<Tail>,
+}
+
+impl Shared {
+    /// Returns false if there is no span to write.
+    fn write_next_span(&self) -> Result<bool> {
+        let mut output = self.output.lock();
+        let tail = self.tail.read();
+        let span = tail.frozen.get(tail.written_count).cloned();
+        drop(tail);
+        let Some(span) = span.filter(|_| !output.is_closed) else { return Ok(false) };
+        let unsealed_chunk = self.failure.run(|| self.write_span(&mut output, &span))?;
+        let mut tail = self.tail.write();
+        tail.written_count += 1;
+        let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
+        let evicted = tail.evict_spans(self.options.cache_bytes);
+        drop((tail, previous_chunk, evicted));
+        Ok(true)
+    }
+
+    /// Returns a reader of the chunk, unless `span` has completed it.
+    fn write_span(&self, output: &mut Output, span: &Span) -> Result<Option<Arc<Chunk>>> {
+        let Catalog { environment, directory, .. } = &self.catalog;
+        let mut chunk = match output.chunk.take() {
+            Some(chunk) => chunk,
+            None => ChunkWriter::create(environment, directory, span.after_index)?,
+        };
+        chunk.append_span(span)?;
+        let Some(batch_id) = span.sealed_batch else {
+            return Ok(Some(Arc::new(output.chunk.insert(chunk).open_reader()?)));
+        };
+        chunk.publish(directory, batch_id)?;
+        self.catalog.mark_present(batch_id);
+        Ok(None)
+    }
+
+    fn write_through_batch(&self, batch_id: BatchId) -> Result<()> {
+        while self.catalog.get_last_batch() < batch_id {
+            if !self.write_next_span()? && self.catalog.get_last_batch() < batch_id {
+                let reason = format!("the history was closed or reset before batch {batch_id}");
+                return Err(io::Error::other(reason).into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The one writer of the history. After it is dropped no span is written.
+pub struct History {
+    shared: Arc<Shared>,
+    worker: BackgroundWorker,
+}
+
+impl History {
+    /// Opens or creates the history as it was after the `Settle` of `batch_id` at `log_index`, or
+    /// after nothing if both are 0. Later chunks are removed. It needs a tokio runtime.
+    pub fn open(
+        environment: &Environment,
+        directory: &Path,
+        options: HistoryOptions,
+        batch_id: BatchId,
+        log_index: LogIndex,
+    ) -> Result<Self> {
+        let archive_directory = options.archive_directory.clone();
+        let catalog = Catalog::open(environment, directory.to_owned(), archive_directory)?;
+        let (failure, output, tail) = Default::default();
+        let shared = Arc::new(Shared { options, catalog, failure, output, tail });
+        let worker =
+            BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_span);
+        let mut history = Self { shared, worker };
+        history.reset(batch_id, log_index)?;
+        Ok(history)
+    }
+
+    /// Continues from an installed snapshot, as [`Self::open`] does. Handles stay valid.
+    pub fn reset(&mut self, batch_id: BatchId, log_index: LogIndex) -> Result<()> {
+        self.get_handle().sync()?;
+        let mut output = self.shared.output.lock();
+        output.chunk = None;
+        self.shared.failure.run(|| self.shared.catalog.reset(batch_id))?;
+        let active = Span::begin_after(log_index);
+        *self.shared.tail.write() = Tail { active, sealed_batch: batch_id, ..Tail::default() };
+        Ok(())
+    }
+
+    /// Appends all events of the entry `log_index`, which must exceed every earlier index unless
+    /// `events` is empty. It blocks only if the disk has fallen behind.
+    pub fn append(&mut self, log_index: LogIndex, events: &EventBuffer) -> Result<()> {
+        self.shared.failure.check()?;
+        let mut tail = self.shared.tail.write();
+        let through_index = tail.active.through_index;
+        if log_index <= through_index {
+            let reason = format!("log_index {log_index} is not above {through_index}");
+            return events.is_empty().then_some(()).ok_or(StorageError::InvalidArgument(reason));
+        }
+        tail.active.append(log_index, events);
+        if tail.active.byte_count < self.shared.options.spill_bytes {
+            return Ok(());
+        }
+        tail.freeze_active_span();
+        drop(tail);
+        self.schedule_writes()
+    }
+
+    /// Ends the chunk of `batch_id` at its `Settle` entry, after that entry's [`Self::append`].
+    pub fn seal(&mut self, batch_id: BatchId, log_index: LogIndex) -> Result<()> {
+        self.shared.failure.check()?;
+        let mut tail = self.shared.tail.write();
+        let (sealed_batch, through_index) = (tail.sealed_batch, tail.active.through_index);
+        if batch_id != sealed_batch.next() || log_index < through_index {
+            return Err(StorageError::InvalidArgument(format!(
+                "cannot seal batch {batch_id} at log index {log_index} \
+                 after batch {sealed_batch} and log index {through_index}"
+            )));
+        }
+        tail.sealed_batch = batch_id;
+        tail.active.sealed_batch = Some(batch_id);
+        tail.active.through_index = log_index;
+        tail.freeze_active_span();
+        drop(tail);
+        self.schedule_writes()
+    }
+
+    pub fn get_handle(&self) -> HistoryHandle {
+        HistoryHandle(Arc::clone(&self.shared))
+    }
+
+    /// Wakes the worker, and does its work while the unwritten spans exceed the cache.
+    fn schedule_writes(&self) -> Result<()> {
+        self.worker.wake();
+        let is_backlogged = || {
+            let tail = self.shared.tail.read();
+            tail.count_frozen_bytes(tail.written_count) > self.shared.options.cache_bytes
+        };
+        while is_backlogged() && self.shared.write_next_span()? {}
+        Ok(())
+    }
+}
+
+impl Drop for History {
+    fn drop(&mut self) {
+        *self.shared.output.lock() = Output { chunk: None, is_closed: true };
+    }
+}

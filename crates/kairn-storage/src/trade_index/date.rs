@@ -1,0 +1,271 @@
+//! The index of one trade date.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
+use parking_lot::{Mutex, RwLock};
+
+use super::{
+    PREFETCH_KEYS,
+    entry::{Entry, KeyHash, Layout, decode_key, decode_record, encode_entry},
+    file::{Delta, Header, Run},
+    locator::{Locator, RUNS_PER_LOCATOR, Shard},
+    memtable::Memtable,
+};
+use crate::{Result, SnapshotStore, StoredFile};
+
+/// The number of shards that are replaced under one acquisition of the lock.
+const SHARDS_PER_SWAP: usize = 64;
+/// The number of entries that are copied from the active memtable under one acquisition.
+const ENTRIES_PER_COPY: usize = 4096;
+
+type SharedMemtable = Arc<RwLock<Memtable>>;
+
+#[derive(Default)]
+struct Runs {
+    runs: Vec<Arc<Run>>,
+    /// Locator `n` covers the runs from `n * RUNS_PER_LOCATOR`.
+    locators: Vec<Locator>,
+}
+
+/// An entry reaches `runs` before it leaves `memtables`, and lookups search `memtables` first.
+pub(super) struct DateIndex {
+    date: TradeDate,
+    layout: Layout,
+    /// The files that hold a prefix of one memtable. Held while any file of this date is written.
+    deltas: Mutex<Vec<Delta>>,
+    /// The last one is active. The others are full, and wait to become runs.
+    memtables: RwLock<VecDeque<SharedMemtable>>,
+    runs: RwLock<Runs>,
+}
+
+/// The entries that a date had at one time. A memtable only grows, so its length is enough.
+pub(super) struct DateCheckpoint {
+    index: Arc<DateIndex>,
+    memtable: SharedMemtable,
+    entry_count: usize,
+}
+
+impl DateIndex {
+    pub(super) fn new(date: TradeDate, layout: Layout) -> Self {
+        Self::from_parts(date, layout, Runs::default(), Memtable::new(layout, 0), Vec::new())
+    }
+
+    fn from_parts(
+        date: TradeDate,
+        layout: Layout,
+        runs: Runs,
+        memtable: Memtable,
+        deltas: Vec<Delta>,
+    ) -> Self {
+        let memtables = RwLock::new([Arc::new(RwLock::new(memtable))].into());
+        Self { date, layout, deltas: Mutex::new(deltas), memtables, runs: RwLock::new(runs) }
+    }
+
+    /// `files` are all files of one date, in order. `summaries` is scratch space.
+    pub(super) fn open(files: &[(Header, StoredFile)], summaries: &mut [Vec<u8>]) -> Result<Self> {
+        let Header { date, layout, .. } = files[0].0;
+        let run_count = files.iter().take_while(|(header, _)| header.is_run()).count();
+        let run_length = layout.get_run_length() as u64;
+        let mut next_ordinal = 0;
+        for (header, stored) in files {
+            if header.layout != layout
+                || header.ordinals.start != next_ordinal
+                || header.ordinals.end >= (run_count as u64 + 1) * run_length
+            {
+                let reason = format!("it does not continue date {date} at entry {next_ordinal}");
+                return Err(stored.file.build_corruption_error(reason));
+            }
+            next_ordinal = header.ordinals.end;
+        }
+
+        let mut runs = Runs::default();
+        for files in files[..run_count].chunks(RUNS_PER_LOCATOR) {
+            let first_run = runs.runs.len();
+            for ((header, stored), summary) in files.iter().cloned().zip(&mut *summaries) {
+                runs.runs.push(Arc::new(Run::open(header, stored, summary)?));
+            }
+            let shards = (0..layout.get_shard_count()).map(|shard| {
+                let blocks = runs.runs[first_run..].iter().zip(&*summaries);
+                let blocks = blocks.map(|(run, summary)| run.get_fingerprints(summary, shard));
+                Shard::default().merge_blocks(0, blocks)
+            });
+            runs.locators.push(Locator { shards: shards.collect() });
+        }
+        let deltas = files[run_count..].iter().cloned();
+        let deltas: Vec<_> = deltas.map(|(header, stored)| Delta { header, stored }).collect();
+        let mut memtable = Memtable::new(layout, run_count as u64 * run_length);
+        for delta in &deltas {
+            memtable.extend(delta.read_entries()?.into_iter());
+        }
+        Ok(Self::from_parts(date, layout, runs, memtable, deltas))
+    }
+
+    /// Sets `records[i]`, which is `None`, if `keys[i]` is present.
+    pub(super) fn lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        records: &mut [Option<TradeRecord>],
+    ) -> Result<()> {
+        let (mut candidates, mut buffer) = (Vec::new(), Vec::new());
+        let mut hashes = [KeyHash::default(); PREFETCH_KEYS];
+        for (keys, records) in keys.chunks(PREFETCH_KEYS).zip(records.chunks_mut(PREFETCH_KEYS)) {
+            let hashes = &mut hashes[..keys.len()];
+            for (hash, (_, key)) in hashes.iter_mut().zip(keys) {
+                *hash = self.layout.hash_key(*key);
+            }
+            for memtable in self.memtables.read().iter() {
+                let memtable = memtable.read();
+                memtable.prefetch(hashes);
+                for ((record, hash), (_, key)) in records.iter_mut().zip(&*hashes).zip(keys) {
+                    if let Some(found) = memtable.find_record(*key, *hash) {
+                        *record = Some(found);
+                    }
+                }
+            }
+            for (number, locator) in self.runs.read().locators.iter().enumerate() {
+                let first_run = number * RUNS_PER_LOCATOR;
+                locator.find_candidates(self.layout, hashes, first_run, &mut candidates);
+            }
+            for (position, run) in candidates.drain(..) {
+                if records[position].is_none() {
+                    let run = Arc::clone(&self.runs.read().runs[run]);
+                    records[position] = run.find_record(keys[position].1, &mut buffer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_active_memtable(&self) -> SharedMemtable {
+        Arc::clone(self.memtables.read().back().expect("a date has an active memtable"))
+    }
+
+    pub(super) fn count_full_memtables(&self) -> usize {
+        self.memtables.read().len() - 1
+    }
+
+    /// Only one thread may insert.
+    pub(super) fn insert(&self, mut records: &[(TradeDate, TradeKey, TradeRecord)]) {
+        while !records.is_empty() {
+            let active = self.get_active_memtable();
+            let mut memtable = active.write();
+            let head;
+            (head, records) = records.split_at(records.len().min(memtable.count_free_entries()));
+            memtable.extend(head.iter().map(|(_, key, record)| encode_entry(*key, record)));
+            if memtable.count_free_entries() == 0 {
+                let first_ordinal = memtable.first_ordinal + memtable.entries.len() as u64;
+                drop(memtable);
+                let next = Memtable::new(self.layout, first_ordinal);
+                self.memtables.write().push_back(Arc::new(RwLock::new(next)));
+            }
+        }
+    }
+
+    fn build_header(&self, first_ordinal: u64, entry_count: usize) -> Header {
+        let ordinals = first_ordinal..first_ordinal + entry_count as u64;
+        Header { date: self.date, layout: self.layout, ordinals }
+    }
+
+    /// Turns the oldest full memtable into a run. Returns false if there is none.
+    pub(super) fn write_next_run(&self, store: &SnapshotStore) -> Result<bool> {
+        let mut deltas = self.deltas.lock();
+        if self.count_full_memtables() == 0 {
+            return Ok(false);
+        }
+        let oldest = Arc::clone(&self.memtables.read()[0]);
+        let memtable = oldest.read();
+        let header = self.build_header(memtable.first_ordinal, memtable.entries.len());
+        let mut summary = Vec::new();
+        self.add_run(Run::write(store, header, &memtable.entries, &mut summary)?, &summary);
+        self.memtables.write().pop_front();
+        deltas.clear();
+        Ok(true)
+    }
+
+    fn add_run(&self, run: Run, summary: &[u8]) {
+        let run = Arc::new(run);
+        let shard_count = self.layout.get_shard_count();
+        let run_count = self.runs.read().runs.len();
+        let (locator, run_in_locator) =
+            (run_count / RUNS_PER_LOCATOR, run_count % RUNS_PER_LOCATOR);
+        if run_in_locator == 0 {
+            let shards = vec![Shard::default(); shard_count];
+            self.runs.write().locators.push(Locator { shards });
+        }
+        self.runs.write().runs.push(Arc::clone(&run));
+        for start in (0..shard_count).step_by(SHARDS_PER_SWAP) {
+            let shards = start..shard_count.min(start + SHARDS_PER_SWAP);
+            let runs = self.runs.read();
+            let merged = shards.clone().map(|shard| {
+                let block = std::iter::once(run.get_fingerprints(summary, shard));
+                runs.locators[locator].shards[shard].merge_blocks(run_in_locator, block)
+            });
+            let mut merged: Vec<_> = merged.collect();
+            drop(runs);
+            self.runs.write().locators[locator].shards[shards].swap_with_slice(&mut merged);
+        }
+    }
+
+    pub(super) fn compute_checksum(&self) -> Result<IndexChecksum> {
+        let _deltas = self.deltas.lock();
+        let mut checksum = IndexChecksum::default();
+        let mut add_entry =
+            |entry: &Entry| checksum.add_record(decode_key(entry), &decode_record(entry));
+        for run in &self.runs.read().runs {
+            run.scan_entries(&mut add_entry)?;
+        }
+        for memtable in self.memtables.read().iter() {
+            memtable.read().entries.iter().for_each(&mut add_entry);
+        }
+        Ok(checksum)
+    }
+
+    pub(super) fn checkpoint(self: &Arc<Self>) -> DateCheckpoint {
+        let memtable = self.get_active_memtable();
+        let entry_count = memtable.read().entries.len();
+        DateCheckpoint { index: Arc::clone(self), memtable, entry_count }
+    }
+}
+
+impl DateCheckpoint {
+    /// Returns the durable files that hold exactly the checkpoint's entries.
+    pub(super) fn persist(&self, store: &SnapshotStore) -> Result<Vec<StoredFile>> {
+        let index = &self.index;
+        let first_ordinal = self.memtable.read().first_ordinal;
+        let run_count = (first_ordinal >> index.layout.run_bits) as usize;
+        while index.runs.read().runs.len() < run_count {
+            index.write_next_run(store)?;
+        }
+        let mut deltas = index.deltas.lock();
+        let ordinals = first_ordinal..=first_ordinal + self.entry_count as u64;
+        deltas.retain(|delta| {
+            let Header { ordinals: stored, .. } = &delta.header;
+            ordinals.contains(&stored.start) && ordinals.contains(&stored.end)
+        });
+        let mut start = deltas.iter().map(|delta| delta.header.count_entries() as usize).sum();
+        if start < self.entry_count {
+            // Each delta stays over twice as long as the next, which bounds their number.
+            while let Some(last) = deltas.pop_if(|last| {
+                last.header.count_entries() as usize <= 2 * (self.entry_count - start)
+            }) {
+                start -= last.header.count_entries() as usize;
+            }
+            let header = index.build_header(first_ordinal + start as u64, self.entry_count - start);
+            deltas.push(self.write_delta(store, header, start)?);
+        }
+        let runs = index.runs.read();
+        let run_files = runs.runs[..run_count].iter().map(|run| &run.stored);
+        Ok(run_files.chain(deltas.iter().map(|delta| &delta.stored)).cloned().collect())
+    }
+
+    fn write_delta(&self, store: &SnapshotStore, header: Header, start: usize) -> Result<Delta> {
+        let mut writer = header.create_file(store)?;
+        for start in (start..self.entry_count).step_by(ENTRIES_PER_COPY) {
+            let end = self.entry_count.min(start + ENTRIES_PER_COPY);
+            let entries = self.memtable.read().entries[start..end].to_vec();
+            writer.append(entries.as_flattened())?;
+        }
+        Ok(Delta { header, stored: writer.finish()? })
+    }
+}

@@ -1,0 +1,97 @@
+//! The entries of one future run, in insertion order, behind a hash table.
+//!
+//! The table is hand-written because lookups must touch their slots ahead of time, which library
+//! tables do not expose.
+
+use kairn_protocol::{TradeKey, TradeRecord};
+
+use super::entry::{Entry, KeyHash, Layout, decode_key, decode_record};
+
+/// A slot is 0, or an entry's position plus 1 in these low bits under some bits of its hash.
+const POSITION_BITS: u32 = 21;
+const POSITION_MASK: u32 = (1 << POSITION_BITS) - 1;
+const INITIAL_SLOT_COUNT: usize = 64;
+/// A table that outgrows this size gets its final size at once, so that no large one is rehashed.
+const MAX_REHASHED_SLOT_COUNT: usize = 1 << 16;
+
+pub(super) struct Memtable {
+    layout: Layout,
+    /// The number of earlier entries of the trade date.
+    pub first_ordinal: u64,
+    pub entries: Vec<Entry>,
+    /// Linear probing, at most half full.
+    slots: Vec<u32>,
+}
+
+impl Memtable {
+    pub(super) fn new(layout: Layout, first_ordinal: u64) -> Self {
+        Self { layout, first_ordinal, entries: Vec::new(), slots: vec![0; INITIAL_SLOT_COUNT] }
+    }
+
+    pub(super) fn count_free_entries(&self) -> usize {
+        self.layout.get_run_length() - self.entries.len()
+    }
+
+    #[inline]
+    fn get_first_slot(&self, hash: KeyHash) -> usize {
+        (hash.0 >> 40) as usize & (self.slots.len() - 1)
+    }
+
+    /// Loads the first slot of each hash. The loads are independent, so their cache misses overlap.
+    #[inline]
+    pub(super) fn prefetch(&self, hashes: &[KeyHash]) {
+        let slots = hashes.iter().map(|hash| self.slots[self.get_first_slot(*hash)]);
+        std::hint::black_box(slots.fold(0, |sum, slot| sum ^ slot));
+    }
+
+    #[inline]
+    pub(super) fn find_record(&self, key: TradeKey, hash: KeyHash) -> Option<TradeRecord> {
+        let mut index = self.get_first_slot(hash);
+        while self.slots[index] != 0 {
+            let slot = self.slots[index];
+            if slot & !POSITION_MASK == (hash.0 as u32) << POSITION_BITS {
+                let entry = &self.entries[(slot & POSITION_MASK) as usize - 1];
+                if decode_key(entry) == key {
+                    return Some(decode_record(entry));
+                }
+            }
+            index = (index + 1) & (self.slots.len() - 1);
+        }
+        None
+    }
+
+    /// Adds `entries`, of which there are at most [`Self::count_free_entries`].
+    pub(super) fn extend(&mut self, entries: impl ExactSizeIterator<Item = Entry>) {
+        let mut first_position = self.entries.len();
+        let mut slot_count = (2 * (first_position + entries.len())).next_power_of_two();
+        if slot_count > self.slots.len() {
+            if slot_count > MAX_REHASHED_SLOT_COUNT {
+                slot_count = 2 * self.layout.get_run_length();
+                self.entries.reserve_exact(self.count_free_entries());
+            }
+            self.slots = vec![0; slot_count];
+            first_position = 0;
+        }
+        self.entries.extend(entries);
+        let mut hashes = [KeyHash::default(); super::PREFETCH_KEYS];
+        for start in (first_position..self.entries.len()).step_by(hashes.len()) {
+            let hashes = &mut hashes[..super::PREFETCH_KEYS.min(self.entries.len() - start)];
+            for (hash, entry) in hashes.iter_mut().zip(&self.entries[start..]) {
+                *hash = self.layout.hash_key(decode_key(entry));
+            }
+            self.prefetch(hashes);
+            for (position, hash) in (start..).zip(hashes) {
+                self.fill_slot(*hash, position);
+            }
+        }
+    }
+
+    #[inline]
+    fn fill_slot(&mut self, hash: KeyHash, position: usize) {
+        let mut index = self.get_first_slot(hash);
+        while self.slots[index] != 0 {
+            index = (index + 1) & (self.slots.len() - 1);
+        }
+        self.slots[index] = (hash.0 as u32) << POSITION_BITS | (position as u32 + 1);
+    }
+}

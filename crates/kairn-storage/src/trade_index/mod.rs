@@ -1,0 +1,223 @@
+//! The exact map from trade date and key to the first accepted trade.
+//!
+//! Each date has a *memtable*. When it is full, a background worker writes it as a *run*, which is
+//! never rewritten, and adds its keys' fingerprints to a *locator* in memory. One locator probe
+//! covers 64 runs and names the run to read, so a new key almost never reads the disk, and an old
+//! one reads one block. `journal/deduplication.md` has the alternatives and the measurements.
+//!
+//! The index is volatile, like the ledger: a restart opens a checkpoint and replays the log.
+
+mod date;
+mod entry;
+mod file;
+mod locator;
+mod memtable;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use date::{DateCheckpoint, DateIndex};
+use entry::Layout;
+use file::Header;
+use kairn_platform::Environment;
+use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Result, SnapshotStore, StorageError, StoredFile, background::BackgroundWorker,
+    error::FailureLatch,
+};
+
+/// The number of keys whose cache misses are overlapped.
+const PREFETCH_KEYS: usize = 64;
+/// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
+const MAX_FULL_MEMTABLES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TradeIndexOptions {
+    /// A run of a new date has `2^run_bits` records. It is from 6 to 20; low values are for tests.
+    pub run_bits: u32,
+}
+
+impl Default for TradeIndexOptions {
+    fn default() -> Self {
+        Self { run_bits: *Layout::RUN_BITS_RANGE.end() }
+    }
+}
+
+struct Shared {
+    store: SnapshotStore,
+    failure: FailureLatch,
+    dates: RwLock<BTreeMap<TradeDate, Arc<DateIndex>>>,
+    /// Freeing a date takes milliseconds, so the worker does it.
+    dropped_dates: Mutex<Vec<Arc<DateIndex>>>,
+}
+
+impl Shared {
+    fn get_date(&self, date: TradeDate) -> Option<Arc<DateIndex>> {
+        self.dates.read().get(&date).cloned()
+    }
+
+    fn run_background_step(&self) -> Result<bool> {
+        let dropped_dates = std::mem::take(&mut *self.dropped_dates.lock());
+        drop(dropped_dates);
+        let index =
+            self.dates.read().values().find(|index| index.count_full_memtables() > 0).cloned();
+        let Some(index) = index else { return Ok(false) };
+        self.failure.run(|| index.write_next_run(&self.store))?;
+        Ok(true)
+    }
+
+    fn lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        mut records: &mut [Option<TradeRecord>],
+    ) -> Result<()> {
+        for keys in keys.chunk_by(|left, right| left.0 == right.0) {
+            let date_records;
+            (date_records, records) = records.split_at_mut(keys.len());
+            if let Some(index) = self.get_date(keys[0].0) {
+                index.lookup(keys, date_records)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The one writer of the index.
+pub struct TradeIndex {
+    environment: Environment,
+    options: TradeIndexOptions,
+    shared: Arc<Shared>,
+    worker: BackgroundWorker,
+}
+
+impl TradeIndex {
+    /// Opens the index from the `files` of a checkpoint, or empty from none. New files go to
+    /// `store`. It needs a tokio runtime.
+    pub fn open(
+        environment: &Environment,
+        store: &SnapshotStore,
+        options: TradeIndexOptions,
+        files: &[StoredFile],
+    ) -> Result<Self> {
+        if !Layout::RUN_BITS_RANGE.contains(&options.run_bits) {
+            let reason =
+                format!("run_bits {} is not in {:?}", options.run_bits, Layout::RUN_BITS_RANGE);
+            return Err(StorageError::InvalidArgument(reason));
+        }
+        let files = files.iter().map(|stored| Ok((Header::read(stored)?, stored.clone())));
+        let mut files = files.collect::<Result<Vec<_>>>()?;
+        files.sort_by_key(|(header, _)| (header.date, header.ordinals.start));
+        let mut summaries = vec![Vec::new(); locator::RUNS_PER_LOCATOR];
+        let mut dates = BTreeMap::new();
+        for files in files.chunk_by(|left, right| left.0.date == right.0.date) {
+            dates.insert(files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?));
+        }
+        let shared = Arc::new(Shared {
+            store: store.clone(),
+            failure: FailureLatch::default(),
+            dates: RwLock::new(dates),
+            dropped_dates: Mutex::default(),
+        });
+        let worker = BackgroundWorker::spawn(
+            environment,
+            "trade-index",
+            &shared,
+            Shared::run_background_step,
+        );
+        Ok(Self { environment: environment.clone(), options, shared, worker })
+    }
+
+    /// Replaces `records` with one result per key. Long batches of one date are fastest.
+    pub fn lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        records: &mut Vec<Option<TradeRecord>>,
+    ) -> Result<()> {
+        records.clear();
+        records.resize(keys.len(), None);
+        self.shared.lookup(keys, records)
+    }
+
+    /// Adds `records`, whose keys must be distinct and absent. It blocks only if the disk has
+    /// fallen behind.
+    pub fn insert(&mut self, records: &[(TradeDate, TradeKey, TradeRecord)]) -> Result<()> {
+        self.shared.failure.check()?;
+        for records in records.chunk_by(|left, right| left.0 == right.0) {
+            let date = records[0].0;
+            let index = self.shared.get_date(date).unwrap_or_else(|| self.create_date(date));
+            index.insert(records);
+            if index.count_full_memtables() > 0 {
+                self.worker.wake();
+            }
+            while index.count_full_memtables() > MAX_FULL_MEMTABLES {
+                self.shared.failure.run(|| index.write_next_run(&self.shared.store))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create_date(&self, date: TradeDate) -> Arc<DateIndex> {
+        let layout =
+            Layout { salt: self.environment.generate_u64(), run_bits: self.options.run_bits };
+        let index = Arc::new(DateIndex::new(date, layout));
+        self.shared.dates.write().insert(date, Arc::clone(&index));
+        index
+    }
+
+    /// Forgets all dates below `floor`. Their files go when no snapshot uses them.
+    pub fn drop_dates_before(&mut self, floor: TradeDate) {
+        let mut dates = self.shared.dates.write();
+        while let Some(entry) = dates.first_entry().filter(|entry| *entry.key() < floor) {
+            self.shared.dropped_dates.lock().push(entry.remove());
+            self.worker.wake();
+        }
+    }
+
+    /// Captures the current contents, without copying them.
+    pub fn checkpoint(&self) -> IndexCheckpoint {
+        let dates = self.shared.dates.read().values().map(DateIndex::checkpoint).collect();
+        IndexCheckpoint { shared: Arc::clone(&self.shared), dates }
+    }
+
+    /// Reads and verifies every run, and returns each date's checksum for comparison with the
+    /// ledger's.
+    pub fn compute_checksums(&self) -> Result<BTreeMap<TradeDate, IndexChecksum>> {
+        let dates = self.shared.dates.read();
+        dates.iter().map(|(date, index)| Ok((*date, index.compute_checksum()?))).collect()
+    }
+
+    pub fn get_reader(&self) -> TradeIndexReader {
+        TradeIndexReader(Arc::clone(&self.shared))
+    }
+}
+
+/// Looks keys up from any thread. It sees every insertion that has returned.
+#[derive(Clone)]
+pub struct TradeIndexReader(Arc<Shared>);
+
+impl TradeIndexReader {
+    pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {
+        let mut record = None;
+        self.0.lookup(&[(date, key)], std::slice::from_mut(&mut record))?;
+        Ok(record)
+    }
+}
+
+/// The contents of a [`TradeIndex`] at one time.
+pub struct IndexCheckpoint {
+    shared: Arc<Shared>,
+    dates: Vec<DateCheckpoint>,
+}
+
+impl IndexCheckpoint {
+    /// Writes what is not yet on disk, and returns the durable files for [`TradeIndex::open`].
+    /// Insertions continue meanwhile.
+    pub fn persist(self) -> Result<Vec<StoredFile>> {
+        let mut files = Vec::new();
+        for date in &self.dates {
+            files.extend(self.shared.failure.run(|| date.persist(&self.shared.store))?);
+        }
+        Ok(files)
+    }
+}

@@ -1,0 +1,211 @@
+use std::{collections::BTreeMap, ops::Range};
+
+use kairn_platform::Environment;
+use kairn_protocol::{IndexChecksum, MemberId, TradeDate, TradeKey, TradeNumber, TradeRecord};
+use kairn_storage::{
+    IndexCheckpoint, Result, Snapshot, SnapshotStore, StoredFile, TradeIndex, TradeIndexOptions,
+};
+
+use crate::{
+    faults::{crash_at_every_operation, create_environment, damage_files, flip_bits},
+    snapshot::{build_snapshot, open_store, run_download},
+};
+
+const SMALL_RUNS: TradeIndexOptions = TradeIndexOptions { run_bits: 6 };
+
+/// The keys differ in few bits, like keys that a member has searched for, and each is used on both
+/// dates.
+fn build_trade(number: u64) -> (TradeDate, TradeKey, TradeRecord) {
+    let key = TradeKey(u128::from(number / 200 * 100 + number % 100) << 70);
+    let (buyer, seller) = (MemberId(number as u16), MemberId(7));
+    let record = TradeRecord { number: TradeNumber(number), terms_hash: !number, buyer, seller };
+    (TradeDate((number / 100 % 2) as u16), key, record)
+}
+
+fn insert_trades(index: &mut TradeIndex, numbers: Range<u64>) -> Result<()> {
+    index.insert(&numbers.map(build_trade).collect::<Vec<_>>())
+}
+
+/// Checks that exactly the trades below `trade_count` are present among `numbers`.
+fn check_lookups(index: &TradeIndex, numbers: Range<u64>, trade_count: u64) -> Result<()> {
+    let trades: Vec<_> = numbers.map(build_trade).collect();
+    let keys: Vec<_> = trades.iter().map(|(date, key, _)| (*date, *key)).collect();
+    let mut records = Vec::new();
+    index.lookup(&keys, &mut records)?;
+    assert_eq!(records.len(), trades.len());
+    for ((_, _, record), actual) in trades.into_iter().zip(records) {
+        assert_eq!(actual, (record.number.0 < trade_count).then_some(record));
+    }
+    Ok(())
+}
+
+fn check_contents(index: &TradeIndex, trade_count: u64) -> Result<()> {
+    check_lookups(index, 0..2 * trade_count + 10, trade_count)?;
+    let mut expected = BTreeMap::<_, IndexChecksum>::new();
+    for (date, key, record) in (0..trade_count).map(build_trade) {
+        expected.entry(date).or_default().add_record(key, &record);
+    }
+    assert_eq!(index.compute_checksums()?, expected);
+    Ok(())
+}
+
+fn publish_checkpoint(
+    store: &SnapshotStore,
+    checkpoint: IndexCheckpoint,
+    trade_count: u64,
+) -> Result<bool> {
+    let index_files = checkpoint.persist()?;
+    store.publish(Snapshot { index_files, ..build_snapshot(store, trade_count)? })
+}
+
+/// Opens the published checkpoint, and returns it with the number of its trades.
+fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeIndex, u64)> {
+    let store = open_store(environment)?;
+    let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
+    let (trade_count, files) = latest.unwrap_or_default();
+    let index = TradeIndex::open(environment, &store, SMALL_RUNS, &files)?;
+    Ok((store, index, trade_count))
+}
+
+#[tokio::test]
+async fn lookups_are_exact_across_memtables_runs_and_locators() {
+    for (run_bits, trade_count) in [(6, 30_000), (9, 100_000), (17, 400_000)] {
+        let environment = create_environment(0).1;
+        let store = open_store(&environment).unwrap();
+        let options = TradeIndexOptions { run_bits };
+        let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
+        for start in (0..trade_count).step_by(1000) {
+            insert_trades(&mut index, start..start + 1000).unwrap();
+            check_lookups(&index, start..start + 2000, start + 1000).unwrap();
+            tokio::task::yield_now().await;
+        }
+        check_contents(&index, trade_count).unwrap();
+        publish_checkpoint(&store, index.checkpoint(), trade_count).unwrap();
+        check_contents(&open_latest(&environment).unwrap().1, trade_count).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn checkpoint_holds_exactly_the_earlier_trades_whenever_it_is_persisted() {
+    let environment = create_environment(0).1;
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    let mut checkpoints = Vec::new();
+    for trade_count in 1..=300 {
+        insert_trades(&mut index, trade_count - 1..trade_count).unwrap();
+        assert!(index.checkpoint().persist().unwrap().len() <= trade_count as usize / 64 + 8);
+        checkpoints.push((trade_count, index.checkpoint()));
+    }
+    checkpoints.sort_by_key(|(trade_count, _)| (trade_count % 3 == 0, trade_count * 37 % 101));
+    for (trade_count, checkpoint) in checkpoints {
+        let files = checkpoint.persist().unwrap();
+        store.remove_unused_files().unwrap();
+        let reopened = TradeIndex::open(&environment, &store, SMALL_RUNS, &files).unwrap();
+        check_contents(&reopened, trade_count).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn crash_keeps_the_published_checkpoint_and_replay_restores_the_rest() {
+    crash_at_every_operation(
+        4,
+        |environment, _, published_count: &mut u64| {
+            let (store, mut index, _) = open_latest(environment)?;
+            for trade_count in [30, 40, 350, 400] {
+                insert_trades(&mut index, *published_count..trade_count)?;
+                publish_checkpoint(&store, index.checkpoint(), trade_count)?;
+                *published_count = trade_count;
+            }
+            Ok(())
+        },
+        |environment, published_count| {
+            let (store, mut index, trade_count) = open_latest(environment).unwrap();
+            assert!(trade_count >= *published_count);
+            check_contents(&index, trade_count).unwrap();
+            *published_count = trade_count + 170;
+            insert_trades(&mut index, trade_count..*published_count).unwrap();
+            publish_checkpoint(&store, index.checkpoint(), *published_count).unwrap();
+        },
+    );
+}
+
+#[tokio::test]
+async fn damaged_files_never_yield_a_wrong_answer() {
+    let (disk, environment) = create_environment(0);
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    insert_trades(&mut index, 0..110).unwrap();
+    publish_checkpoint(&store, index.checkpoint(), 110).unwrap();
+    store.remove_unused_files().unwrap();
+    let check_disk = |environment: &Environment| {
+        let (store, index, trade_count) = open_latest(environment)?;
+        if let Some(snapshot) = store.get_latest() {
+            snapshot.state.read_state()?;
+        }
+        check_contents(&index, trade_count)
+    };
+    flip_bits(&disk, 1, |environment, _, _| {
+        assert!(check_disk(environment).unwrap_err().is_corrupt());
+    });
+    damage_files(&disk, 500, |environment| {
+        assert!(check_disk(environment).err().is_none_or(|error| error.is_corrupt()));
+    });
+}
+
+#[tokio::test]
+async fn downloaded_index_is_exact_and_an_incomplete_one_is_detected() {
+    let (source, mut index, _) = open_latest(&create_environment(0).1).unwrap();
+    insert_trades(&mut index, 0..300).unwrap();
+    publish_checkpoint(&source, index.checkpoint(), 300).unwrap();
+    let environment = create_environment(1).1;
+    let store = open_store(&environment).unwrap();
+    let mut download = store.begin_download(source.get_latest().unwrap().to_manifest()).unwrap();
+    run_download(&source, &mut download).unwrap();
+    let files = download.finish().unwrap().index_files;
+    let open = |files: &[StoredFile]| TradeIndex::open(&environment, &store, SMALL_RUNS, files);
+    check_contents(&open(&files).unwrap(), 300).unwrap();
+    for position in 0..files.len() {
+        let incomplete = [&files[..position], &files[position + 1..]].concat();
+        let checksums = open(&incomplete).and_then(|index| index.compute_checksums());
+        assert_ne!(checksums.ok(), index.compute_checksums().ok());
+    }
+}
+
+#[tokio::test]
+async fn dropped_dates_are_forgotten_and_their_files_removed() {
+    let (disk, environment) = create_environment(0);
+    let (store, mut index, _) = open_latest(&environment).unwrap();
+    insert_trades(&mut index, 0..101).unwrap();
+    publish_checkpoint(&store, index.checkpoint(), 1).unwrap();
+    index.drop_dates_before(TradeDate(1));
+    tokio::task::yield_now().await;
+    check_lookups(&index, 0..100, 0).unwrap();
+    check_lookups(&index, 100..200, 101).unwrap();
+    publish_checkpoint(&store, index.checkpoint(), 2).unwrap();
+    store.remove_unused_files().unwrap();
+    assert_eq!(disk.list_files().len(), 3, "the manifest, the state and one delta");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_is_missed_while_other_threads_write_runs_and_checkpoints() {
+    let directory = tempfile::tempdir().unwrap();
+    let environment = Environment::from_system();
+    let store = SnapshotStore::open(&environment, directory.path()).unwrap();
+    let options = TradeIndexOptions { run_bits: 13 };
+    let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
+    std::thread::scope(|scope| {
+        for start in (0..200_000u64).step_by(5000) {
+            insert_trades(&mut index, start..start + 5000).unwrap();
+            let (checkpoint, reader, store) = (index.checkpoint(), index.get_reader(), &store);
+            scope.spawn(move || {
+                publish_checkpoint(store, checkpoint, start + 5000).unwrap();
+                for (date, key, record) in (0..start).step_by(97).map(build_trade) {
+                    assert_eq!(reader.get(date, key).unwrap(), Some(record));
+                }
+            });
+            check_lookups(&index, start.saturating_sub(20_000)..start + 6000, start + 5000)
+                .unwrap();
+        }
+    });
+    let files = store.get_latest().unwrap().index_files;
+    let reopened = TradeIndex::open(&environment, &store, options, &files).unwrap();
+    check_contents(&reopened, 200_000).unwrap();
+}
