@@ -74,7 +74,7 @@ pub enum ReplicaRole {
 }
 
 /// How far the batch pipeline has come. Each field is 0 before the first such entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PipelineState {
     pub last_frozen: BatchId,
     pub last_closed: BatchId,
