@@ -1,0 +1,95 @@
+//! Edges: the pairs of members that traded, with their net cash.
+
+use kairn_protocol::{MemberId, Trade};
+
+use crate::Parallelism;
+
+/// A pair of members, with `low < high`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edge {
+    /// The net cash that `low` receives from `high`.
+    pub cash: i128,
+    pub low: MemberId,
+    pub high: MemberId,
+}
+
+/// A member's cash totals in a frozen batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CashTotals {
+    pub net: i128,
+    /// The sum of the member's debit edges.
+    pub worst_case: u128,
+    pub gross_purchases: u128,
+}
+
+/// Returns the number of unordered pairs of `member_count` members.
+pub(crate) fn count_pairs(member_count: usize) -> usize {
+    member_count * member_count.saturating_sub(1) / 2
+}
+
+/// Returns the index of an unordered pair of distinct members in a triangular matrix.
+#[inline]
+pub(crate) fn get_pair_index(first: MemberId, second: MemberId) -> usize {
+    count_pairs(first.0.max(second.0).into()) + usize::from(first.0.min(second.0))
+}
+
+/// The cash of a part of a batch.
+struct CashMatrix {
+    /// The net that the lower member receives, by pair index.
+    cash: Vec<i128>,
+    /// One bit per pair that traded, so that a small batch never reads the whole matrix.
+    traded_bits: Vec<u64>,
+    gross_purchases: Vec<u128>,
+}
+
+impl CashMatrix {
+    fn new(trades: &[Trade], member_count: usize) -> Self {
+        let pair_count = count_pairs(member_count);
+        let mut cash = vec![0i128; pair_count];
+        let mut traded_bits = vec![0u64; pair_count.div_ceil(64)];
+        let mut gross_purchases = vec![0u128; member_count];
+        for trade in trades {
+            let pair = get_pair_index(trade.buyer, trade.seller);
+            let amount = trade.amount as i64;
+            cash[pair] += i128::from(if trade.seller < trade.buyer { amount } else { -amount });
+            traded_bits[pair / 64] |= 1 << (pair % 64);
+            gross_purchases[trade.buyer.to_index()] += u128::from(trade.amount);
+        }
+        Self { cash, traded_bits, gross_purchases }
+    }
+}
+
+/// Returns the edges in ascending order of pair index, and each member's totals.
+pub(crate) fn compute_edges(
+    trades: &[Trade],
+    member_count: usize,
+    parallelism: Parallelism,
+) -> (Vec<Edge>, Vec<CashTotals>) {
+    let chunk_length = trades.len().div_ceil(parallelism.get_thread_count()).max(1);
+    let matrices =
+        parallelism.map(trades.chunks(chunk_length), |chunk| CashMatrix::new(chunk, member_count));
+
+    let mut edges = Vec::new();
+    let mut totals = vec![CashTotals::default(); member_count];
+    let mut high = 0;
+    for word_index in 0..count_pairs(member_count).div_ceil(64) {
+        let mut bits = matrices.iter().fold(0, |bits, part| bits | part.traded_bits[word_index]);
+        while bits != 0 {
+            let pair = word_index * 64 + bits.trailing_zeros() as usize;
+            bits &= bits - 1;
+            while count_pairs(high + 1) <= pair {
+                high += 1;
+            }
+            let low = pair - count_pairs(high);
+            let cash: i128 = matrices.iter().map(|part| part.cash[pair]).sum();
+            totals[low].net += cash;
+            totals[high].net -= cash;
+            totals[if cash < 0 { low } else { high }].worst_case += cash.unsigned_abs();
+            edges.push(Edge { cash, low: MemberId(low as u16), high: MemberId(high as u16) });
+        }
+    }
+    for (member, totals) in totals.iter_mut().enumerate() {
+        totals.gross_purchases = matrices.iter().map(|part| part.gross_purchases[member]).sum();
+    }
+    (edges, totals)
+}

@@ -1,0 +1,156 @@
+//! Member exclusion: removes short members until the remaining trades are viable.
+//!
+//! Each round excludes every member with an uncovered debit, and subtracts its edges from the
+//! survivors. An edge is visited only when it joins a newly excluded member to a survivor, which
+//! happens at most once, and its legs only if that survivor can go short of securities at all.
+//! No trade is read.
+//!
+//! If members are still short after [`MAX_EXCLUSION_ROUNDS`], a closing round keeps only those
+//! whose frozen worst case is covered in every asset. No choice of counterparties makes them short.
+
+use kairn_protocol::{Exclusion, MemberId};
+
+use crate::{
+    FrozenBatch,
+    legs::Leg,
+    liquidity::{Exposure, Liquidity},
+    slots::find_asset,
+    trade_graph::TradeGraph,
+};
+
+/// The most rounds before the closing round.
+pub const MAX_EXCLUSION_ROUNDS: u32 = 16;
+
+#[derive(Default)]
+pub(crate) struct ExclusionResult {
+    /// In order of round, then of member.
+    pub exclusions: Vec<Exclusion>,
+    /// By member: its entry of `exclusions`.
+    pub by_member: Vec<Option<Exclusion>>,
+    pub edge_visits: u64,
+    pub leg_visits: u64,
+}
+
+/// Excludes members until nobody is short. It leaves `liquidity` in an unspecified state.
+pub(crate) fn exclude_members(
+    batch: &FrozenBatch,
+    graph: &TradeGraph,
+    liquidity: &mut Liquidity,
+    exposure: &Exposure,
+) -> ExclusionResult {
+    let by_member = vec![None; batch.member_count()];
+    let result = ExclusionResult { by_member, ..ExclusionResult::default() };
+    let mut cascade = Cascade { batch, graph, liquidity, exposure, result };
+    let mut short_slots = cascade.select_lowest_slots(exposure.short_slots.iter().copied());
+    for round in 1..=MAX_EXCLUSION_ROUNDS {
+        if short_slots.is_empty() {
+            break;
+        }
+        for &(slot, member) in &short_slots {
+            let shortfall = cascade.liquidity.slacks[slot as usize].unsigned_abs();
+            cascade.record_exclusion(member, round, slot, shortfall);
+        }
+        let mut candidates = cascade.subtract_edges(&short_slots);
+        candidates.retain(|&(slot, _)| cascade.liquidity.slacks[slot as usize] < 0);
+        short_slots = cascade.select_lowest_slots(candidates.into_iter());
+    }
+    if !short_slots.is_empty() {
+        cascade.run_closing_round();
+    }
+    cascade.result
+}
+
+struct Cascade<'a> {
+    batch: &'a FrozenBatch,
+    graph: &'a TradeGraph,
+    liquidity: &'a mut Liquidity,
+    exposure: &'a Exposure,
+    result: ExclusionResult,
+}
+
+impl Cascade<'_> {
+    fn is_survivor(&self, member: MemberId) -> bool {
+        self.result.by_member[member.to_index()].is_none()
+    }
+
+    fn record_exclusion(&mut self, member: MemberId, round: u32, slot: u32, shortfall: u128) {
+        let asset = find_asset(&self.batch.shards, slot as usize);
+        let exclusion = Exclusion { member, round, asset, shortfall };
+        self.result.by_member[member.to_index()] = Some(exclusion);
+        self.result.exclusions.push(exclusion);
+    }
+
+    /// Returns each member's lowest slot, which is its lowest asset, in order of member.
+    fn select_lowest_slots(
+        &self,
+        slots: impl Iterator<Item = (u32, MemberId)>,
+    ) -> Vec<(u32, MemberId)> {
+        let mut lowest_slots = vec![u32::MAX; self.batch.member_count()];
+        for (slot, member) in slots {
+            let lowest_slot = &mut lowest_slots[member.to_index()];
+            *lowest_slot = slot.min(*lowest_slot);
+        }
+        let members = (0..).map(MemberId);
+        lowest_slots.into_iter().zip(members).filter(|(slot, _)| *slot != u32::MAX).collect()
+    }
+
+    /// Subtracts the edges of the members in `excluded` from the survivors. Returns the slots that
+    /// were short at some point: a later edge may have restored them.
+    fn subtract_edges(&mut self, excluded: &[(u32, MemberId)]) -> Vec<(u32, MemberId)> {
+        let mut candidates = Vec::new();
+        let mut edges_with_legs = Vec::new();
+        for &(_, member) in excluded {
+            for &edge_index in self.graph.edge_index.get_member_edges(member) {
+                let edge = &self.batch.edges[edge_index as usize];
+                let is_low = edge.high == member;
+                let survivor = if is_low { edge.low } else { edge.high };
+                if !self.is_survivor(survivor) {
+                    continue;
+                }
+                self.result.edge_visits += 1;
+                let slack = &mut self.liquidity.slacks[survivor.to_index()];
+                *slack -= if is_low { edge.cash } else { -edge.cash };
+                if *slack < 0 {
+                    candidates.push((u32::from(survivor.0), survivor));
+                }
+                if self.exposure.are_securities_at_risk[survivor.to_index()] {
+                    edges_with_legs.push((edge_index as usize, survivor, is_low));
+                }
+            }
+        }
+        // A survivor that is now short of cash is excluded for cash, whatever its legs hold.
+        edges_with_legs.retain(|(_, survivor, _)| self.liquidity.slacks[survivor.to_index()] >= 0);
+        for shard_legs in &self.graph.legs {
+            for &(edge_index, survivor, is_low) in &edges_with_legs {
+                let legs = shard_legs.get(edge_index);
+                self.result.leg_visits += legs.len() as u64;
+                for &Leg { quantity, low_slot, high_slot } in legs {
+                    let (slot, receipt) =
+                        if is_low { (low_slot, quantity) } else { (high_slot, -quantity) };
+                    let slack = &mut self.liquidity.slacks[slot as usize];
+                    *slack -= receipt;
+                    if *slack < 0 {
+                        candidates.push((slot, survivor));
+                    }
+                }
+            }
+        }
+        candidates
+    }
+
+    fn run_closing_round(&mut self) {
+        let slots = self.batch.shards.iter().flat_map(|shard| {
+            shard.get_slot_range().map(|slot| slot as u32).zip(shard.members.iter().copied())
+        });
+        let get_shortfall = |liquidity: &Liquidity, slot: u32| {
+            self.graph.worst_cases[slot as usize].saturating_sub(liquidity.get_cover(slot as usize))
+        };
+        let uncovered_slots = self.select_lowest_slots(slots.filter(|&(slot, member)| {
+            get_shortfall(self.liquidity, slot) > 0 && self.is_survivor(member)
+        }));
+        for (slot, member) in uncovered_slots {
+            let shortfall = get_shortfall(self.liquidity, slot).into();
+            self.record_exclusion(member, MAX_EXCLUSION_ROUNDS + 1, slot, shortfall);
+        }
+    }
+}

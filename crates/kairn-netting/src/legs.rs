@@ -1,0 +1,80 @@
+//! Legs: each edge's net in one instrument. Exclusion reads these, and never a trade.
+
+use kairn_protocol::MemberId;
+
+use crate::{
+    edges::{Edge, count_pairs, get_pair_index},
+    grouping::Grouped,
+    trade_graph::GraphTrade,
+};
+
+/// Packed, because the alignment of `i128` would add a third to its size.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(4))]
+pub(crate) struct Leg {
+    /// The net quantity that the edge's lower member receives.
+    pub quantity: i128,
+    pub low_slot: u32,
+    pub high_slot: u32,
+}
+
+/// Finds edges by their members.
+#[derive(Debug)]
+pub(crate) struct EdgeIndex {
+    edge_by_pair: Vec<u32>,
+    edges_by_member: Grouped<u32>,
+    edge_count: usize,
+}
+
+impl EdgeIndex {
+    pub fn new(edges: &[Edge], member_count: usize) -> Self {
+        let mut edge_by_pair = vec![0; count_pairs(member_count)];
+        for (edge, index) in edges.iter().zip(0..) {
+            edge_by_pair[get_pair_index(edge.low, edge.high)] = index;
+        }
+        let ends = edges.iter().zip(0..).flat_map(|(edge, index)| {
+            [(edge.low.to_index(), index), (edge.high.to_index(), index)]
+        });
+        let edges_by_member = Grouped::new(member_count, ends);
+        Self { edge_by_pair, edges_by_member, edge_count: edges.len() }
+    }
+
+    pub fn get_member_edges(&self, member: MemberId) -> &[u32] {
+        self.edges_by_member.get(member.to_index())
+    }
+}
+
+/// Nets `trades`, which are in order of instrument, into `leg_count` legs, grouped by edge.
+/// Calls `record_debit` with the delivering slot and the quantity of each leg.
+pub(crate) fn build_legs(
+    trades: &[GraphTrade],
+    leg_count: usize,
+    edge_index: &EdgeIndex,
+    mut record_debit: impl FnMut(u32, u128),
+) -> Grouped<Leg> {
+    let mut legs: Vec<(u32, Leg)> = Vec::with_capacity(leg_count);
+    // For each edge: the `high_slot` and index of its latest leg. A slot identifies the instrument,
+    // and slot 0 is cash, so the initial value matches no trade.
+    let mut latest_legs = vec![(0u32, 0u32); edge_index.edge_count];
+    for trade in trades {
+        let edge = edge_index.edge_by_pair[get_pair_index(trade.buyer, trade.seller)];
+        let quantity = trade.quantity as i64;
+        let (quantity, low_slot, high_slot) = if trade.buyer < trade.seller {
+            (quantity, trade.buyer_slot, trade.seller_slot)
+        } else {
+            (-quantity, trade.seller_slot, trade.buyer_slot)
+        };
+        let latest_leg = &mut latest_legs[edge as usize];
+        if latest_leg.0 == high_slot {
+            legs[latest_leg.1 as usize].1.quantity += i128::from(quantity);
+        } else {
+            *latest_leg = (high_slot, legs.len() as u32);
+            legs.push((edge, Leg { quantity: quantity.into(), low_slot, high_slot }));
+        }
+    }
+    assert_eq!(legs.len(), leg_count, "the leg count differs from the one at freeze");
+    for &(_, Leg { quantity, low_slot, high_slot }) in &legs {
+        record_debit(if quantity < 0 { low_slot } else { high_slot }, quantity.unsigned_abs());
+    }
+    Grouped::new(edge_index.edge_count, legs.iter().map(|&(edge, leg)| (edge as usize, leg)))
+}

@@ -1,0 +1,135 @@
+//! Each slot's cover and slack: the state that exclusion and readmission change.
+
+use kairn_protocol::MemberId;
+
+use crate::{
+    Cover, FrozenBatch, Parallelism,
+    funding::get_capped_cover,
+    grouping::take_prefix,
+    slots::Shard,
+    trade_graph::{GraphTrade, TradeGraph},
+};
+
+pub(crate) struct Liquidity {
+    /// Cover plus net, by slot.
+    pub slacks: Vec<i128>,
+    /// It is 0 for a slot that no trade debits, whose cover is never read.
+    covers: Vec<u64>,
+}
+
+/// What exclusion needs to know about the frozen positions, given their cover.
+pub(crate) struct Exposure {
+    /// The slots that are short before any member is excluded.
+    pub short_slots: Vec<(u32, MemberId)>,
+    /// By member: whether its worst case in any instrument exceeds its cover.
+    pub are_securities_at_risk: Vec<bool>,
+}
+
+impl Liquidity {
+    /// Reads the cover of every slot that a trade debits, and starts from the frozen positions.
+    pub fn new(
+        batch: &FrozenBatch,
+        graph: &TradeGraph,
+        cover: &impl Cover,
+        parallelism: Parallelism,
+    ) -> (Self, Exposure) {
+        let slot_count = batch.count_slots();
+        let mut liquidity = Self { slacks: vec![0; slot_count], covers: vec![0; slot_count] };
+        let results = parallelism.map(liquidity.split(batch), |(shard, slacks, covers)| {
+            read_covers(shard, graph, cover, covers);
+            let mut short_slots = Vec::new();
+            let mut is_at_risk = vec![false; batch.member_count()];
+            let worst_cases = &graph.worst_cases[shard.get_slot_range()];
+            for (offset, &member) in shard.members.iter().enumerate() {
+                slacks[offset] = i128::from(covers[offset]) + shard.nets[offset];
+                is_at_risk[member.to_index()] |= worst_cases[offset] > covers[offset];
+                if slacks[offset] < 0 {
+                    short_slots.push(((shard.first_slot + offset) as u32, member));
+                }
+            }
+            (short_slots, is_at_risk)
+        });
+        let (short_slots, risks_by_shard): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        let are_securities_at_risk = (0..batch.member_count())
+            .map(|member| risks_by_shard[1..].iter().any(|is_at_risk| is_at_risk[member]))
+            .collect();
+        let short_slots = short_slots.concat();
+        (liquidity, Exposure { short_slots, are_securities_at_risk })
+    }
+
+    /// Returns to the frozen positions.
+    pub fn reset(&mut self, batch: &FrozenBatch, parallelism: Parallelism) {
+        parallelism.map(self.split(batch), |(shard, slacks, covers)| {
+            for ((slack, cover), net) in slacks.iter_mut().zip(covers).zip(&shard.nets) {
+                *slack = i128::from(*cover) + net;
+            }
+        });
+    }
+
+    fn split<'a>(
+        &'a mut self,
+        batch: &'a FrozenBatch,
+    ) -> impl Iterator<Item = (&'a Shard, &'a mut [i128], &'a mut [u64])> {
+        let (mut slacks, mut covers) = (&mut self.slacks[..], &mut self.covers[..]);
+        batch.shards.iter().map(move |shard| {
+            let length = shard.nets.len();
+            (shard, take_prefix(&mut slacks, length), take_prefix(&mut covers, length))
+        })
+    }
+
+    #[inline]
+    pub fn get_cover(&self, slot: usize) -> u64 {
+        self.covers[slot]
+    }
+
+    /// Returns the net of the included trades at `slot`.
+    ///
+    /// # Panics
+    ///
+    /// If that net is a debit that exceeds its cover.
+    #[inline]
+    pub fn get_covered_net(&self, slot: usize) -> i128 {
+        assert!(self.slacks[slot] >= 0, "slot {slot} is short by {}", -self.slacks[slot]);
+        self.slacks[slot] - i128::from(self.covers[slot])
+    }
+
+    #[inline]
+    pub fn add_trade(&mut self, trade: &GraphTrade) {
+        self.apply_trade(trade, trade.quantity.into(), trade.amount.into());
+    }
+
+    #[inline]
+    pub fn remove_trade(&mut self, trade: &GraphTrade) {
+        self.apply_trade(trade, -i128::from(trade.quantity), -i128::from(trade.amount));
+    }
+
+    #[inline]
+    fn apply_trade(&mut self, trade: &GraphTrade, quantity: i128, amount: i128) {
+        self.slacks[trade.buyer_slot as usize] += quantity;
+        self.slacks[trade.seller_slot as usize] -= quantity;
+        self.slacks[trade.buyer.to_index()] -= amount;
+        self.slacks[trade.seller.to_index()] += amount;
+    }
+
+    /// Returns whether the buyer's cash covers adding `trade`.
+    #[inline]
+    pub fn can_pay(&self, trade: &GraphTrade) -> bool {
+        self.slacks[trade.buyer.to_index()] >= trade.amount.into()
+    }
+
+    /// Returns whether the seller's securities cover adding `trade`.
+    #[inline]
+    pub fn can_deliver(&self, trade: &GraphTrade) -> bool {
+        self.slacks[trade.seller_slot as usize] >= trade.quantity.into()
+    }
+}
+
+fn read_covers(shard: &Shard, graph: &TradeGraph, cover: &impl Cover, covers: &mut [u64]) {
+    for (asset, offsets) in shard.iter_assets() {
+        for offset in offsets {
+            if graph.count_debits(shard.first_slot + offset) > 0 {
+                covers[offset] = get_capped_cover(cover, shard.members[offset], asset);
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Readmission: adds back whole trades of excluded members while every debit stays covered.
+//!
+//! 1. Start from the frozen positions, less the edges of the members that stay out.
+//! 2. Drop debits of each short slot until none is short ([`removal`]).
+//! 3. Add back what still fits, alone or with the trades that fund it ([`add_back`]).
+//!
+//! A trade between two survivors of exclusion is never dropped. Step 2 always completes: the
+//! survivors' trades are viable by themselves, so a short slot has another debit to drop.
+//!
+//! Choosing the most valuable viable subset is NP-hard, so this is a heuristic. Its work is
+//! bounded by operation counts, which are the same on every replica.
+
+mod add_back;
+mod removal;
+
+use kairn_protocol::Trade;
+
+use crate::{
+    FrozenBatch, Parallelism, Readmission,
+    exclusion::ExclusionResult,
+    legs::Leg,
+    liquidity::Liquidity,
+    trade_graph::{GraphTrade, TradeGraph},
+};
+
+/// Whether a trade of two members that do not stay out is included, or for which slot it is not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TradeState {
+    Included,
+    DroppedForCash,
+    DroppedForSecurities,
+}
+
+/// What readmission may do with a member's trades. A trade takes the greater of its parties' roles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Role {
+    /// Not excluded.
+    Survivor,
+    /// Excluded, and its trades may be readmitted.
+    Candidate,
+    /// Excluded, and none of its trades is readmitted or read.
+    StaysOut,
+}
+
+/// The trades that settle: the included ones of which no party stays out.
+pub(crate) struct Selection<'a> {
+    pub graph: &'a TradeGraph,
+    pub liquidity: Liquidity,
+    /// By member.
+    pub roles: Vec<Role>,
+    /// By graph index.
+    pub states: Vec<TradeState>,
+    pub trade_visits: u64,
+    /// The trade index at which each acknowledging batch starts, in ascending order.
+    batch_starts: Vec<u32>,
+}
+
+/// Selects the trades that settle. `stays_out` tells which excluded members are not readmitted.
+pub(crate) fn readmit_trades<'a>(
+    batch: &FrozenBatch,
+    graph: &'a TradeGraph,
+    mut liquidity: Liquidity,
+    exclusion: &ExclusionResult,
+    stays_out: impl Fn(usize) -> bool,
+    algorithm: Readmission,
+    parallelism: Parallelism,
+) -> Selection<'a> {
+    let roles = exclusion.by_member.iter().enumerate().map(|(member, exclusion)| match exclusion {
+        None => Role::Survivor,
+        Some(_) if algorithm == Readmission::Disabled || stays_out(member) => Role::StaysOut,
+        Some(_) => Role::Candidate,
+    });
+    liquidity.reset(batch, parallelism);
+    let mut selection = Selection {
+        graph,
+        liquidity,
+        roles: roles.collect(),
+        states: vec![TradeState::Included; graph.trades.len()],
+        trade_visits: 0,
+        batch_starts: find_batch_starts(batch.trades()),
+    };
+    selection.subtract_members_staying_out(batch);
+    let dropped = removal::drop_uncovered_debits(&mut selection, algorithm);
+    add_back::add_back_trades(&mut selection, dropped);
+    selection
+}
+
+fn find_batch_starts(trades: &[Trade]) -> Vec<u32> {
+    let mut starts = Vec::new();
+    let mut start = 0;
+    while let Some(first) = trades.get(start) {
+        starts.push(start as u32);
+        start = trades.partition_point(|trade| trade.number.batch_id() <= first.number.batch_id());
+    }
+    starts
+}
+
+impl Selection<'_> {
+    #[inline]
+    pub fn get_role(&self, trade: &GraphTrade) -> Role {
+        self.roles[trade.buyer.to_index()].max(self.roles[trade.seller.to_index()])
+    }
+
+    /// Returns 0 for the newest batch's trades, and one more for each older batch with trades.
+    #[inline]
+    fn get_age(&self, trade: &GraphTrade) -> u32 {
+        if self.batch_starts.last().is_some_and(|start| *start <= trade.trade_index) {
+            return 0;
+        }
+        let started_count = self.batch_starts.partition_point(|start| *start <= trade.trade_index);
+        (self.batch_starts.len() - started_count) as u32
+    }
+
+    /// Changes a trade from included to dropped or back, and updates its four slots.
+    #[inline]
+    fn set_state(&mut self, graph_index: u32, state: TradeState) {
+        let trade = &self.graph.trades[graph_index as usize];
+        let old_state = std::mem::replace(&mut self.states[graph_index as usize], state);
+        let is_included = state == TradeState::Included;
+        assert_ne!(
+            old_state == TradeState::Included,
+            is_included,
+            "{trade:?} is already {state:?}"
+        );
+        if is_included {
+            self.liquidity.add_trade(trade);
+        } else {
+            self.liquidity.remove_trade(trade);
+        }
+    }
+
+    fn subtract_members_staying_out(&mut self, batch: &FrozenBatch) {
+        let slacks = &mut self.liquidity.slacks;
+        let mut removed_edges = Vec::new();
+        for (edge_index, edge) in batch.edges.iter().enumerate() {
+            let (low, high) = (edge.low.to_index(), edge.high.to_index());
+            if self.roles[low].max(self.roles[high]) == Role::StaysOut {
+                slacks[low] -= edge.cash;
+                slacks[high] += edge.cash;
+                removed_edges.push(edge_index);
+            }
+        }
+        for shard_legs in &self.graph.legs {
+            for &edge_index in &removed_edges {
+                for &Leg { quantity, low_slot, high_slot } in shard_legs.get(edge_index) {
+                    slacks[low_slot as usize] -= quantity;
+                    slacks[high_slot as usize] += quantity;
+                }
+            }
+        }
+    }
+}

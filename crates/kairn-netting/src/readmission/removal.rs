@@ -1,0 +1,216 @@
+//! Drops debits of short slots until none is short. Only the trades of short slots are read.
+//!
+//! A slot first drops the debits that exceed its cover plus all its receipts. It then drops those
+//! of the newest batch before older ones, so that no trade starves, and within a batch the one with
+//! the lowest cost per unit of the deficit that it removes. Dropping a trade takes a receipt from
+//! two other slots, so the cost counts the deficits that this creates: that is what stops a cascade.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
+
+use super::{Role, Selection, TradeState};
+use crate::{Readmission, trade_graph::GraphTrade};
+
+/// Ranking may read this many trades per trade of the batch, plus `BASE_VISIT_LIMIT`. After that,
+/// slots drop their debits unranked, which reads each trade at most twice more.
+const VISIT_LIMIT_PER_TRADE: u64 = 8;
+const BASE_VISIT_LIMIT: u64 = 1 << 20;
+/// The fractional bits of a score.
+const SCORE_SHIFT: u32 = 20;
+
+/// A debit's rank: its age, then its score, then the complement of its graph index.
+type Rank = u128;
+
+/// Returns the graph indexes of the dropped trades.
+pub(super) fn drop_uncovered_debits(selection: &mut Selection, algorithm: Readmission) -> Vec<u32> {
+    let graph = selection.graph;
+    let slacks = &selection.liquidity.slacks;
+    let (cash_queue, securities_queue) = (0..slacks.len())
+        .filter(|&slot| slacks[slot] < 0)
+        .partition(|&slot| graph.is_cash_slot(slot));
+    let mut removal = Removal {
+        cursors: vec![0; slacks.len()],
+        selection,
+        algorithm,
+        cash_queue,
+        securities_queue,
+        dropped: Vec::new(),
+        candidates: Vec::new(),
+        ranks: Vec::new(),
+    };
+    let visit_limit = BASE_VISIT_LIMIT + VISIT_LIMIT_PER_TRADE * graph.trades.len() as u64;
+    // Securities go first: a slot has few sales to choose from, and dropping one also frees cash.
+    while let Some(slot) =
+        removal.securities_queue.pop_front().or_else(|| removal.cash_queue.pop_front())
+    {
+        if removal.is_short(slot) && removal.selection.trade_visits < visit_limit {
+            removal.drop_ranked_debits(slot);
+        } else {
+            removal.drop_unranked_debits(slot);
+        }
+    }
+    removal.dropped
+}
+
+struct Removal<'a, 'b> {
+    selection: &'a mut Selection<'b>,
+    algorithm: Readmission,
+    cash_queue: VecDeque<usize>,
+    securities_queue: VecDeque<usize>,
+    dropped: Vec<u32>,
+    /// By slot: the number of its debits, from the last, that were read unranked.
+    cursors: Vec<u32>,
+    /// Buffers that every slot reuses.
+    candidates: Vec<u32>,
+    ranks: Vec<Reverse<Rank>>,
+}
+
+impl Removal<'_, '_> {
+    #[inline]
+    fn is_short(&self, slot: usize) -> bool {
+        self.selection.liquidity.slacks[slot] < 0
+    }
+
+    #[inline]
+    fn is_droppable(&self, graph_index: u32) -> bool {
+        let selection = &*self.selection;
+        selection.states[graph_index as usize] == TradeState::Included
+            && selection.get_role(&selection.graph.trades[graph_index as usize]) == Role::Candidate
+    }
+
+    /// Returns the amount or the quantity by which a trade debits `slot`.
+    #[inline]
+    fn get_debit_size(&self, slot: usize, graph_index: u32) -> i128 {
+        let graph = self.selection.graph;
+        let trade = &graph.trades[graph_index as usize];
+        i128::from(if graph.is_cash_slot(slot) { trade.amount } else { trade.quantity })
+    }
+
+    fn drop_trade(&mut self, slot: usize, graph_index: u32) {
+        let graph = self.selection.graph;
+        let trade = &graph.trades[graph_index as usize];
+        let slacks = &self.selection.liquidity.slacks;
+        if (0..trade.amount.into()).contains(&slacks[trade.seller.to_index()]) {
+            self.cash_queue.push_back(trade.seller.to_index());
+        }
+        if (0..trade.quantity.into()).contains(&slacks[trade.buyer_slot as usize]) {
+            self.securities_queue.push_back(trade.buyer_slot as usize);
+        }
+        let state = if graph.is_cash_slot(slot) {
+            TradeState::DroppedForCash
+        } else {
+            TradeState::DroppedForSecurities
+        };
+        self.selection.set_state(graph_index, state);
+        self.dropped.push(graph_index);
+    }
+
+    fn drop_unranked_debits(&mut self, slot: usize) {
+        let graph = self.selection.graph;
+        while self.is_short(slot) {
+            self.cursors[slot] += 1;
+            self.selection.trade_visits += 1;
+            let offset = graph.count_debits(slot).checked_sub(self.cursors[slot] as usize);
+            let graph_index = graph.get_debit(slot, offset.expect("a short slot has a debit"));
+            if self.is_droppable(graph_index) {
+                self.drop_trade(slot, graph_index);
+            }
+        }
+    }
+
+    fn drop_ranked_debits(&mut self, slot: usize) {
+        let graph = self.selection.graph;
+        let mut candidates = std::mem::take(&mut self.candidates);
+        candidates.clear();
+        let debits = (0..graph.count_debits(slot)).map(|offset| graph.get_debit(slot, offset));
+        candidates.extend(debits.filter(|&graph_index| self.is_droppable(graph_index)));
+        self.selection.trade_visits += graph.count_debits(slot) as u64;
+
+        let debit_sum: i128 =
+            candidates.iter().map(|&index| self.get_debit_size(slot, index)).sum();
+        let capacity = self.selection.liquidity.slacks[slot] + debit_sum;
+        candidates.retain(|&graph_index| {
+            let is_fundable = self.get_debit_size(slot, graph_index) <= capacity;
+            if !is_fundable {
+                self.drop_trade(slot, graph_index);
+            }
+            is_fundable
+        });
+        if self.is_short(slot) {
+            self.drop_lowest_ranks(slot, &candidates);
+        }
+        self.candidates = candidates;
+    }
+
+    fn drop_lowest_ranks(&mut self, slot: usize, candidates: &[u32]) {
+        let mut ranks = std::mem::take(&mut self.ranks);
+        ranks.clear();
+        ranks.extend(candidates.iter().map(|&index| Reverse(self.rank_debit(slot, index))));
+        let mut heap = BinaryHeap::from(ranks);
+        let first_dropped = self.dropped.len();
+        while self.is_short(slot) {
+            // A drop can only raise the other debits' ranks, so a stored rank is a lower bound.
+            let Reverse(stored_rank) = heap.pop().expect("a short slot has a debit");
+            let graph_index = !(stored_rank as u32);
+            let rank = self.rank_debit(slot, graph_index);
+            self.selection.trade_visits += 1;
+            if heap.peek().is_some_and(|Reverse(next_rank)| *next_rank < rank) {
+                heap.push(Reverse(rank));
+            } else {
+                self.drop_trade(slot, graph_index);
+            }
+        }
+        self.ranks = heap.into_vec();
+        self.restore_surplus(slot, first_dropped);
+    }
+
+    /// Restores the drops from `first_dropped` on that a later, larger drop made unnecessary.
+    fn restore_surplus(&mut self, slot: usize, first_dropped: usize) {
+        for index in (first_dropped..self.dropped.len()).rev() {
+            let graph_index = self.dropped[index];
+            let trade = &self.selection.graph.trades[graph_index as usize];
+            let liquidity = &self.selection.liquidity;
+            if liquidity.can_pay(trade) && liquidity.can_deliver(trade) {
+                self.selection.set_state(graph_index, TradeState::Included);
+                self.dropped.swap_remove(index);
+            }
+        }
+        debug_assert!(!self.is_short(slot));
+    }
+
+    #[inline]
+    fn rank_debit(&self, slot: usize, graph_index: u32) -> Rank {
+        let trade = &self.selection.graph.trades[graph_index as usize];
+        let score = match self.algorithm {
+            Readmission::LeastDamage => {
+                let deficit = -self.selection.liquidity.slacks[slot];
+                let relief = deficit.min(self.get_debit_size(slot, graph_index)).unsigned_abs();
+                let score = (self.estimate_cost(slot, trade) << SCORE_SHIFT) / relief;
+                score.try_into().unwrap_or(u64::MAX)
+            }
+            Readmission::LeastValue | Readmission::Disabled => trade.amount,
+        };
+        let age = self.selection.get_age(trade);
+        (u128::from(age) << 96) | (u128::from(score) << 32) | u128::from(!graph_index)
+    }
+
+    /// Estimates the value that is lost if the short slot `slot` drops `trade`.
+    #[inline]
+    fn estimate_cost(&self, slot: usize, trade: &GraphTrade) -> u128 {
+        let slacks = &self.selection.liquidity.slacks;
+        // The part of `size` that the slack at `index` does not absorb.
+        let get_uncovered = |index: usize, size: u64| {
+            (i128::from(size) - slacks[index].clamp(0, size.into())).unsigned_abs()
+        };
+        let amount = u128::from(trade.amount);
+        let cash_damage = get_uncovered(trade.seller.to_index(), trade.amount);
+        let securities_damage = match get_uncovered(trade.buyer_slot as usize, trade.quantity) {
+            0 => 0,
+            quantity => amount * quantity / u128::from(trade.quantity),
+        };
+        let _ = slot;
+        amount + cash_damage + 2 * securities_damage + 1
+    }
+}

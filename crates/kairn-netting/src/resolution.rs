@@ -1,0 +1,176 @@
+//! Decides which trades of a frozen batch settle, and by which transfers.
+
+use kairn_protocol::{AssetId, BatchCounts, Exclusion, StatementTransfer};
+
+use crate::{
+    Cover, FrozenBatch, Funding, MemberStatus, Parallelism, RollCause, RolledTrade,
+    compute_positions,
+    exclusion::exclude_members,
+    liquidity::Liquidity,
+    readmission::readmit_trades,
+    rolled::{Explainer, list_rolled_trades},
+    slots::Shard,
+    transfers::{Transfers, build_transfers},
+};
+
+/// A step of [`resolve_batch`]. If nobody is short, only the first and the last run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Removes withheld trades, and checks whether anybody is short.
+    Cover,
+    /// Builds the legs unless [`FrozenBatch::prepare_exclusion`] did, and reads all cover.
+    Legs,
+    Exclusion,
+    Readmission,
+    /// Builds the transfers, the causes and the shortfalls.
+    Transfers,
+}
+
+/// The outcome of a batch. Every debit in it is covered, and each asset's transfers sum to zero.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Resolution {
+    /// In ascending order of trade index. Every other trade settles.
+    pub rolled: Vec<RolledTrade>,
+    /// By member, in ascending order of asset.
+    pub transfers: Vec<Vec<StatementTransfer>>,
+    /// By member, in ascending order of asset: the further cover with which it could also have
+    /// settled the trades that rolled for its own cash or securities.
+    pub shortfalls: Vec<Vec<(AssetId, u128)>>,
+    /// In order of round, then of member.
+    pub exclusions: Vec<Exclusion>,
+    /// `retried_count`, `cancelled_count` and `backlog_count` are 0: only the caller knows them.
+    pub counts: BatchCounts,
+}
+
+/// Resolves `batch` against `funding`. It calls `on_step` as each step ends, so that a caller with
+/// a clock can time the steps.
+///
+/// # Panics
+///
+/// If `funding.statuses` does not have one status per member, or `funding.withheld` has an index
+/// that is not a trade's.
+pub fn resolve_batch(
+    batch: &FrozenBatch,
+    funding: &Funding<impl Cover>,
+    parallelism: Parallelism,
+    mut on_step: impl FnMut(Step),
+) -> Resolution {
+    assert_eq!(funding.statuses.len(), batch.member_count(), "expected one status per member");
+    let trades = batch.trades();
+    let parallelism = parallelism.limit_to(trades.len());
+    let mut resolution = match find_withheld_causes(batch, funding) {
+        None => resolve_all_trades(batch, funding, parallelism, &mut on_step),
+        Some(mut causes) => {
+            // A withheld trade changes edges, legs and worst cases, so the rest is netted again.
+            let pairs = trades.iter().zip(&causes).filter(|(_, cause)| cause.is_none());
+            let eligible_trades = pairs.map(|(trade, _)| *trade).collect();
+            let eligible = compute_positions(eligible_trades, batch.member_count(), parallelism);
+            let resolution = resolve_all_trades(&eligible, funding, parallelism, &mut on_step);
+            let mut rolled = resolution.rolled.iter().peekable();
+            for (cause, index) in causes.iter_mut().filter(|cause| cause.is_none()).zip(0..) {
+                *cause = rolled.next_if(|next| next.trade_index == index).map(|next| next.cause);
+            }
+            Resolution { rolled: list_rolled_trades(&causes), ..resolution }
+        }
+    };
+    let rolled_amounts =
+        resolution.rolled.iter().map(|rolled| trades[rolled.trade_index as usize].amount);
+    resolution.counts = BatchCounts {
+        trade_count: trades.len() as u64,
+        edge_count: batch.edge_count(),
+        leg_count: batch.leg_count(),
+        settled_count: (trades.len() - resolution.rolled.len()) as u64,
+        rolled_count: resolution.rolled.len() as u64,
+        value: batch.value(),
+        settled_value: batch.value() - rolled_amounts.map(u128::from).sum::<u128>(),
+        ..resolution.counts
+    };
+    on_step(Step::Transfers);
+    resolution
+}
+
+/// Returns, by trade index, the causes that do not depend on cover, or `None` if there are none.
+fn find_withheld_causes<C>(
+    batch: &FrozenBatch,
+    funding: &Funding<C>,
+) -> Option<Vec<Option<RollCause>>> {
+    let is_suspended = |member: usize| funding.statuses[member] == MemberStatus::Suspended;
+    let has_suspended_party = funding.statuses.contains(&MemberStatus::Suspended)
+        && batch
+            .edges
+            .iter()
+            .any(|edge| is_suspended(edge.low.to_index()) || is_suspended(edge.high.to_index()));
+    if funding.withheld.is_empty() && !has_suspended_party {
+        return None;
+    }
+    let mut causes = vec![None; batch.trades().len()];
+    for &trade_index in funding.withheld {
+        causes[trade_index as usize] = Some(RollCause::Withheld);
+    }
+    for (cause, trade) in causes.iter_mut().zip(batch.trades()) {
+        if is_suspended(trade.buyer.to_index()) || is_suspended(trade.seller.to_index()) {
+            *cause = Some(RollCause::Suspended);
+        }
+    }
+    Some(causes)
+}
+
+/// Resolves a batch in which every trade may settle. It sets only the counts of its own work.
+fn resolve_all_trades(
+    batch: &FrozenBatch,
+    funding: &Funding<impl Cover>,
+    parallelism: Parallelism,
+    on_step: &mut impl FnMut(Step),
+) -> Resolution {
+    let is_anybody_short = batch.is_anybody_short(funding.cover, parallelism);
+    on_step(Step::Cover);
+    if !is_anybody_short {
+        let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
+        return Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
+    }
+
+    let graph = batch.get_graph(parallelism);
+    let (mut liquidity, exposure) = Liquidity::new(batch, graph, funding.cover, parallelism);
+    on_step(Step::Legs);
+
+    let exclusion = exclude_members(batch, graph, &mut liquidity, &exposure);
+    on_step(Step::Exclusion);
+
+    let Funding { statuses, readmission, .. } = *funding;
+    let stays_out = |member: usize| statuses[member] == MemberStatus::Unauthorised;
+    let selection =
+        readmit_trades(batch, graph, liquidity, &exclusion, stays_out, readmission, parallelism);
+    on_step(Step::Readmission);
+
+    let get_net =
+        |shard: &Shard, offset| selection.liquidity.get_covered_net(shard.first_slot + offset);
+    let resolution = Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
+    let explainer =
+        Explainer { batch, selection: &selection, exclusions: &exclusion.by_member, statuses };
+    let (rolled, shortfalls) = explainer.explain_rolled_trades(parallelism);
+    let counts = BatchCounts {
+        excluded_count: exclusion.exclusions.len() as u64,
+        exclusion_rounds: exclusion.exclusions.last().map_or(0, |last| last.round.into()),
+        exclusion_edge_visits: exclusion.edge_visits,
+        exclusion_leg_visits: exclusion.leg_visits,
+        readmission_trade_visits: selection.trade_visits,
+        ..resolution.counts
+    };
+    Resolution { rolled, shortfalls, exclusions: exclusion.exclusions, counts, ..resolution }
+}
+
+impl Resolution {
+    fn from_transfers(transfers: Transfers) -> Self {
+        Self {
+            rolled: Vec::new(),
+            shortfalls: vec![Vec::new(); transfers.by_member.len()],
+            exclusions: Vec::new(),
+            counts: BatchCounts {
+                transfer_count: transfers.count,
+                transfer_lower_bound: transfers.lower_bound,
+                ..BatchCounts::default()
+            },
+            transfers: transfers.by_member,
+        }
+    }
+}
