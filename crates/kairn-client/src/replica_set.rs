@@ -13,8 +13,8 @@ use crate::ClientError;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// How long a replica that failed ranks below those that did not.
-const FAILURE_MEMORY: Duration = Duration::from_secs(30);
+/// How long a replica that failed, or led, ranks below the others.
+const OBSERVATION_LIFETIME: Duration = Duration::from_secs(30);
 const SHUN_DURATION: Duration = Duration::from_secs(60);
 
 pub(crate) type SettlementClient = settlement_client::SettlementClient<Channel>;
@@ -25,7 +25,7 @@ pub(crate) struct Replica {
     pub abandoned: Notify,
     /// A rendezvous hash with the client's key. It spreads clients evenly over the replicas, and the
     /// clients of a lost replica evenly over the others.
-    rank: Digest,
+    pub rank: Digest,
     state: Mutex<ReplicaState>,
 }
 
@@ -33,7 +33,8 @@ pub(crate) struct Replica {
 struct ReplicaState {
     /// The connection for commands and queries.
     channel: Option<Channel>,
-    is_leader: bool,
+    /// Expires, because only an open `Submit` stream reports a change of role.
+    leader_until: Option<Instant>,
     shunned_until: Option<Instant>,
     failure: Option<Failure>,
 }
@@ -52,14 +53,15 @@ impl Replica {
     }
 
     pub fn set_leader(&self, is_leader: bool) {
-        self.state.lock().is_leader = is_leader;
+        self.state.lock().leader_until = is_leader.then(|| Instant::now() + OBSERVATION_LIFETIME);
     }
 
     /// Returns why a working replica is still a poor choice: whether it is shunned, and whether it
     /// leads. Lower is better.
     pub fn get_penalty(&self) -> (bool, bool) {
         let state = self.state.lock();
-        (state.shunned_until.is_some_and(|time| time > Instant::now()), state.is_leader)
+        let is_current = |end: Option<Instant>| end.is_some_and(|end| end > Instant::now());
+        (is_current(state.shunned_until), is_current(state.leader_until))
     }
 
     /// Makes the next call connect anew. After a partition, TCP's retransmission timer can keep the
@@ -133,7 +135,7 @@ impl ReplicaSet {
         let candidates = replicas.iter().filter_map(|replica| {
             let (is_shunned, is_leader) = replica.get_penalty();
             let state = replica.state.lock();
-            let failure = state.failure.as_ref().filter(|it| now < it.time + FAILURE_MEMORY);
+            let failure = state.failure.as_ref().filter(|it| now < it.time + OBSERVATION_LIFETIME);
             let is_eligible = Some(replica.info.id) != excluded
                 && failure.is_none_or(|failure| failure.retry_time <= now);
             let order = (is_shunned, failure.map(|failure| failure.time), is_leader, replica.rank);

@@ -2,7 +2,8 @@
 //!
 //! One task owns both streams and the unanswered commands. When the active stream fails or goes
 //! silent, the standby becomes active and every unanswered command is sent again, so failover costs
-//! no handshake. The same happens when the active replica leads and the standby does not.
+//! no handshake. The same happens when the standby's replica is the better one, as when the active
+//! one leads.
 
 mod pending;
 mod stream;
@@ -30,6 +31,7 @@ use stream::SubmitStream;
 
 /// The resolution of deadlines, of retries after a refusal, and of failure detection.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_STANDBY_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The future outcome of a command, which is never [`Outcome::Refused`].
 ///
@@ -121,7 +123,20 @@ impl Submitter {
                 self.close_stream(index, &status);
             }
         }
+        self.reconsider_standby();
         self.arrange_streams();
+    }
+
+    /// Drops the standby if a better replica has become eligible, so that a replica that was
+    /// restarted or added gets its share of the clients.
+    fn reconsider_standby(&mut self) {
+        if let [Some(active), Some(standby)] = &self.streams
+            && standby.is_older_than(MIN_STANDBY_LIFETIME)
+            && let Some(best) = self.replicas.choose_replica(Some(active.replica.info.id))
+            && best.info != standby.replica.info
+        {
+            self.streams[STANDBY] = None;
+        }
     }
 
     fn handle_response(&mut self, index: usize, result: Result<SubmitResponse, Status>) {
@@ -157,9 +172,9 @@ impl Submitter {
 
     /// Makes the better stream the active one, and opens any that is missing.
     fn arrange_streams(&mut self) {
-        let [active, standby] = self.streams.each_ref().map(|stream| match stream {
-            Some(stream) if stream.is_open() => (false, false, stream.replica.get_penalty()),
-            _ => (true, stream.is_none(), (false, false)),
+        let [active, standby] = self.streams.each_ref().map(|stream| {
+            let replica = stream.as_ref().filter(|it| it.is_open()).map(|it| &it.replica);
+            (stream.is_none(), replica.is_none(), replica.map(|it| (it.get_penalty(), it.rank)))
         });
         if standby < active {
             self.streams.swap(ACTIVE, STANDBY);

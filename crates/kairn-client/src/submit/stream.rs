@@ -25,6 +25,7 @@ pub(super) struct SubmitStream {
     pub replica: Arc<Replica>,
     requests: mpsc::UnboundedSender<SubmitRequest>,
     responses: BoxStream<'static, Result<SubmitResponse, Status>>,
+    start_time: Instant,
     is_open: bool,
     silent_ticks: u32,
     /// The part of `silent_ticks` in which commands waited.
@@ -37,12 +38,24 @@ impl SubmitStream {
         let mut client = replicas.get_shared_client(&replica);
         let call = async move { client.submit(UnboundedReceiverStream::new(receiver)).await };
         let responses = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
-        Self { replica, requests, responses, is_open: false, silent_ticks: 0, waiting_ticks: 0 }
+        Self {
+            replica,
+            requests,
+            responses,
+            start_time: Instant::now(),
+            is_open: false,
+            silent_ticks: 0,
+            waiting_ticks: 0,
+        }
     }
 
     /// Returns whether the replica has responded.
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    pub fn is_older_than(&self, age: Duration) -> bool {
+        self.start_time.elapsed() > age
     }
 
     pub fn send_commands(&self, commands: Vec<Bytes>) {

@@ -1,0 +1,210 @@
+//! Submission: pipelining, failover, refusals and sequences. Durations are virtual.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use kairn_client::{Client, ClientError};
+use kairn_protocol::{limits::*, *};
+use tokio::time::Instant;
+use tonic::Code;
+
+use crate::fixture::*;
+
+fn create_receipt(sequence: u64) -> Outcome {
+    Outcome::Applied(Receipt::Revoked { amount: sequence })
+}
+
+/// Returns a client whose streams are open, and the replica of its active stream.
+async fn connect_client(fixture: &Fixture) -> (Client, ReplicaId) {
+    let client = fixture.create_client();
+    client.submit(sign_command(&client, 1)).await.unwrap();
+    sleep_ms(50).await;
+    (client, fixture.get_last_receiver())
+}
+
+/// Submits `sequence`, and returns how long its receipt took.
+async fn time_submission(client: &Client, sequence: u64) -> Duration {
+    let start = Instant::now();
+    let outcome = client.submit_without_timeout(sign_command(client, sequence)).await;
+    assert_eq!(outcome, Ok(create_receipt(sequence)));
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelines_commands_in_order_and_matches_their_replies() {
+    let fixture = Fixture::start().await;
+    let (client, _) = connect_client(&fixture).await;
+    let start = Instant::now();
+    let submissions = (2..=1000).map(|sequence| client.submit(sign_command(&client, sequence)));
+    let outcomes = try_join_all(submissions).await.unwrap();
+    assert!(outcomes.into_iter().eq((2..=1000).map(create_receipt)));
+    assert!(start.elapsed() < Duration::from_millis(20), "{:?}", start.elapsed());
+    assert!(fixture.state.lock().received.iter().map(|(_, it)| it.sequence).eq(1..=1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_killed_replica_within_two_round_trips() {
+    let mut fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    fixture.kill_replica(active);
+    assert!(time_submission(&client, 2).await <= Duration::from_millis(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn returns_to_a_restarted_replica() {
+    let mut fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    fixture.kill_replica(active);
+    sleep_ms(1000).await;
+    fixture.start_replica(active);
+    sleep_ms(45_000).await;
+    time_submission(&client, 2).await;
+    assert_eq!(fixture.get_last_receiver(), active);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_the_same_bytes_when_a_reply_is_lost() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    fixture.network.set_link_blocked(&get_host(active), "client", true);
+    let elapsed_ms = time_submission(&client, 2).await.as_millis();
+    assert!((400..=510).contains(&elapsed_ms), "{elapsed_ms}");
+    let state = fixture.state.lock();
+    let [_, (first_replica, first), (second_replica, second)] = &state.received[..] else {
+        panic!("expected three commands: {:?}", state.received);
+    };
+    assert!(first == second && first_replica != second_replica);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_replica_that_refuses_for_its_own_reasons_or_drops_commands() {
+    for refusal in [Some(Refusal::DiskFull), Some(Refusal::NoMajority), None] {
+        let fixture = Fixture::start().await;
+        let (client, active) = connect_client(&fixture).await;
+        match refusal {
+            Some(refusal) => drop(fixture.state.lock().refusals.insert(active, refusal)),
+            None => drop(fixture.state.lock().dropping_replicas.insert(active)),
+        }
+        time_submission(&client, 2).await;
+        assert_ne!(fixture.get_last_receiver(), active);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backs_off_while_every_replica_refuses() {
+    for refusal in [Refusal::BatchFull, Refusal::DiskFull] {
+        let fixture = Fixture::start().await;
+        fixture.state.lock().refusals = list_replica_ids().map(|id| (id, refusal)).collect();
+        let client = fixture.create_client();
+        let error = client.submit(sign_command(&client, 1)).await.unwrap_err();
+        assert!(matches!(error, ClientError::OutcomeUnknown { sequence: 1, .. }), "{error}");
+        assert!(error.to_string().contains(&refusal.to_string()), "{error}");
+        assert!((5..=25).contains(&fixture.state.lock().received.len()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_says_unknown_and_a_command_without_one_outlasts_the_outage() {
+    let mut fixture = Fixture::start().await;
+    let (client, _) = connect_client(&fixture).await;
+    list_replica_ids().for_each(|id| fixture.kill_replica(id));
+    let durable = client.submit_without_timeout(sign_command(&client, 2));
+    let message = client.submit(sign_command(&client, 3)).await.unwrap_err().to_string();
+    assert!(message.contains("is unknown") && message.contains("refused"), "{message}");
+    sleep_ms(600_000).await;
+    fixture.start_replica(ReplicaId(4));
+    assert_eq!(durable.await, Ok(create_receipt(2)));
+    assert!(!fixture.state.lock().applied.contains_key(&3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn holds_back_sequences_beyond_the_window() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().refused_sequences.insert(1);
+    let client = fixture.create_client();
+    let submissions: Vec<_> =
+        (1..=300).map(|it| client.submit(sign_command(&client, it))).collect();
+    sleep_ms(2000).await;
+    assert_eq!(fixture.state.lock().applied.keys().last(), Some(&(SEQUENCE_WINDOW as u64)));
+    fixture.state.lock().refused_sequences.clear();
+    try_join_all(submissions).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn spreads_clients_evenly_over_the_followers() {
+    let fixture = Fixture::start().await;
+    let clients: Vec<_> = (0..400).map(|seed| fixture.create_seeded_client(seed, 0)).collect();
+    clients.iter().for_each(Client::open_submit_streams);
+    for leader in [1, 2].map(ReplicaId) {
+        fixture.state.lock().leader = Some(leader);
+        sleep_ms(300).await;
+        try_join_all(clients.iter().map(|it| it.submit(sign_command(it, 1)))).await.unwrap();
+        let mut counts = BTreeMap::<_, u32>::new();
+        for (replica, _) in fixture.state.lock().received.drain(..) {
+            *counts.entry(replica).or_default() += 1;
+        }
+        assert!(!counts.contains_key(&leader), "{counts:?}");
+        assert!(
+            counts.len() == 4 && counts.values().all(|it| (70..=130).contains(it)),
+            "{counts:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fails_waiting_commands_when_a_majority_does_not_know_the_key() {
+    let fixture = Fixture::start().await;
+    let failures = list_replica_ids().map(|id| (id, Code::Unauthenticated));
+    fixture.state.lock().failures = failures.collect();
+    let client = fixture.create_client();
+    let result = client.submit_without_timeout(sign_command(&client, 1)).await;
+    assert!(matches!(result, Err(ClientError::UnknownKey(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_an_oversized_command_and_a_second_use_of_a_waiting_sequence() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client();
+    let command = sign_command(&client, 1);
+    let replace_payload = |length, sequence| SignedCommand {
+        payload: vec![1; length].into(),
+        sequence,
+        ..command.clone()
+    };
+    let (other, oversized) = (replace_payload(9, 1), replace_payload(MAX_COMMAND_BYTES + 1, 2));
+    let commands = [command.clone(), command.clone(), other, oversized];
+    let results = join_all(commands.map(|command| client.submit(command))).await;
+    assert_eq!(results[..2], [Ok(create_receipt(1)), Ok(create_receipt(1))]);
+    assert!(results[2..].iter().all(|it| matches!(it, Err(ClientError::InvalidRequest(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_commands_from_two_processes_with_one_key_both_apply() {
+    let fixture = Fixture::start().await;
+    let clients = [1, 2].map(|seed| fixture.create_seeded_client(100, seed));
+    try_join_all(clients.iter().map(|client| client.execute(&Command::ReportReady))).await.unwrap();
+    assert_eq!(fixture.state.lock().applied.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn execute_signs_again_after_a_sequence_collision() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client();
+    let taken = client.reserve_sequences(1).await.unwrap() + 1;
+    fixture.state.lock().applied.insert(taken, sign_command(&client, taken));
+    client.execute(&Command::Revoke { asset: AssetId::CASH }).await.unwrap();
+    assert_eq!(fixture.state.lock().applied.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_the_client_ends_its_tasks() {
+    let fixture = Fixture::start().await;
+    let count_tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    let initial_task_count = count_tasks();
+    let (client, _) = connect_client(&fixture).await;
+    let submission = client.submit(sign_command(&client, 2));
+    drop(client);
+    assert_eq!(submission.await, Err(ClientError::Closed));
+    sleep_ms(10).await;
+    assert_eq!(count_tasks(), initial_task_count);
+}

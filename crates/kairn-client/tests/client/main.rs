@@ -1,0 +1,7 @@
+//! The client against scripted replicas, on the in-memory network and a virtual clock.
+
+mod commands;
+mod events;
+mod fixture;
+mod reads;
+mod scripted_replica;
