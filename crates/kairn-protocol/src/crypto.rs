@@ -107,6 +107,15 @@ impl PublicKey {
             .and_then(|key| key.verify(&signature.0.into(), &digest.0))
             .is_ok()
     }
+
+    /// Returns whether this is a curve point of large order. No signature verifies under any other
+    /// bytes, except under a point of small order, for which anyone can sign.
+    pub fn is_valid(&self) -> bool {
+        // With the identity point as R and s = 0, verification succeeds exactly for small order.
+        let mut trivial_signature = Signature([0; 64]);
+        trivial_signature.0[0] = 1;
+        VerificationKey::try_from(self.0).is_ok() && !self.verify(&Digest::ZERO, &trivial_signature)
+    }
 }
 
 /// Returns, for each item, the same answer as [`PublicKey::verify`], in about half the time.

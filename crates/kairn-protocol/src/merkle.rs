@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Digest;
 
 /// A binary tree whose leaves are padded with [`Digest::ZERO`] to a power of two.
+#[derive(Clone, Debug)]
 pub struct MerkleTree {
     /// Node 1 is the root, and node `n` has the children `2n` and `2n + 1`.
     nodes: Vec<Digest>,

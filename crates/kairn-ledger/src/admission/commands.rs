@@ -1,0 +1,217 @@
+//! Every command but `SubmitTrades`: who may send it, and whether its fields are valid.
+
+use std::sync::Arc;
+
+use kairn_protocol::{
+    Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit,
+    Instruction, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt, Rejection,
+    limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
+};
+
+use super::Admission;
+use crate::{
+    Directory,
+    admitted::{Action, Effect, Request},
+};
+
+fn decide_done(effect: Effect) -> Action {
+    Action::Decided(Outcome::Applied(Receipt::Done), effect)
+}
+
+fn decide_assigned(first_id: u32, effect: Effect) -> Action {
+    Action::Decided(Outcome::Applied(Receipt::Assigned { first_id }), effect)
+}
+
+impl Admission {
+    pub(super) fn execute_command(
+        &mut self,
+        signer: Principal,
+        command: Command,
+    ) -> Result<Action, Rejection> {
+        match (signer, command) {
+            (Principal::Replica(replica), Command::ReportRules { version }) => {
+                self.get_directory_mut().report_rules(replica, version)?;
+                Ok(decide_done(Effect::None))
+            }
+            (Principal::Replica(_), _) => Err(Rejection::NotPermitted),
+            (_, Command::RotateKey { new_key }) => {
+                self.replace_key(signer, new_key)?;
+                Ok(decide_done(Effect::None))
+            }
+            (Principal::Recovery(member), Command::RecoverKey { new_key }) => {
+                self.replace_key(Principal::Member(member), new_key)?;
+                Ok(decide_done(Effect::RevokeAuthorisations(member)))
+            }
+            (Principal::Issuer(issuer), Command::Deposit(deposits)) => {
+                self.check_deposits(issuer, &deposits)?;
+                Ok(Action::Deferred(Request::Deposit(deposits)))
+            }
+            (Principal::Member(member), command) => self.execute_member_command(member, command),
+            (Principal::Operator, command) => self.execute_operator_command(command),
+            _ => Err(Rejection::NotPermitted),
+        }
+    }
+
+    fn execute_member_command(
+        &mut self,
+        member: MemberId,
+        command: Command,
+    ) -> Result<Action, Rejection> {
+        let request = match command {
+            Command::SetAgreements(agreements) => {
+                self.set_agreements(member, &agreements)?;
+                return Ok(decide_done(Effect::None));
+            }
+            Command::ReportReady => return Ok(decide_done(Effect::ReportReady(member))),
+            Command::Authorise(increments) => {
+                self.check_asset_amounts(&increments)?;
+                Request::Authorise(member, increments)
+            }
+            Command::Revoke { asset } => {
+                self.directory.check_asset(asset)?;
+                Request::Revoke(member, asset)
+            }
+            Command::AuthoriseBatch(authorisation) => {
+                self.check_batch_authorisation(&authorisation)?;
+                Request::AuthoriseBatch(member, authorisation)
+            }
+            Command::Withdraw(withdrawal) => {
+                self.check_asset_amounts(&[withdrawal])?;
+                Request::Withdraw(member, withdrawal)
+            }
+            Command::Hold { trade } => Request::Instruct(member, trade, Instruction::Hold),
+            Command::Release { trade } => Request::Instruct(member, trade, Instruction::Release),
+            Command::Cancel { trade } => Request::Instruct(member, trade, Instruction::Cancel),
+            _ => return Err(Rejection::NotPermitted),
+        };
+        Ok(Action::Deferred(request))
+    }
+
+    fn execute_operator_command(&mut self, command: Command) -> Result<Action, Rejection> {
+        match command {
+            Command::AdmitMembers(admissions) => {
+                let first_id = self.get_directory_mut().admit_members(&admissions)?;
+                self.exposures.resize_with(self.directory.member_count(), Arc::default);
+                let keys = admissions.iter().map(|admission| admission.key).collect();
+                return Ok(decide_assigned(first_id, Effect::AdmitMembers(keys)));
+            }
+            Command::AdmitIssuer { key } => {
+                return Ok(decide_assigned(
+                    self.get_directory_mut().admit_issuer(key)?,
+                    Effect::None,
+                ));
+            }
+            Command::AdmitAuditor { key } => {
+                return Ok(decide_assigned(
+                    self.get_directory_mut().admit_auditor(key)?,
+                    Effect::None,
+                ));
+            }
+            Command::ListInstruments { issuer, isins } => {
+                check_item_count(isins.len())?;
+                let first_id = self.get_directory_mut().list_instruments(issuer, &isins)?;
+                return Ok(decide_assigned(first_id, Effect::None));
+            }
+            Command::SetSuspended { member, is_suspended } => {
+                self.get_directory_mut().set_suspended(member, is_suspended)?;
+                return Ok(decide_done(Effect::SetSuspended(member, is_suspended)));
+            }
+            Command::SetParameters(parameters) => {
+                self.get_directory_mut().set_parameters(parameters)?
+            }
+            Command::SetSchedule { first_close_ms } => {
+                self.pipeline.state.next_close_ms = Some(first_close_ms)
+            }
+            Command::AddReplica(info) => self.get_directory_mut().add_replica(info)?,
+            Command::RemoveReplica { replica } => {
+                let signer_sets = [&self.pipeline.chain.signers[..], &self.pipeline.next_signers];
+                Arc::make_mut(&mut self.directory).remove_replica(replica, signer_sets)?;
+            }
+            Command::ActivateRules { version, first_batch } => {
+                let last_frozen = self.pipeline.state.last_frozen;
+                self.get_directory_mut().activate_rules(version, first_batch, last_frozen)?;
+            }
+            _ => return Err(Rejection::NotPermitted),
+        }
+        Ok(decide_done(Effect::None))
+    }
+
+    fn get_directory_mut(&mut self) -> &mut Directory {
+        Arc::make_mut(&mut self.directory)
+    }
+
+    fn replace_key(&mut self, principal: Principal, new_key: PublicKey) -> Result<(), Rejection> {
+        let previous_key = self.directory.get_key(principal);
+        self.get_directory_mut().set_key(principal, new_key)?;
+        self.signers.set_previous_key(principal, previous_key);
+        Ok(())
+    }
+
+    fn set_agreements(
+        &mut self,
+        grantor: MemberId,
+        agreements: &[Agreement],
+    ) -> Result<(), Rejection> {
+        check_item_count(agreements.len())?;
+        for agreement in agreements {
+            self.directory.check_member(agreement.submitter)?;
+            if let AgreementLimit::Value(limit) = agreement.limit {
+                check_amount(limit)?;
+            }
+        }
+        // A member cannot trade with itself, so a list that all members share may name the grantor.
+        for agreement in agreements.iter().filter(|agreement| agreement.submitter != grantor) {
+            let exposure = &mut self.exposures[agreement.submitter.to_index()];
+            Arc::make_mut(exposure).set_limit(grantor, agreement.limit);
+        }
+        Ok(())
+    }
+
+    fn check_deposits(&self, issuer: IssuerId, deposits: &[Deposit]) -> Result<(), Rejection> {
+        check_item_count(deposits.len())?;
+        for deposit in deposits {
+            self.directory.check_member(deposit.member)?;
+            self.directory.check_asset(deposit.asset)?;
+            if self.directory.get_issuer(deposit.asset) != Some(issuer) {
+                return Err(Rejection::NotIssuer(deposit.asset));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_batch_authorisation(
+        &self,
+        authorisation: &BatchAuthorisation,
+    ) -> Result<(), Rejection> {
+        let caps = &authorisation.delivery_caps;
+        self.check_asset_amounts(caps)?;
+        if !caps.is_sorted_by(|left, right| left.asset < right.asset)
+            || caps.first().is_some_and(|cap| cap.asset == AssetId::CASH)
+        {
+            let cause = "delivery_caps must name instruments in strictly ascending order";
+            return Err(Rejection::Invalid(cause.to_owned()));
+        }
+        Ok(())
+    }
+
+    fn check_asset_amounts(&self, items: &[AssetAmount]) -> Result<(), Rejection> {
+        check_item_count(items.len())?;
+        items.iter().try_for_each(|item| self.directory.check_asset(item.asset))
+    }
+}
+
+fn check_item_count(item_count: usize) -> Result<(), Rejection> {
+    if item_count > MAX_COMMAND_ITEMS {
+        let cause =
+            format!("the list has {item_count} items, expected at most {MAX_COMMAND_ITEMS}");
+        return Err(Rejection::Invalid(cause));
+    }
+    Ok(())
+}
+
+fn check_amount(amount: u64) -> Result<(), Rejection> {
+    if amount > MAX_AMOUNT {
+        return Err(Rejection::Invalid(format!("the limit {amount} exceeds 2^63 - 1")));
+    }
+    Ok(())
+}

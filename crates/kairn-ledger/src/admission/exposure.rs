@@ -1,0 +1,98 @@
+//! One submitter's agreements, and the unsettled trades that count against them.
+
+use kairn_protocol::{
+    AgreementBacklog, AgreementLimit, BatchId, MemberId, TradeRejection,
+    limits::MAX_BATCHES_IN_FLIGHT,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::member_table::get_or_extend;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Exposure {
+    /// What each counterparty has granted to the submitter.
+    limits: Vec<AgreementLimit>,
+    /// The trades that the last `Settle` left unsettled.
+    backlog: Usage,
+    /// The new trades of each unsettled batch, by batch id modulo the length.
+    batches: [Usage; MAX_BATCHES_IN_FLIGHT as usize],
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Usage {
+    trade_count: u64,
+    /// By counterparty. A sum saturates above every limit, and is only ever reset, never reduced.
+    values: Vec<u64>,
+}
+
+impl Usage {
+    #[inline]
+    fn add(&mut self, counterparty: MemberId, trade_count: u64, value: u64) {
+        self.trade_count = self.trade_count.saturating_add(trade_count);
+        let total = get_or_extend(&mut self.values, counterparty);
+        *total = total.saturating_add(value);
+    }
+
+    fn clear(&mut self) {
+        self.trade_count = 0;
+        self.values.clear();
+    }
+}
+
+impl Exposure {
+    #[inline]
+    pub fn get_limit(&self, counterparty: MemberId) -> AgreementLimit {
+        self.limits.get(counterparty.to_index()).copied().unwrap_or_default()
+    }
+
+    pub fn set_limit(&mut self, counterparty: MemberId, limit: AgreementLimit) {
+        *get_or_extend(&mut self.limits, counterparty) = limit;
+    }
+
+    pub fn count_pending_trades(&self) -> u64 {
+        self.iter_usages().map(|usage| usage.trade_count).fold(0, u64::saturating_add)
+    }
+
+    /// Counts a trade of `amount` in `batch_id`, if the agreement of `counterparty` covers it.
+    #[inline]
+    pub fn add_trade(
+        &mut self,
+        batch_id: BatchId,
+        counterparty: MemberId,
+        amount: u64,
+    ) -> Result<(), TradeRejection> {
+        match self.get_limit(counterparty) {
+            AgreementLimit::Revoked => return Err(TradeRejection::NoAgreement),
+            AgreementLimit::Value(limit) => {
+                let values = self
+                    .iter_usages()
+                    .filter_map(|usage| usage.values.get(counterparty.to_index()));
+                if values.copied().fold(amount, u64::saturating_add) > limit {
+                    return Err(TradeRejection::AgreementLimitExceeded);
+                }
+            }
+            AgreementLimit::Unlimited => {}
+        }
+        self.get_batch_mut(batch_id).add(counterparty, 1, amount);
+        Ok(())
+    }
+
+    /// Replaces the trades of `batch_id` and all earlier batches with the submitter's `backlog`.
+    pub fn settle_batch(&mut self, batch_id: BatchId, backlog: &[AgreementBacklog]) {
+        self.get_batch_mut(batch_id).clear();
+        self.backlog.clear();
+        for item in backlog {
+            let value = u64::try_from(item.value).unwrap_or(u64::MAX);
+            self.backlog.add(item.counterparty, item.trade_count, value);
+        }
+    }
+
+    #[inline]
+    fn get_batch_mut(&mut self, batch_id: BatchId) -> &mut Usage {
+        &mut self.batches[(batch_id.0 % MAX_BATCHES_IN_FLIGHT) as usize]
+    }
+
+    fn iter_usages(&self) -> impl Iterator<Item = &Usage> {
+        self.batches.iter().chain([&self.backlog])
+    }
+}

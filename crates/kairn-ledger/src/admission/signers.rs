@@ -1,0 +1,93 @@
+//! Authentication, and the stored results that make every command idempotent.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kairn_protocol::{Digest, Outcome, Principal, PublicKey, Receipt, Rejection};
+use serde::{Deserialize, Serialize};
+
+use super::trades::StoredAcks;
+use crate::{Directory, prepare::PreparedCommand, sequence_window::SequenceWindow};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum StoredResult {
+    Outcome(Box<Outcome>),
+    Trades(StoredAcks),
+    /// `Settlement` stores the outcome.
+    Deferred,
+}
+
+impl StoredResult {
+    pub fn from_outcome(outcome: &Outcome) -> Self {
+        match outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => Self::Trades(StoredAcks::new(acks)),
+            _ => Self::Outcome(Box::new(outcome.clone())),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Signer {
+    results: SequenceWindow<(Digest, StoredResult)>,
+    /// The key before the last rotation. It authenticates only repeats, so that a signer who missed
+    /// the answer to `RotateKey` can still get it.
+    previous_key: Option<PublicKey>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Signers(pub BTreeMap<Principal, Arc<Signer>>);
+
+impl Signers {
+    /// Returns the stored result of a repeated command, or `None` for a new one that may apply.
+    pub fn authenticate(
+        &self,
+        command: &PreparedCommand,
+        directory: &Directory,
+    ) -> Result<Option<&StoredResult>, Rejection> {
+        let (principal, sequence) = (command.signed.signer, command.signed.sequence);
+        let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
+        let is_authentic = command.is_signed_by(key);
+        let signer = self.0.get(&principal);
+        let stored = signer.and_then(|signer| signer.results.get(sequence));
+        let previous_key = signer.and_then(|signer| signer.previous_key);
+        if let Some((digest, result)) = stored
+            && *digest == command.digest
+            && (is_authentic || previous_key.is_some_and(|key| command.is_signed_by(key)))
+        {
+            return Ok(Some(result));
+        }
+        let empty_window = SequenceWindow::default();
+        let results = signer.map_or(&empty_window, |signer| &signer.results);
+        let next_sequence = results.get_next_sequence();
+        if !is_authentic {
+            Err(Rejection::InvalidSignature)
+        } else if stored.is_some() {
+            Err(Rejection::SequenceReused { next_sequence })
+        } else if !results.is_in_range(sequence) {
+            Err(Rejection::SequenceOutsideWindow { next_sequence })
+        } else {
+            Ok(None)
+        }
+    }
+
+    pub fn store_result(
+        &mut self,
+        principal: Principal,
+        sequence: u64,
+        digest: Digest,
+        result: StoredResult,
+    ) {
+        self.get_signer_mut(principal).results.insert(sequence, (digest, result));
+    }
+
+    pub fn set_previous_key(&mut self, principal: Principal, key: Option<PublicKey>) {
+        self.get_signer_mut(principal).previous_key = key;
+    }
+
+    pub fn get_next_sequence(&self, principal: Principal) -> u64 {
+        self.0.get(&principal).map_or(1, |signer| signer.results.get_next_sequence())
+    }
+
+    fn get_signer_mut(&mut self, principal: Principal) -> &mut Signer {
+        Arc::make_mut(self.0.entry(principal).or_default())
+    }
+}

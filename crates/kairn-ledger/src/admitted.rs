@@ -1,0 +1,131 @@
+//! What `Admission` passes to `Settlement`, and what both answer to signers.
+
+use kairn_protocol::{
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, Certificate, CertificateChain, Deposit,
+    Digest, Instruction, MemberId, Outcome, Principal, PublicKey, ReplicaKey, SignedCommand,
+    TradeNumber,
+};
+
+use crate::prepare::PreparedGroup;
+
+/// The answer to one command of an entry. Each command gets exactly one, from either stage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    pub index_in_entry: u32,
+    pub signer: Principal,
+    pub sequence: u64,
+    /// See [`SignedCommand::compute_digest`].
+    pub command_digest: Digest,
+    pub outcome: Outcome,
+}
+
+/// An entry that `Admission` has applied. It holds all that `Settlement` needs to know.
+#[derive(Debug)]
+pub struct AdmittedEntry(pub(crate) AdmittedBody);
+
+impl AdmittedEntry {
+    /// Returns the number of trade rows, as a measure of the entry's size in a queue.
+    pub fn count_trades(&self) -> usize {
+        let AdmittedBody::Commands(commands) = &self.0 else { return 0 };
+        let row_counts = commands.iter().map(|command| match &command.action {
+            Action::Decided(_, Effect::Trades(_, group)) => group.rows.len(),
+            _ => 0,
+        });
+        row_counts.sum()
+    }
+
+    /// Returns whether `Settlement` has nothing to do for this entry.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.0, AdmittedBody::Commands(commands) if commands.is_empty())
+    }
+
+    /// Returns whether this is a `Settle` that applied and asks for a snapshot.
+    pub fn is_snapshot_due(&self) -> bool {
+        matches!(&self.0, AdmittedBody::Settle(settle) if settle.is_snapshot_due)
+    }
+}
+
+/// A control entry appears here only if it applied; an ignored one is an empty list of commands.
+#[derive(Debug)]
+pub(crate) enum AdmittedBody {
+    Commands(Vec<AdmittedCommand>),
+    Freeze(AdmittedFreeze),
+    CloseFunding(AdmittedClose),
+    Settle(Box<AdmittedSettle>),
+}
+
+#[derive(Debug)]
+pub(crate) struct AdmittedFreeze {
+    pub batch_id: BatchId,
+    pub time_ms: u64,
+    pub close_time_ms: u64,
+    pub max_retry_trades: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct AdmittedClose {
+    pub batch_id: BatchId,
+    pub is_readmission_enabled: bool,
+    pub rules_version: u32,
+    pub next_signers: Vec<ReplicaKey>,
+}
+
+#[derive(Debug)]
+pub(crate) struct AdmittedSettle {
+    pub certificate: Certificate,
+    /// The chain that ends with `certificate`.
+    pub chain: CertificateChain,
+    pub is_snapshot_due: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct AdmittedCommand {
+    pub index_in_entry: u32,
+    pub signed: SignedCommand,
+    pub digest: Digest,
+    pub action: Action,
+}
+
+impl AdmittedCommand {
+    pub fn build_reply(&self, outcome: Outcome) -> Reply {
+        Reply {
+            index_in_entry: self.index_in_entry,
+            signer: self.signed.signer,
+            sequence: self.signed.sequence,
+            command_digest: self.digest,
+            outcome,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// `Admission` has answered. `Settlement` records the command and applies the effect.
+    Decided(Outcome, Effect),
+    /// The command is well-formed and permitted, and its outcome depends on `Settlement`.
+    Deferred(Request),
+    /// A repeat of a deferred command, whose outcome `Settlement` has stored.
+    Repeated,
+}
+
+#[derive(Debug)]
+pub(crate) enum Effect {
+    None,
+    /// A submitter's group. The outcome tells which rows were accepted.
+    Trades(MemberId, PreparedGroup),
+    /// The signing keys of new members, in order of id.
+    AdmitMembers(Vec<PublicKey>),
+    SetSuspended(MemberId, bool),
+    ReportReady(MemberId),
+    RevokeAuthorisations(MemberId),
+}
+
+#[derive(Debug)]
+pub(crate) enum Request {
+    Deposit(Vec<Deposit>),
+    Withdraw(MemberId, AssetAmount),
+    Authorise(MemberId, Vec<AssetAmount>),
+    Revoke(MemberId, AssetId),
+    AuthoriseBatch(MemberId, BatchAuthorisation),
+    Instruct(MemberId, TradeNumber, Instruction),
+}

@@ -1,0 +1,194 @@
+//! Who and what the network knows: principals and their keys, assets, parameters and rules.
+
+mod registration;
+mod replicas;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use kairn_protocol::{
+    AssetId, BatchId, DirectoryView, Genesis, IssuerId, MemberId, NetworkId, Parameters, Principal,
+    PublicKey, Rejection, ReplicaId, limits::MAX_REPLICAS,
+};
+use serde::{Deserialize, Serialize};
+
+use self::replicas::Replica;
+use crate::validate_parameters;
+
+/// A [`Genesis`] with which no network can run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid genesis: {0}")]
+pub struct InvalidGenesis(String);
+
+/// `Admission` shares its directory through an `Arc`, and copies it on write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    network_id: NetworkId,
+    currency: String,
+    parameters: Parameters,
+    /// `keys` and `principals` are inverses, so no key has two roles.
+    keys: BTreeMap<Principal, PublicKey>,
+    principals: BTreeMap<PublicKey, Principal>,
+    members: Vec<Member>,
+    member_ids: Arc<BTreeMap<String, MemberId>>,
+    issuer_count: u16,
+    auditor_count: u16,
+    /// Shared, so that a key rotation does not copy 250,000 names.
+    instruments: Arc<Instruments>,
+    replicas: BTreeMap<ReplicaId, Replica>,
+    removed_replicas: BTreeSet<ReplicaId>,
+    /// Each version of the rules, by the first batch to which it applies.
+    rules_versions: BTreeMap<BatchId, u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Member {
+    bic: Arc<str>,
+    is_suspended: bool,
+}
+
+type Isin = [u8; 12];
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Instruments {
+    /// The instrument at index 0 is asset 1.
+    listings: Vec<(Isin, IssuerId)>,
+    asset_ids: BTreeMap<Isin, AssetId>,
+}
+
+fn format_isin(isin: &Isin) -> &str {
+    std::str::from_utf8(isin).expect("a listed ISIN is ASCII")
+}
+
+impl Directory {
+    pub(crate) fn new(genesis: &Genesis) -> Result<Self, InvalidGenesis> {
+        validate_parameters(&genesis.parameters).map_err(InvalidGenesis)?;
+        let replicas = &genesis.replicas;
+        if !(1..=MAX_REPLICAS).contains(&replicas.len())
+            || replicas[0].id == ReplicaId(0)
+            || !replicas.is_sorted_by(|left, right| left.id < right.id)
+        {
+            let cause = format!("expected 1 to {MAX_REPLICAS} replicas with ascending ids above 0");
+            return Err(InvalidGenesis(cause));
+        }
+        let mut directory = Self {
+            network_id: genesis.compute_network_id(),
+            currency: genesis.currency.clone(),
+            parameters: genesis.parameters.clone(),
+            keys: BTreeMap::new(),
+            principals: BTreeMap::new(),
+            members: Vec::new(),
+            member_ids: Arc::default(),
+            issuer_count: 1,
+            auditor_count: 0,
+            instruments: Arc::default(),
+            replicas: replicas.iter().map(|replica| (replica.id, Replica::INITIAL)).collect(),
+            removed_replicas: BTreeSet::new(),
+            rules_versions: BTreeMap::new(),
+        };
+        let keys = [
+            (Principal::Operator, genesis.operator_key),
+            (Principal::Issuer(IssuerId::CENTRAL_BANK), genesis.central_bank_key),
+        ];
+        let replica_keys =
+            replicas.iter().map(|replica| (Principal::Replica(replica.id), replica.key));
+        for (principal, key) in keys.into_iter().chain(replica_keys) {
+            directory.set_key(principal, key).map_err(|error| InvalidGenesis(error.to_string()))?;
+        }
+        Ok(directory)
+    }
+
+    pub fn network_id(&self) -> NetworkId {
+        self.network_id
+    }
+
+    pub fn currency(&self) -> &str {
+        &self.currency
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// Returns the current holder of `key`. A rotated or revoked key has none.
+    pub fn find_principal(&self, key: &PublicKey) -> Option<Principal> {
+        self.principals.get(key).copied()
+    }
+
+    pub fn get_key(&self, principal: Principal) -> Option<PublicKey> {
+        self.keys.get(&principal).copied()
+    }
+
+    #[inline]
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Returns the number of instruments, plus one for cash.
+    #[inline]
+    pub fn asset_count(&self) -> usize {
+        self.instruments.listings.len() + 1
+    }
+
+    #[inline]
+    pub fn is_suspended(&self, member: MemberId) -> bool {
+        self.members.get(member.to_index()).is_some_and(|member| member.is_suspended)
+    }
+
+    pub fn get_bic(&self, member: MemberId) -> Option<&str> {
+        self.members.get(member.to_index()).map(|member| &*member.bic)
+    }
+
+    pub fn find_member(&self, bic: &str) -> Option<MemberId> {
+        self.member_ids.get(bic).copied()
+    }
+
+    /// Returns the currency code or the ISIN.
+    pub fn get_asset_name(&self, asset: AssetId) -> Option<&str> {
+        match asset.to_index().checked_sub(1) {
+            None => Some(&self.currency),
+            Some(index) => self.instruments.listings.get(index).map(|(isin, _)| format_isin(isin)),
+        }
+    }
+
+    /// Finds an asset by its currency code or ISIN.
+    pub fn find_asset(&self, name: &str) -> Option<AssetId> {
+        if name == self.currency {
+            return Some(AssetId::CASH);
+        }
+        self.instruments.asset_ids.get(name.as_bytes()).copied()
+    }
+
+    pub fn get_issuer(&self, asset: AssetId) -> Option<IssuerId> {
+        match asset.to_index().checked_sub(1) {
+            None => Some(IssuerId::CENTRAL_BANK),
+            Some(index) => self.instruments.listings.get(index).map(|(_, issuer)| *issuer),
+        }
+    }
+
+    /// Returns the members and instruments from these indexes on.
+    pub fn to_view(&self, first_member: u32, first_instrument: u32) -> DirectoryView {
+        let members = self.members.iter().skip(first_member as usize);
+        let listings = self.instruments.listings.iter().skip(first_instrument as usize);
+        let member_ids = (0..self.members.len() as u16).map(MemberId);
+        DirectoryView {
+            bics: members.map(|member| member.bic.to_string()).collect(),
+            instruments: listings
+                .map(|(isin, issuer)| (format_isin(isin).into(), *issuer))
+                .collect(),
+            suspended_members: member_ids.filter(|member| self.is_suspended(*member)).collect(),
+            replicas: self.list_replicas(),
+            parameters: self.parameters.clone(),
+        }
+    }
+
+    pub(crate) fn check_member(&self, member: MemberId) -> Result<(), Rejection> {
+        self.get_bic(member).map(drop).ok_or(Rejection::UnknownMember(member))
+    }
+
+    pub(crate) fn check_asset(&self, asset: AssetId) -> Result<(), Rejection> {
+        self.get_issuer(asset).map(drop).ok_or(Rejection::UnknownAsset(asset))
+    }
+}

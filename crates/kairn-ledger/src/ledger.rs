@@ -1,0 +1,128 @@
+//! The whole state machine on one thread, for replay and tests.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use kairn_protocol::{
+    Attestation, Certificate, Command, Entry, EventBuffer, Genesis, LogIndex, Outcome, Principal,
+    SecretKey, SettleEntry, Signature, SignedCommand, TradeDate, TradeKey, TradeRecord, encode,
+};
+
+use crate::{
+    Admission, Diverged, InvalidGenesis, PreparedEntry, Settlement, SettlementOptions,
+    SettlementOutput, SignatureCheck, Step, prepare_entry,
+};
+
+/// Both stages, a trade-id index in memory, and the keys that certify each batch.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    admission: Admission,
+    settlement: Settlement,
+    index: BTreeMap<TradeDate, HashMap<TradeKey, TradeRecord>>,
+    replica_keys: Vec<SecretKey>,
+    events: EventBuffer,
+    log_index: LogIndex,
+}
+
+impl Ledger {
+    /// `replica_keys` must include a majority of the signers of every batch.
+    pub fn new(
+        genesis: &Genesis,
+        replica_keys: Vec<SecretKey>,
+        options: SettlementOptions,
+    ) -> Result<Self, InvalidGenesis> {
+        Ok(Self {
+            admission: Admission::new(genesis)?,
+            settlement: Settlement::new(genesis, options),
+            index: BTreeMap::new(),
+            replica_keys,
+            events: EventBuffer::default(),
+            log_index: 0,
+        })
+    }
+
+    /// Verifies and applies `entry`. The output has one reply per command, in entry order.
+    pub fn apply(&mut self, entry: Entry) -> Result<SettlementOutput, Diverged> {
+        let prepared = prepare_entry(entry, self.admission.directory(), SignatureCheck::Verify);
+        self.apply_prepared(prepared, &mut |_| {})
+    }
+
+    /// Like [`Self::apply`]. See [`Settlement::apply`] for `on_step`.
+    pub fn apply_prepared(
+        &mut self,
+        prepared: PreparedEntry,
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Result<SettlementOutput, Diverged> {
+        let lookups = prepared.lookups().iter();
+        let matches: Vec<_> =
+            lookups.map(|(date, key)| self.index.get(date)?.get(key).copied()).collect();
+        let admission_output = self.admission.apply(prepared, &matches);
+        for (date, key, record) in admission_output.new_records {
+            self.index.entry(date).or_default().insert(key, record);
+        }
+        self.index.retain(|date, _| *date >= self.admission.retention_floor());
+
+        self.log_index += 1;
+        self.events.clear();
+        let mut output =
+            self.settlement.apply(admission_output.admitted, &mut self.events, on_step)?;
+        output.replies.extend(admission_output.replies);
+        output.replies.sort_by_key(|reply| reply.index_in_entry);
+        Ok(output)
+    }
+
+    /// Applies `command` as its own entry, under the next sequence of `signer` and unsigned.
+    pub fn execute(&mut self, signer: Principal, command: &Command) -> Outcome {
+        let unsigned = SignedCommand {
+            signer,
+            sequence: self.admission.get_next_sequence(signer),
+            payload: encode(command).into(),
+            signature: Signature([0; 64]),
+        };
+        let entry = Entry::Commands(vec![unsigned]);
+        let prepared = prepare_entry(entry, self.admission.directory(), SignatureCheck::Skip);
+        let output = self.apply_prepared(prepared, &mut |_| {});
+        output.expect("only a Settle entry can diverge").replies.remove(0).outcome
+    }
+
+    /// Returns the certified `Settle` entry of the batch whose funding has closed, if there is one.
+    pub fn build_settle_entry(&self) -> Option<Entry> {
+        let proposal = self.settlement.proposal()?;
+        let attestations = self.admission.chain().signers.iter().filter_map(|signer| {
+            let key = self.replica_keys.iter().find(|key| key.public_key() == signer.key)?;
+            Some(Attestation { replica: signer.id, signature: key.sign(&proposal.digest) })
+        });
+        let certificate =
+            Certificate { result: proposal.result.clone(), attestations: attestations.collect() };
+        let backlog = proposal.backlog.clone();
+        Some(Entry::Settle(Box::new(SettleEntry { certificate, backlog, is_snapshot_due: false })))
+    }
+
+    /// Replaces both stages with ones that were read from a snapshot of this ledger's current state.
+    pub fn restore_stages(&mut self, admission: Admission, settlement: Settlement) {
+        (self.admission, self.settlement) = (admission, settlement);
+    }
+
+    /// See [`Settlement::is_funding_ready`].
+    pub fn is_funding_ready(&mut self) -> bool {
+        self.settlement.is_funding_ready()
+    }
+
+    /// Returns the events of the last entry.
+    pub fn events(&self) -> &EventBuffer {
+        &self.events
+    }
+
+    /// Returns the index of the last entry. The first has index 1.
+    pub fn log_index(&self) -> LogIndex {
+        self.log_index
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    pub fn settlement(&self) -> &Settlement {
+        &self.settlement
+    }
+}

@@ -1,0 +1,38 @@
+//! Kairn's replicated state machine. It has no I/O, clock or randomness, and gives the same result
+//! on any number of threads.
+//!
+//! A log entry passes three steps, which may run on different threads:
+//!
+//! 1. [`prepare_entries`] does the stateless work: it decodes commands, verifies signatures and
+//!    hashes trade ids.
+//! 2. [`Admission::apply`] owns membership, agreements, de-duplication and batch assignment. It
+//!    acknowledges trades, so it never waits for netting.
+//! 3. [`Settlement::apply`] owns the register, authorisations and rolled trades, and emits events.
+//!
+//! Data flows one way. What `Admission` needs back returns through the log, in the certified
+//! `Settle` entry. [`Ledger`] runs all three steps on the calling thread.
+//!
+//! Bad input gets a typed rejection and changes nothing. A panic means a violated invariant, and
+//! must stop the process. `docs/commands.md` lists the rules of each command.
+
+mod admission;
+mod admitted;
+mod directory;
+mod ledger;
+mod member_table;
+mod parameters;
+mod prepare;
+mod sequence_window;
+mod settlement;
+mod snapshot;
+
+pub use admission::{Admission, AdmissionOutput};
+pub use admitted::{AdmittedEntry, Reply};
+pub use directory::{Directory, InvalidGenesis};
+pub use ledger::Ledger;
+pub use parameters::validate_parameters;
+pub use prepare::{PreparedEntry, SignatureCheck, prepare_entries, prepare_entry};
+pub use settlement::{
+    Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
+    SettlementSnapshot, Step,
+};

@@ -1,0 +1,207 @@
+//! The stateless work on a log entry, which can run on any thread ahead of `Admission`.
+
+use hashbrown::HashMap;
+use kairn_protocol::{
+    BatchId, Command, Digest, Entry, PublicKey, Rejection, SettleEntry, SignedCommand, TradeDate,
+    TradeGroup, TradeId, TradeKey, TradeTerms,
+    limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
+    verify_signatures,
+};
+
+use crate::Directory;
+
+/// The usual size of an encoded trade row, rounded down. It only sizes buffers.
+const TYPICAL_ROW_BYTES: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignatureCheck {
+    Verify,
+    /// Accepts any signature. Only for commands that the calling process built itself.
+    Skip,
+}
+
+/// An [`Entry`] that is ready for [`crate::Admission::apply`].
+#[derive(Debug)]
+pub struct PreparedEntry {
+    pub(crate) body: PreparedBody,
+    pub(crate) lookups: Vec<(TradeDate, TradeKey)>,
+}
+
+impl PreparedEntry {
+    /// Returns the distinct trades of the entry. The caller looks each up in the trade-id index,
+    /// after it has inserted the records of all earlier entries.
+    pub fn lookups(&self) -> &[(TradeDate, TradeKey)] {
+        &self.lookups
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum PreparedBody {
+    Commands(Vec<PreparedCommand>),
+    Freeze { batch_id: BatchId, time_ms: u64 },
+    CloseFunding { batch_id: BatchId },
+    Settle(Box<SettleEntry>),
+}
+
+#[derive(Debug)]
+pub(crate) struct PreparedCommand {
+    pub signed: SignedCommand,
+    pub digest: Digest,
+    pub payload: Result<Payload, Rejection>,
+    signature_status: SignatureStatus,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum SignatureStatus {
+    Trusted,
+    Unchecked,
+    Checked { key: PublicKey, is_valid: bool },
+}
+
+impl PreparedCommand {
+    /// Verifies the signature again only if it was not checked against `expected_key`.
+    pub fn is_signed_by(&self, expected_key: PublicKey) -> bool {
+        match self.signature_status {
+            SignatureStatus::Trusted => true,
+            SignatureStatus::Checked { key, is_valid } if key == expected_key => is_valid,
+            _ => expected_key.verify(&self.digest, &self.signed.signature),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Payload {
+    Trades(PreparedGroup),
+    /// Any command but `SubmitTrades`.
+    Other(Command),
+}
+
+#[derive(Debug)]
+pub(crate) struct PreparedGroup {
+    pub trade_date: TradeDate,
+    /// `None` stands for a row with an invalid trade id.
+    pub rows: Vec<Option<PreparedRow>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct PreparedRow {
+    pub trade_id: TradeId,
+    pub terms: TradeTerms,
+    /// The trade's index in [`PreparedEntry::lookups`].
+    pub lookup_index: u32,
+}
+
+/// Prepares one entry; see [`prepare_entries`].
+pub fn prepare_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> PreparedEntry {
+    prepare_entries(vec![entry], directory, check).remove(0)
+}
+
+/// Prepares `entries`, and verifies all their signatures in one batch.
+///
+/// `directory` may be out of date: that costs time in `Admission`, and never changes a result.
+pub fn prepare_entries(
+    entries: Vec<Entry>,
+    directory: &Directory,
+    check: SignatureCheck,
+) -> Vec<PreparedEntry> {
+    let mut prepared: Vec<_> =
+        entries.into_iter().map(|entry| decode_entry(entry, directory, check)).collect();
+    if check == SignatureCheck::Verify {
+        check_signatures(&mut prepared, directory);
+    }
+    prepared
+}
+
+fn check_signatures(entries: &mut [PreparedEntry], directory: &Directory) {
+    let (items, statuses): (Vec<_>, Vec<_>) = entries
+        .iter_mut()
+        .flat_map(|entry| match &mut entry.body {
+            PreparedBody::Commands(commands) => commands.as_mut_slice(),
+            _ => &mut [],
+        })
+        .filter_map(|command| {
+            let key = directory.get_key(command.signed.signer)?;
+            Some(((key, command.digest, command.signed.signature), &mut command.signature_status))
+        })
+        .unzip();
+    for ((status, item), is_valid) in
+        statuses.into_iter().zip(&items).zip(verify_signatures(&items))
+    {
+        *status = SignatureStatus::Checked { key: item.0, is_valid };
+    }
+}
+
+fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> PreparedEntry {
+    let mut lookups = Vec::new();
+    let body = match entry {
+        Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
+        Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
+        Entry::Settle(settle) => PreparedBody::Settle(settle),
+        Entry::Commands(commands) => {
+            let groups = commands.iter().filter(|command| command.is_trade_group());
+            let group_bytes: usize = groups.map(|command| command.payload.len()).sum();
+            let mut table = LookupTable::with_capacity(group_bytes / TYPICAL_ROW_BYTES);
+            let signature_status = match check {
+                SignatureCheck::Verify => SignatureStatus::Unchecked,
+                SignatureCheck::Skip => SignatureStatus::Trusted,
+            };
+            let commands = commands.into_iter().map(|signed| PreparedCommand {
+                digest: signed.compute_digest(directory.network_id()),
+                payload: decode_payload(&signed, &mut table).map_err(Rejection::Invalid),
+                signed,
+                signature_status,
+            });
+            let body = PreparedBody::Commands(commands.collect());
+            lookups = table.lookups;
+            body
+        }
+    };
+    PreparedEntry { body, lookups }
+}
+
+/// The error texts enter event streams, so they must not depend on a library's version.
+fn decode_payload(signed: &SignedCommand, table: &mut LookupTable) -> Result<Payload, String> {
+    if signed.payload.len() > MAX_COMMAND_BYTES {
+        return Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes"));
+    }
+    match signed.decode_command() {
+        Ok(Command::SubmitTrades(group)) => decode_group(&group, table).map(Payload::Trades),
+        Ok(command) => Ok(Payload::Other(command)),
+        Err(_) => Err("the payload is not an encoded command".to_owned()),
+    }
+}
+
+fn decode_group(group: &TradeGroup, table: &mut LookupTable) -> Result<PreparedGroup, String> {
+    let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
+    for row in group.iter_rows() {
+        let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
+        if rows.len() == MAX_GROUP_TRADES {
+            return Err(format!("the group has more than {MAX_GROUP_TRADES} trades"));
+        }
+        rows.push(TradeId::from_parts(&group.id_prefix, row.id_suffix).map(|trade_id| {
+            let lookup_index = table.insert(group.trade_date, trade_id.compute_key());
+            PreparedRow { trade_id, terms: row.terms, lookup_index }
+        }));
+    }
+    Ok(PreparedGroup { trade_date: group.trade_date, rows })
+}
+
+/// Gives repeats of a trade within one entry the same index, so that `Admission` detects them
+/// without a hash table of its own.
+struct LookupTable {
+    lookups: Vec<(TradeDate, TradeKey)>,
+    indexes: HashMap<(TradeDate, TradeKey), u32>,
+}
+
+impl LookupTable {
+    fn with_capacity(capacity: usize) -> Self {
+        Self { lookups: Vec::with_capacity(capacity), indexes: HashMap::with_capacity(capacity) }
+    }
+
+    fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
+        *self.indexes.entry((trade_date, key)).or_insert_with(|| {
+            self.lookups.push((trade_date, key));
+            self.lookups.len() as u32 - 1
+        })
+    }
+}

@@ -1,0 +1,52 @@
+//! The results that are stored for one signer, so that a repeated command applies only once.
+
+use std::collections::VecDeque;
+
+use kairn_protocol::limits::{MAX_SEQUENCE_GAP, SEQUENCE_WINDOW};
+use serde::{Deserialize, Serialize};
+
+/// The values of a signer's [`SEQUENCE_WINDOW`] highest sequences.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SequenceWindow<T> {
+    /// In ascending order of sequence.
+    entries: VecDeque<(u64, T)>,
+    /// The highest evicted sequence. Whether one at or below it was applied is no longer known.
+    floor: u64,
+}
+
+impl<T> Default for SequenceWindow<T> {
+    fn default() -> Self {
+        Self { entries: VecDeque::new(), floor: 0 }
+    }
+}
+
+impl<T> SequenceWindow<T> {
+    pub fn get(&self, sequence: u64) -> Option<&T> {
+        let index = self.entries.binary_search_by_key(&sequence, |entry| entry.0).ok()?;
+        Some(&self.entries[index].1)
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.get_highest_sequence().saturating_add(1)
+    }
+
+    pub fn is_in_range(&self, sequence: u64) -> bool {
+        sequence > self.floor
+            && sequence <= self.get_highest_sequence().saturating_add(MAX_SEQUENCE_GAP)
+    }
+
+    /// Stores `value` under a `sequence` that has none yet.
+    pub fn insert(&mut self, sequence: u64, value: T) {
+        let index = self.entries.partition_point(|entry| entry.0 < sequence);
+        self.entries.insert(index, (sequence, value));
+        if self.entries.len() > SEQUENCE_WINDOW
+            && let Some((evicted_sequence, _)) = self.entries.pop_front()
+        {
+            self.floor = evicted_sequence;
+        }
+    }
+
+    fn get_highest_sequence(&self) -> u64 {
+        self.entries.back().map_or(0, |entry| entry.0)
+    }
+}

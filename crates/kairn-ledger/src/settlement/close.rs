@@ -1,0 +1,224 @@
+//! `CloseFunding`: decides which trades settle, reserves their debits and builds the result.
+
+use std::sync::Arc;
+
+use kairn_netting::{
+    Funding, MemberStatus, Parallelism, Readmission, Resolution, RolledTrade, resolve_batch,
+};
+use kairn_protocol::{
+    AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
+    StreamId, TradeNumber, compute_backlog_digest,
+};
+
+use super::{
+    Progress, Proposal, Settlement, Step,
+    freeze::{Frozen, OpenBatch},
+    funding::BatchCover,
+    statements::MemberResult,
+};
+use crate::{admitted::AdmittedClose, member_table::iter_member_ids};
+
+/// A batch whose result is fixed, and waits for its certificate.
+#[derive(Clone, Debug)]
+pub(super) struct ClosedBatch {
+    pub frozen: Arc<Frozen>,
+    pub proposal: Arc<Proposal>,
+    /// In ascending order of index. Every other trade of the batch settles.
+    pub rolled: Vec<RolledTrade>,
+    /// The trades of the backlog that settle with their linked opposite trades, in ascending order.
+    pub cancelled: Vec<TradeNumber>,
+    pub members: Vec<MemberResult>,
+    pub tree: MerkleTree,
+    pub counts: BatchCounts,
+    pub exclusions: Vec<Exclusion>,
+}
+
+impl ClosedBatch {
+    pub fn get_debit(&self, member: MemberId, asset: AssetId) -> u64 {
+        let nets = self.members.get(member.to_index()).map_or(&[][..], |result| &result.nets);
+        let index = nets.binary_search_by_key(&asset, |(asset, _)| *asset);
+        index.map_or(0, |index| nets[index].1.min(0).unsigned_abs())
+    }
+
+    /// Returns whether the trade stops being pending when this batch settles.
+    pub fn is_settling(&self, number: TradeNumber) -> bool {
+        match self.frozen.netted.find_trade_index(number) {
+            Some(index) => {
+                self.rolled.binary_search_by_key(&index, |trade| trade.trade_index).is_err()
+            }
+            None => self.cancelled.binary_search(&number).is_ok(),
+        }
+    }
+}
+
+/// Returns whether each retried trade of `frozen` is in `rolled`.
+pub(super) fn iter_retry_results(
+    frozen: &Frozen,
+    rolled: &[RolledTrade],
+) -> impl Iterator<Item = bool> {
+    let mut rolled = rolled.iter().peekable();
+    (0..frozen.retried_count as u32)
+        .map(move |index| rolled.next_if(|trade| trade.trade_index == index).is_some())
+}
+
+/// Returns the indexes of the new trades of `frozen` that are in `rolled`.
+pub(super) fn iter_newly_rolled(
+    frozen: &Frozen,
+    rolled: &[RolledTrade],
+) -> impl Iterator<Item = usize> {
+    let first = rolled.partition_point(|trade| (trade.trade_index as usize) < frozen.retried_count);
+    rolled[first..].iter().map(|trade| trade.trade_index as usize)
+}
+
+impl Settlement {
+    pub(super) fn close_funding(
+        &mut self,
+        close: AdmittedClose,
+        events: &mut EventBuffer,
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Progress {
+        let batch_id = close.batch_id;
+        assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
+        let batch = self.open_batches.pop_front().expect("a batch is funding");
+        let frozen = &batch.frozen;
+        let parallelism = self.options.choose_parallelism(frozen.netted.trades().len());
+
+        let mut resolution =
+            self.resolve_funding(&batch, close.is_readmission_enabled, parallelism, on_step);
+        let cancelled = self.instructions.iter().filter(|(number, instructions)| {
+            instructions.is_cancelled() && self.backlog.is_outside_batches(*number)
+        });
+        let cancelled: Vec<_> = cancelled.map(|(number, _)| number).collect();
+        let members = self.build_statements(&batch, &mut resolution, &cancelled, parallelism);
+        let Resolution { rolled, exclusions, mut counts, .. } = resolution;
+
+        self.draw_standing_caps(&members);
+        // If everything settles, funding may have closed before a prompt member could answer.
+        if !exclusions.is_empty() || !rolled.is_empty() {
+            self.mark_absent_members(&batch);
+        }
+        self.update_backlog_totals(frozen, &rolled, &cancelled);
+        let backlog = self.backlog_totals.list_totals();
+        counts.retried_count = frozen.retried_count as u64;
+        counts.cancelled_count = cancelled.len() as u64;
+        counts.backlog_count = backlog.iter().map(|total| total.trade_count).sum();
+
+        let leaves: Vec<_> = members.iter().map(|result| result.statement_digest).collect();
+        let tree = MerkleTree::new(&leaves);
+        let mut result = BatchResult {
+            network_id: self.chain.network_id,
+            batch_id,
+            previous_digest: self.chain.digest,
+            rules_version: close.rules_version,
+            close_time_ms: frozen.close_time_ms,
+            positions_digest: frozen.positions_digest,
+            statements_root: tree.root(),
+            backlog_digest: compute_backlog_digest(&backlog),
+            next_signers: close.next_signers,
+        };
+        if self.options.has_wrong_result_fault {
+            result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());
+        }
+        let proposal = Arc::new(Proposal { digest: result.compute_digest(), result, backlog });
+
+        let member_streams = iter_member_ids().take(members.len()).map(StreamId::from);
+        for stream in [StreamId::NETWORK].into_iter().chain(member_streams) {
+            events.push(stream, &Event::FundingClosed { batch_id });
+        }
+        let progress = Progress::FundingClosed(proposal.clone());
+        let frozen = batch.frozen;
+        self.closed_batch = Some(ClosedBatch {
+            frozen,
+            proposal,
+            rolled,
+            cancelled,
+            members,
+            tree,
+            counts,
+            exclusions,
+        });
+        progress
+    }
+
+    fn resolve_funding(
+        &self,
+        batch: &OpenBatch,
+        is_readmission_enabled: bool,
+        parallelism: Parallelism,
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Resolution {
+        let netted = &batch.frozen.netted;
+        let accounts = &self.register.accounts;
+        let statuses =
+            batch.caps.iter().zip(&self.members).zip(accounts).map(|((caps, state), account)| {
+                if state.is_suspended {
+                    MemberStatus::Suspended
+                } else if caps.is_none() && account.standing_caps.is_empty() {
+                    MemberStatus::Unauthorised
+                } else {
+                    MemberStatus::Active
+                }
+            });
+        let withheld =
+            self.instructions.iter().filter(|(_, instructions)| instructions.is_withheld());
+        let withheld = withheld.filter_map(|(number, _)| netted.find_trade_index(number));
+        let funding = Funding {
+            cover: &BatchCover { accounts, caps: &batch.caps },
+            statuses: &statuses.collect::<Vec<_>>(),
+            withheld: &withheld.collect::<Vec<_>>(),
+            readmission: if is_readmission_enabled {
+                Readmission::default()
+            } else {
+                Readmission::Disabled
+            },
+        };
+        resolve_batch(netted, &funding, parallelism, |ended_step| {
+            on_step(match ended_step {
+                kairn_netting::Step::Legs => Some(Step::Exclusion),
+                kairn_netting::Step::Exclusion if is_readmission_enabled => Some(Step::Readmission),
+                _ => None,
+            });
+        })
+    }
+
+    /// A closed batch always settles, so its draws can be taken at once. No revocation and no later
+    /// batch can then reach them.
+    fn draw_standing_caps(&mut self, members: &[MemberResult]) {
+        for (account, result) in self.register.accounts.iter_mut().zip(members) {
+            for draw in &result.standing_draws {
+                Arc::make_mut(&mut account.standing_caps).update(draw.asset, |cap| {
+                    cap.checked_sub(draw.amount).expect("a debit exceeds its authorisation")
+                });
+            }
+        }
+    }
+
+    fn mark_absent_members(&mut self, batch: &OpenBatch) {
+        for ((member, state), caps) in iter_member_ids().zip(&mut self.members).zip(&batch.caps) {
+            state.is_absent |=
+                caps.is_none() && !state.is_suspended && batch.frozen.has_trades(member);
+        }
+    }
+
+    fn update_backlog_totals(
+        &mut self,
+        frozen: &Frozen,
+        rolled: &[RolledTrade],
+        cancelled: &[TradeNumber],
+    ) {
+        let (trades, totals) = (frozen.netted.trades(), &mut self.backlog_totals);
+        for (index, has_rolled) in iter_retry_results(frozen, rolled).enumerate() {
+            if !has_rolled {
+                totals.remove_trade(&trades[index], frozen.submitters[index]);
+            }
+        }
+        for index in iter_newly_rolled(frozen, rolled) {
+            totals.add_trade(&trades[index], frozen.submitters[index]);
+        }
+        for (trade, submitter) in
+            cancelled.iter().filter_map(|number| self.backlog.find_trade(*number))
+        {
+            totals.remove_trade(&trade, submitter);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Applies admitted commands, and emits their events.
+
+use std::sync::Arc;
+
+use kairn_protocol::{
+    Event, EventBuffer, MemberId, Outcome, Receipt, RecordedCommand, Rejection, SignedCommand,
+    TradeAck, TradeAcks,
+};
+
+use super::{MemberState, Settlement, register::Account};
+use crate::{
+    admitted::{Action, AdmittedCommand, Effect, Reply, Request},
+    prepare::PreparedGroup,
+};
+
+/// Events for other members, which follow the record of the command that caused them.
+type Notices = Vec<(MemberId, Event)>;
+
+impl Settlement {
+    pub(super) fn apply_command(
+        &mut self,
+        mut command: AdmittedCommand,
+        events: &mut EventBuffer,
+    ) -> Option<Reply> {
+        let (signer, sequence) = (command.signed.signer, command.signed.sequence);
+        match std::mem::replace(&mut command.action, Action::Repeated) {
+            Action::Repeated => {
+                let outcome = self.outcomes.get(&signer).and_then(|window| window.get(sequence));
+                Some(command.build_reply(outcome.expect("a deferred outcome is stored").clone()))
+            }
+            Action::Decided(outcome, effect) => {
+                if !(self.options.skips_trade_events && matches!(effect, Effect::Trades(..))) {
+                    record_command(command.index_in_entry, command.signed, outcome.clone(), events);
+                }
+                self.apply_effect(effect, &outcome, events);
+                None
+            }
+            Action::Deferred(request) => {
+                let mut notices = Notices::new();
+                let result = self.apply_request(request, &mut notices);
+                let outcome = result.map_or_else(Outcome::Rejected, Outcome::Applied);
+                Arc::make_mut(self.outcomes.entry(signer).or_default())
+                    .insert(sequence, outcome.clone());
+                let reply = command.build_reply(outcome.clone());
+                record_command(command.index_in_entry, command.signed, outcome, events);
+                for (member, event) in notices {
+                    events.push(member.into(), &event);
+                }
+                Some(reply)
+            }
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect, outcome: &Outcome, events: &mut EventBuffer) {
+        match effect {
+            Effect::None => {}
+            Effect::Trades(submitter, group) => {
+                if let Outcome::Applied(Receipt::Trades(acks)) = outcome {
+                    self.collect_trades(submitter, &group, acks, events);
+                }
+            }
+            Effect::AdmitMembers(keys) => {
+                let first_batch = self.get_collecting_batch();
+                for key in keys {
+                    let member = MemberId(self.members.len() as u16);
+                    self.members.push(MemberState::default());
+                    self.register.accounts.push(Account::default());
+                    events.push(member.into(), &Event::Admitted { member, first_batch, key });
+                }
+            }
+            Effect::SetSuspended(member, is_suspended) => {
+                self.members[member.to_index()].is_suspended = is_suspended;
+                self.backlog.update_blocked(member, |trade| {
+                    self.instructions.is_blocked(trade, &self.members)
+                });
+                events.push(member.into(), &Event::SuspensionChanged { is_suspended });
+            }
+            Effect::ReportReady(member) => self.members[member.to_index()].is_absent = false,
+            Effect::RevokeAuthorisations(member) => {
+                self.register.accounts[member.to_index()].standing_caps = Arc::default();
+                for batch in &mut self.open_batches {
+                    if let Some(caps) = batch.caps.get_mut(member.to_index()) {
+                        *caps = None;
+                    }
+                }
+            }
+        }
+    }
+
+    fn apply_request(
+        &mut self,
+        request: Request,
+        notices: &mut Notices,
+    ) -> Result<Receipt, Rejection> {
+        match request {
+            Request::Deposit(deposits) => {
+                let credits = self.register.deposit_assets(&deposits)?.into_iter();
+                notices
+                    .extend(credits.map(|(member, amounts)| (member, Event::Deposited(amounts))));
+            }
+            Request::Withdraw(member, withdrawal) => {
+                let reserved = self.get_reserved(member, withdrawal.asset);
+                self.register.withdraw_asset(member, withdrawal, reserved)?;
+            }
+            Request::Authorise(member, increments) => {
+                self.register.accounts[member.to_index()].raise_standing_caps(&increments)?;
+            }
+            Request::Revoke(member, asset) => {
+                let amount = self.register.accounts[member.to_index()].revoke_standing_cap(asset);
+                return Ok(Receipt::Revoked { amount });
+            }
+            Request::AuthoriseBatch(member, authorisation) => {
+                self.authorise_batch(member, authorisation)?
+            }
+            Request::Instruct(member, trade, instruction) => {
+                let (receipt, counterparty) = self.apply_instruction(member, trade, instruction)?;
+                notices.push((counterparty, Event::CounterpartyInstruction { trade, instruction }));
+                return Ok(receipt);
+            }
+        }
+        Ok(Receipt::Done)
+    }
+
+    fn collect_trades(
+        &mut self,
+        submitter: MemberId,
+        group: &PreparedGroup,
+        acks: &TradeAcks,
+        events: &mut EventBuffer,
+    ) {
+        let collecting = Arc::make_mut(&mut self.collecting);
+        for (row, ack) in group.rows.iter().zip(acks.iter()) {
+            let (Some(row), TradeAck::Accepted(number)) = (row, ack) else { continue };
+            let trade = row.terms.to_trade(submitter, number);
+            collecting.push(trade, submitter);
+            self.accepted_trade_count += 1;
+            if !self.options.skips_trade_events {
+                let receiver = row.terms.counterparty;
+                let event = Event::TradeReceived {
+                    number,
+                    trade_date: group.trade_date,
+                    trade_id: row.trade_id,
+                    terms: trade.to_terms(receiver),
+                };
+                events.push(receiver.into(), &event);
+            }
+        }
+    }
+}
+
+fn record_command(
+    index_in_entry: u32,
+    command: SignedCommand,
+    outcome: Outcome,
+    events: &mut EventBuffer,
+) {
+    let stream = command.signer.stream_id();
+    let record = RecordedCommand { index_in_entry, command, outcome };
+    events.push(stream, &Event::CommandRecorded(Box::new(record)));
+}

@@ -1,0 +1,145 @@
+//! `Freeze`: fixes a batch's trades and net positions, and sends the funding calls.
+
+use std::sync::Arc;
+
+use kairn_netting::{FrozenBatch, Parallelism, compute_positions};
+use kairn_protocol::{
+    AssetId, BatchId, Digest, Event, EventBuffer, FundingCall, MemberId, StreamId, TradeNumberSet,
+    compute_call_digest, compute_positions_digest, encode,
+};
+
+use super::{
+    Progress, Settlement,
+    funding::{BatchCaps, ShortfallSearch},
+    trade_list::TradeList,
+};
+use crate::{
+    admitted::AdmittedFreeze,
+    member_table::{iter_member_ids, map_members},
+};
+
+/// The part of a batch that never changes after `Freeze`.
+#[derive(Debug)]
+pub(super) struct Frozen {
+    pub batch_id: BatchId,
+    pub close_time_ms: u64,
+    /// The first `retried_count` trades come from the backlog.
+    pub netted: FrozenBatch,
+    pub submitters: Vec<MemberId>,
+    pub retried_count: usize,
+    /// By member, like `call_digests`.
+    pub retried: Vec<TradeNumberSet>,
+    pub call_digests: Vec<Digest>,
+    pub positions_digest: Digest,
+}
+
+impl Frozen {
+    pub fn new(
+        batch_id: BatchId,
+        close_time_ms: u64,
+        list: TradeList,
+        member_count: usize,
+        parallelism: Parallelism,
+    ) -> Self {
+        let TradeList { trades, submitters } = list;
+        let retried_count = trades.partition_point(|trade| trade.number.batch_id() < batch_id);
+        let mut retried = vec![TradeNumberSet::default(); member_count];
+        for trade in &trades[..retried_count] {
+            retried[trade.buyer.to_index()].push(trade.number);
+            retried[trade.seller.to_index()].push(trade.number);
+        }
+        let netted = compute_positions(trades, member_count, parallelism);
+        let call_digests = map_members(parallelism, 0..member_count, |member, _| {
+            compute_call_digest(batch_id, member, netted.positions(member))
+        });
+        let positions_digest = compute_positions_digest(&call_digests);
+        Self {
+            batch_id,
+            close_time_ms,
+            netted,
+            submitters,
+            retried_count,
+            retried,
+            call_digests,
+            positions_digest,
+        }
+    }
+
+    /// Returns whether `member`, which got the funding call, is a party to any trade.
+    pub fn has_trades(&self, member: MemberId) -> bool {
+        // A member that only sells has a position, and one that buys has purchases.
+        !self.netted.positions(member).is_empty() || self.netted.gross_purchases(member) > 0
+    }
+}
+
+/// A frozen batch whose funding has not closed.
+#[derive(Clone, Debug)]
+pub(super) struct OpenBatch {
+    pub frozen: Arc<Frozen>,
+    /// The batch authorisation of each member that got the funding call.
+    pub caps: Vec<Option<Arc<BatchCaps>>>,
+    /// Whether a trade was ever held or cancelled, so that the debits may differ from the frozen ones.
+    pub has_withheld_trades: bool,
+    pub search: ShortfallSearch,
+}
+
+impl Settlement {
+    pub(super) fn freeze_batch(
+        &mut self,
+        freeze: &AdmittedFreeze,
+        events: &mut EventBuffer,
+    ) -> Progress {
+        let AdmittedFreeze { batch_id, time_ms, close_time_ms, max_retry_trades } = *freeze;
+        assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
+        let mut list = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
+        list.prepend(self.backlog.begin_retry(max_retry_trades));
+        let parallelism = self.options.choose_parallelism(list.trades.len());
+        let member_count = self.members.len();
+        let frozen = Frozen::new(batch_id, close_time_ms, list, member_count, parallelism);
+
+        events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
+        let calls = map_members(parallelism, 0..member_count, |member, _| {
+            encode(&Event::FundingCalled(Box::new(self.build_funding_call(&frozen, member))))
+        });
+        for (member, call) in iter_member_ids().zip(calls) {
+            events.push_encoded(member.into(), &call);
+        }
+
+        let positions_digest = frozen.positions_digest;
+        self.open_batches.push_back(OpenBatch {
+            frozen: Arc::new(frozen),
+            caps: vec![None; member_count],
+            has_withheld_trades: self.instructions.has_withheld_since(batch_id),
+            search: ShortfallSearch::default(),
+        });
+        Progress::Frozen { batch_id, close_time_ms, positions_digest }
+    }
+
+    fn build_funding_call(&self, frozen: &Frozen, member: MemberId) -> FundingCall {
+        let account = &self.register.accounts[member.to_index()];
+        let mut cash_headroom =
+            account.balances.get(AssetId::CASH) - self.get_reserved(member, AssetId::CASH);
+        let mut standing_cash_headroom = account.standing_caps.get(AssetId::CASH);
+        for earlier in &self.open_batches {
+            let Some(caps) = earlier.caps.get(member.to_index()) else { continue };
+            // Holds and readmission can keep any subset of trades, so only gross purchases bound it.
+            let mut draw =
+                u64::try_from(earlier.frozen.netted.gross_purchases(member)).unwrap_or(u64::MAX);
+            if let Some(caps) = caps {
+                draw = draw.min(caps.cash_cap.saturating_add(standing_cash_headroom));
+            }
+            let standing_draw = draw.saturating_sub(caps.as_ref().map_or(0, |caps| caps.cash_cap));
+            cash_headroom = cash_headroom.saturating_sub(draw);
+            standing_cash_headroom = standing_cash_headroom.saturating_sub(standing_draw);
+        }
+        FundingCall {
+            batch_id: frozen.batch_id,
+            close_time_ms: frozen.close_time_ms,
+            retried: frozen.retried[member.to_index()].clone(),
+            positions: frozen.netted.positions(member).to_vec(),
+            worst_case_cash: frozen.netted.worst_case_cash(member),
+            cash_headroom,
+            standing_cash_headroom,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Batch authorisations, the cover that they give, and when funding may close.
+
+use std::sync::Arc;
+
+use kairn_netting::Cover;
+use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection};
+use serde::{Deserialize, Serialize};
+
+use super::{Settlement, freeze::Frozen, register::Account};
+use crate::member_table::iter_member_ids;
+
+/// The caps of one member's batch authorisation.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct BatchCaps {
+    pub cash_cap: u64,
+    delivery_caps: Vec<AssetAmount>,
+}
+
+/// What one batch may debit. It is exact only once the previous batch has settled.
+pub(super) struct BatchCover<'a> {
+    pub accounts: &'a [Account],
+    pub caps: &'a [Option<Arc<BatchCaps>>],
+}
+
+impl BatchCover<'_> {
+    #[inline]
+    pub fn get_batch_cap(&self, member: MemberId, asset: AssetId) -> u64 {
+        match &self.caps[member.to_index()] {
+            None => 0,
+            Some(caps) if asset == AssetId::CASH => caps.cash_cap,
+            // No set of trades debits more than the gross deliveries, so that cap never binds.
+            Some(caps) => (caps.delivery_caps.binary_search_by_key(&asset, |cap| cap.asset))
+                .map_or(u64::MAX, |index| caps.delivery_caps[index].amount),
+        }
+    }
+}
+
+impl Cover for BatchCover<'_> {
+    #[inline]
+    fn get_cover(&self, member: MemberId, asset: AssetId) -> u64 {
+        let account = &self.accounts[member.to_index()];
+        let cap = match self.get_batch_cap(member, asset) {
+            u64::MAX => u64::MAX,
+            batch_cap => batch_cap.saturating_add(account.standing_caps.get(asset)),
+        };
+        if cap == 0 { 0 } else { cap.min(account.balances.get(asset)) }
+    }
+}
+
+/// Finds an uncovered frozen debit. It resumes at the one that it found last, which is usually
+/// still uncovered, so that it needs no notice of the commands that change cover.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ShortfallSearch {
+    member_index: usize,
+    position_index: usize,
+    /// The search found nothing. It is not repeated, since the leader then closes funding.
+    is_exhausted: bool,
+}
+
+impl ShortfallSearch {
+    fn is_anybody_short(&mut self, frozen: &Frozen, cover: &BatchCover) -> bool {
+        if self.is_exhausted {
+            return false;
+        }
+        let member_count = cover.caps.len();
+        let find_short = |member_index: usize, first_position: usize| {
+            let member = MemberId(member_index as u16);
+            let mut positions =
+                frozen.netted.positions(member).iter().enumerate().skip(first_position);
+            let found = positions.find(|(_, position)| {
+                position.net < 0 && -position.net > cover.get_cover(member, position.asset).into()
+            });
+            found.map(|(position_index, _)| (member_index, position_index))
+        };
+        // A member that has not answered is usually short at its first debit, so those come first.
+        let members = (0..member_count).map(|offset| (self.member_index + offset) % member_count);
+        let unanswered = members.clone().filter(|index| cover.caps[*index].is_none());
+        let answered = members.filter(|index| cover.caps[*index].is_some());
+        let found = find_short(self.member_index, self.position_index)
+            .or_else(|| unanswered.chain(answered).find_map(|index| find_short(index, 0)));
+        match found {
+            Some(found) => (self.member_index, self.position_index) = found,
+            None => self.is_exhausted = true,
+        }
+        found.is_some()
+    }
+}
+
+impl Settlement {
+    /// Returns whether the batch of [`Self::get_funding_batch`] need not wait for its timeout:
+    /// every awaited member has answered, or nobody is short. It is advice for the leader, cheap
+    /// enough to ask after every entry, and no result depends on it.
+    pub fn is_funding_ready(&mut self) -> bool {
+        let (Some(batch), None) = (self.open_batches.front_mut(), &self.closed_batch) else {
+            return false;
+        };
+        let members = || {
+            let members = iter_member_ids().zip(&self.members).zip(&batch.caps);
+            members.filter(|((member, _), _)| batch.frozen.has_trades(*member))
+        };
+        if members()
+            .all(|((_, state), caps)| caps.is_some() || state.is_suspended || state.is_absent)
+        {
+            return true;
+        }
+        let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
+        !batch.has_withheld_trades
+            && !batch.search.is_anybody_short(&batch.frozen, &cover)
+            && !members().any(|((_, state), _)| state.is_suspended)
+    }
+
+    /// A later authorisation replaces an earlier one. Only `CloseFunding` reads it, so the two
+    /// cannot both be spent.
+    pub(super) fn authorise_batch(
+        &mut self,
+        member: MemberId,
+        authorisation: BatchAuthorisation,
+    ) -> Result<(), Rejection> {
+        let BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps } = authorisation;
+        let batch = self
+            .open_batches
+            .iter_mut()
+            .find(|batch| batch.frozen.batch_id == batch_id && member.to_index() < batch.caps.len())
+            .ok_or(Rejection::FundingNotOpen(batch_id))?;
+        if batch.frozen.call_digests[member.to_index()] != call_digest {
+            return Err(Rejection::CallDigestMismatch(batch_id));
+        }
+        batch.caps[member.to_index()] = Some(Arc::new(BatchCaps { cash_cap, delivery_caps }));
+        self.members[member.to_index()].is_absent = false;
+        Ok(())
+    }
+}

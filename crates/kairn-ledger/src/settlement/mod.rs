@@ -1,0 +1,258 @@
+//! The second stage: it owns the register, and takes each batch through freeze, fund and settle.
+
+mod asset_map;
+mod backlog;
+mod backlog_totals;
+mod close;
+mod commands;
+mod freeze;
+mod funding;
+mod instructions;
+mod register;
+mod retry_slice;
+mod settle;
+mod snapshot;
+mod statements;
+mod trade_list;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use kairn_netting::Parallelism;
+use kairn_protocol::{
+    AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
+    CertificateChain, Digest, EventBuffer, Genesis, MemberId, Outcome, Principal, Trade,
+    TradeNumber,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::snapshot::SettlementSnapshot;
+use self::{
+    backlog::Backlog, backlog_totals::BacklogTotals, close::ClosedBatch, freeze::OpenBatch,
+    instructions::Instructions, register::Register, trade_list::TradeList,
+};
+use crate::{
+    admitted::{AdmittedBody, AdmittedEntry, Reply},
+    member_table::iter_member_ids,
+    sequence_window::SequenceWindow,
+};
+
+/// Choices of one process. Only the fault changes a result.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SettlementOptions {
+    /// Whether large batches use rayon's current pool. If not, no pool is touched.
+    pub is_parallel: bool,
+    /// Omits `TradeReceived` events and the records of trade groups. It is off by default because
+    /// members need them; a replay does not, and saves their encoding (`journal/pipeline.md`).
+    pub skips_trade_events: bool,
+    /// Fault injection: corrupts each result, to show that the majority outvotes this replica.
+    pub has_wrong_result_fault: bool,
+}
+
+/// A timed step of `CloseFunding`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Exclusion,
+    Readmission,
+}
+
+#[derive(Debug, Default)]
+pub struct SettlementOutput {
+    /// The answers that `Admission` could not give, in entry order.
+    pub replies: Vec<Reply>,
+    pub progress: Option<Progress>,
+}
+
+/// What a control entry did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Frozen { batch_id: BatchId, close_time_ms: u64, positions_digest: Digest },
+    FundingClosed(Arc<Proposal>),
+    Settled { report: Box<BatchReport>, is_snapshot_due: bool },
+}
+
+/// This replica's result of the batch whose funding has closed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    pub result: BatchResult,
+    /// The digest of `result`, which the replica signs.
+    pub digest: Digest,
+    pub backlog: Vec<AgreementBacklog>,
+}
+
+/// A majority certified another result than this replica computed. It must stop and be rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("batch {batch_id} was certified as {certified_digest}, but computed as {computed_digest}")]
+pub struct Diverged {
+    pub batch_id: BatchId,
+    pub certified_digest: Digest,
+    pub computed_digest: Digest,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct MemberState {
+    is_suspended: bool,
+    /// The member missed a funding call, and is not waited for until it reports ready.
+    is_absent: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settlement {
+    options: SettlementOptions,
+    chain: CertificateChain,
+    members: Vec<MemberState>,
+    register: Register,
+    /// The outcomes of deferred commands. A signer's window here reaches back at least as far as
+    /// its window in `Admission`, which holds all its commands.
+    outcomes: BTreeMap<Principal, Arc<SequenceWindow<Outcome>>>,
+    collecting: Arc<TradeList>,
+    /// The frozen batches whose funding has not closed, oldest first.
+    open_batches: VecDeque<OpenBatch>,
+    closed_batch: Option<ClosedBatch>,
+    backlog: Backlog,
+    /// What `backlog` will hold once `closed_batch` has settled.
+    backlog_totals: BacklogTotals,
+    instructions: Instructions,
+    accepted_trade_count: u64,
+    settled_trade_count: u64,
+}
+
+impl Settlement {
+    pub fn new(genesis: &Genesis, options: SettlementOptions) -> Self {
+        Self {
+            options,
+            chain: CertificateChain::new(genesis),
+            members: Vec::new(),
+            register: Register::default(),
+            outcomes: BTreeMap::new(),
+            collecting: Arc::default(),
+            open_batches: VecDeque::new(),
+            closed_batch: None,
+            backlog: Backlog::default(),
+            backlog_totals: BacklogTotals::default(),
+            instructions: Instructions::default(),
+            accepted_trade_count: 0,
+            settled_trade_count: 0,
+        }
+    }
+
+    pub fn set_options(&mut self, options: SettlementOptions) {
+        self.options = options;
+    }
+
+    /// Applies the next output of `Admission`, and appends its events to `events`.
+    ///
+    /// `on_step` lets the caller time the steps of `CloseFunding`: each call ends the step before,
+    /// and starts the one that it names. After an error, the state must be discarded.
+    pub fn apply(
+        &mut self,
+        entry: AdmittedEntry,
+        events: &mut EventBuffer,
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Result<SettlementOutput, Diverged> {
+        let progress = match entry.0 {
+            AdmittedBody::Commands(commands) => {
+                let replies =
+                    commands.into_iter().filter_map(|command| self.apply_command(command, events));
+                return Ok(SettlementOutput { replies: replies.collect(), progress: None });
+            }
+            AdmittedBody::Freeze(freeze) => self.freeze_batch(&freeze, events),
+            AdmittedBody::CloseFunding(close) => self.close_funding(close, events, on_step),
+            AdmittedBody::Settle(settle) => self.settle_batch(*settle, events)?,
+        };
+        Ok(SettlementOutput { replies: Vec::new(), progress: Some(progress) })
+    }
+
+    /// Returns the batch to which a `CloseFunding` would apply now.
+    pub fn get_funding_batch(&self) -> Option<BatchId> {
+        self.open_batches
+            .front()
+            .filter(|_| self.closed_batch.is_none())
+            .map(|batch| batch.frozen.batch_id)
+    }
+
+    /// Returns the result of the batch whose funding has closed, until it settles.
+    pub fn proposal(&self) -> Option<&Arc<Proposal>> {
+        self.closed_batch.as_ref().map(|batch| &batch.proposal)
+    }
+
+    /// Returns the digest of a batch that is frozen and not yet settled.
+    pub fn get_positions_digest(&self, batch_id: BatchId) -> Option<Digest> {
+        self.iter_frozen()
+            .find(|batch| batch.batch_id == batch_id)
+            .map(|batch| batch.positions_digest)
+    }
+
+    pub fn chain(&self) -> &CertificateChain {
+        &self.chain
+    }
+
+    /// `agreements` come from [`crate::Admission::list_agreements`].
+    pub fn get_account(&self, member: MemberId, agreements: Vec<Agreement>) -> AccountView {
+        let account = self.register.accounts.get(member.to_index());
+        let mut holdings = account.map(|account| account.list_holdings()).unwrap_or_default();
+        for holding in &mut holdings {
+            holding.reserved = self.get_reserved(member, holding.asset);
+        }
+        AccountView { last_settled: self.chain.batch_id, holdings, agreements }
+    }
+
+    /// Visits the non-zero balances, by member and then by asset.
+    pub fn for_each_balance(&self, mut visit: impl FnMut(MemberId, AssetId, u64)) {
+        for (member, account) in iter_member_ids().zip(&self.register.accounts) {
+            account.balances.iter().for_each(|(asset, amount)| visit(member, asset, amount));
+        }
+    }
+
+    pub fn is_trade_pending(&self, number: TradeNumber) -> bool {
+        self.find_pending_trade(number).is_some()
+    }
+
+    /// Returns the number of settled trades, cancelled ones included.
+    pub fn settled_trade_count(&self) -> u64 {
+        self.settled_trade_count
+    }
+
+    pub fn pending_trade_count(&self) -> u64 {
+        self.accepted_trade_count - self.settled_trade_count
+    }
+
+    fn find_pending_trade(&self, number: TradeNumber) -> Option<Trade> {
+        let mut lists = self
+            .iter_frozen()
+            .map(|batch| batch.netted.trades())
+            .chain([&self.collecting.trades[..]]);
+        let trade = lists
+            .find_map(|trades| trade_list::find_index(trades, number).map(|index| trades[index]));
+        trade.or_else(|| self.backlog.find_trade(number).map(|(trade, _)| trade))
+    }
+
+    /// Returns the frozen batches that have not settled, oldest first.
+    fn iter_frozen(&self) -> impl Iterator<Item = &freeze::Frozen> {
+        let closed = self.closed_batch.iter().map(|batch| &*batch.frozen);
+        closed.chain(self.open_batches.iter().map(|batch| &*batch.frozen))
+    }
+
+    fn get_collecting_batch(&self) -> BatchId {
+        self.iter_frozen().last().map_or(self.chain.batch_id, |batch| batch.batch_id).next()
+    }
+
+    /// Returns the part of a balance that the closed batch will debit.
+    fn get_reserved(&self, member: MemberId, asset: AssetId) -> u64 {
+        self.closed_batch.as_ref().map_or(0, |batch| batch.get_debit(member, asset))
+    }
+}
+
+impl SettlementOptions {
+    fn choose_parallelism(&self, trade_count: usize) -> Parallelism {
+        /// Below this, waking the pool costs more than it saves.
+        const MIN_PARALLEL_TRADES: usize = 10_000;
+        if self.is_parallel && trade_count >= MIN_PARALLEL_TRADES {
+            Parallelism::CurrentPool
+        } else {
+            Parallelism::Sequential
+        }
+    }
+}

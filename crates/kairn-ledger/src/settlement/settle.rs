@@ -1,0 +1,86 @@
+//! `Settle`: applies every transfer of the certified batch, and sends the statements.
+
+use std::sync::Arc;
+
+use kairn_protocol::{BatchReport, CertifiedStatement, Event, EventBuffer, StreamId};
+
+use super::{
+    Diverged, Progress, Settlement,
+    backlog::Tag,
+    close::{ClosedBatch, iter_newly_rolled, iter_retry_results},
+};
+use crate::{
+    admitted::AdmittedSettle,
+    member_table::{iter_member_ids, map_members},
+};
+
+impl Settlement {
+    pub(super) fn settle_batch(
+        &mut self,
+        settle: AdmittedSettle,
+        events: &mut EventBuffer,
+    ) -> Result<Progress, Diverged> {
+        let AdmittedSettle { certificate, chain, is_snapshot_due } = settle;
+        let computed_digest = self.proposal().expect("the stages agree on the phase").digest;
+        if computed_digest != chain.digest {
+            return Err(Diverged {
+                batch_id: chain.batch_id,
+                certified_digest: chain.digest,
+                computed_digest,
+            });
+        }
+        let batch = self.closed_batch.take().expect("a proposal belongs to a closed batch");
+        self.chain = chain;
+        self.apply_transfers(&batch);
+        self.roll_trades(&batch);
+        self.settled_trade_count += batch.counts.settled_count + batch.counts.cancelled_count;
+
+        for (member, result) in iter_member_ids().zip(batch.members) {
+            let statement = CertifiedStatement {
+                certificate: certificate.clone(),
+                proof: batch.tree.build_proof(member.to_index()),
+                statement: result.statement,
+            };
+            events.push(member.into(), &Event::Settled(Box::new(statement)));
+        }
+        let report = Box::new(BatchReport {
+            certificate,
+            counts: batch.counts,
+            exclusions: batch.exclusions,
+        });
+        events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
+        Ok(Progress::Settled { report, is_snapshot_due })
+    }
+
+    fn apply_transfers(&mut self, batch: &ClosedBatch) {
+        let parallelism = self.options.choose_parallelism(batch.frozen.netted.trades().len());
+        let accounts = self.register.accounts.iter_mut().zip(&batch.members);
+        map_members(parallelism, accounts, |_, (account, result)| {
+            if result.nets.is_empty() {
+                return;
+            }
+            let balances = Arc::make_mut(&mut account.balances);
+            for &(asset, net) in &result.nets {
+                balances.update(asset, |balance| {
+                    balance.checked_add_signed(net).expect("a reserved debit exceeds its balance")
+                });
+            }
+        });
+    }
+
+    fn roll_trades(&mut self, batch: &ClosedBatch) {
+        let (frozen, trades) = (&batch.frozen, batch.frozen.netted.trades());
+        self.backlog
+            .end_retry(&trades[..frozen.retried_count], iter_retry_results(frozen, &batch.rolled));
+        for number in &batch.cancelled {
+            self.backlog.remove_trade(*number);
+        }
+        self.backlog.compact_segments();
+        self.backlog.extend(iter_newly_rolled(frozen, &batch.rolled).map(|index| {
+            let trade = trades[index];
+            let is_blocked = self.instructions.is_blocked(&trade, &self.members);
+            (trade, frozen.submitters[index], Tag::new(&trade, is_blocked))
+        }));
+        self.instructions.retain(|number| !batch.is_settling(number));
+    }
+}

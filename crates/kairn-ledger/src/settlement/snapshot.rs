@@ -1,0 +1,134 @@
+//! Snapshots of `Settlement`. They hold no derived data: positions are netted again on reading.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read, Write},
+    sync::Arc,
+};
+
+use kairn_protocol::{AssetId, MemberId, Principal, Trade};
+
+use super::{
+    MemberState, Settlement, SettlementOptions,
+    asset_map::AssetMap,
+    backlog::{Backlog, Tag},
+    backlog_totals::BacklogTotals,
+    freeze::{Frozen, OpenBatch},
+    register::{Account, Register},
+    trade_list::TradeList,
+};
+use crate::snapshot::{SnapshotReader, SnapshotWriter};
+
+const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNSET";
+
+/// The state of a [`Settlement`] after one entry. Another thread can write it out.
+#[derive(Clone, Debug)]
+pub struct SettlementSnapshot(Settlement);
+
+impl SettlementSnapshot {
+    /// Writes bytes that depend only on the applied entries.
+    pub fn write(&self, writer: &mut dyn Write) -> io::Result<()> {
+        let state = &self.0;
+        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC)?;
+        let counts =
+            (state.accepted_trade_count, state.settled_trade_count, state.open_batches.len());
+        writer.write_value(&(&state.chain, &state.members, &state.instructions, counts))?;
+        write_amounts(&mut writer, &state.register.supplies)?;
+        for account in &state.register.accounts {
+            writer.write_value(&account.movements_digest)?;
+            write_amounts(&mut writer, &account.balances)?;
+            write_amounts(&mut writer, &account.standing_caps)?;
+        }
+        writer.write_items(&state.outcomes)?;
+        writer.write_value(&state.backlog.cursor)?;
+        writer.write_items(state.backlog.iter())?;
+        for OpenBatch { frozen, caps, has_withheld_trades, .. } in &state.open_batches {
+            writer.write_value(&(frozen.batch_id, frozen.close_time_ms, has_withheld_trades))?;
+            writer.write_items(caps)?;
+            writer.write_items(frozen.netted.trades().iter().zip(&frozen.submitters))?;
+        }
+        writer.write_items(state.collecting.iter())
+    }
+}
+
+impl Settlement {
+    /// Shares the state copy-on-write. Returns `None` between `CloseFunding` and `Settle`.
+    pub fn take_snapshot(&self) -> Option<SettlementSnapshot> {
+        self.closed_batch.is_none().then(|| SettlementSnapshot(self.clone()))
+    }
+
+    /// Reads exactly the bytes that [`SettlementSnapshot::write`] wrote.
+    pub fn read_snapshot(reader: &mut dyn Read, options: SettlementOptions) -> io::Result<Self> {
+        let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
+        let (chain, members, instructions, counts): (_, Vec<MemberState>, _, _) =
+            reader.read_value()?;
+        let (accepted_trade_count, settled_trade_count, open_batch_count): (_, _, usize) = counts;
+        let supplies = read_amounts(&mut reader)?;
+        let accounts = members.iter().map(|_| {
+            Ok(Account {
+                movements_digest: reader.read_value()?,
+                balances: read_amounts(&mut reader)?,
+                standing_caps: read_amounts(&mut reader)?,
+            })
+        });
+        let register = Register { accounts: accounts.collect::<io::Result<_>>()?, supplies };
+        let outcomes = reader.collect_items::<(Principal, Arc<_>), _>()?;
+
+        let cursor = reader.read_value()?;
+        let mut backlog = reader.collect_items::<(Trade, MemberId, Tag), Backlog>()?;
+        backlog.cursor = cursor;
+        let mut backlog_totals = BacklogTotals::default();
+        backlog
+            .iter()
+            .for_each(|(trade, submitter, _)| backlog_totals.add_trade(&trade, submitter));
+
+        let open_batches = (0..open_batch_count).map(|_| read_open_batch(&mut reader, options));
+        let open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
+        Ok(Self {
+            options,
+            chain,
+            members,
+            register,
+            outcomes,
+            collecting: Arc::new(reader.collect_items()?),
+            open_batches,
+            closed_batch: None,
+            backlog,
+            backlog_totals,
+            instructions,
+            accepted_trade_count,
+            settled_trade_count,
+        })
+    }
+}
+
+fn read_open_batch(
+    reader: &mut SnapshotReader,
+    options: SettlementOptions,
+) -> io::Result<OpenBatch> {
+    let (batch_id, close_time_ms, has_withheld_trades) = reader.read_value()?;
+    let caps = reader.collect_items::<Option<Arc<_>>, Vec<_>>()?;
+    let list: TradeList = reader.collect_items()?;
+    let parallelism = options.choose_parallelism(list.trades.len());
+    let frozen = Arc::new(Frozen::new(batch_id, close_time_ms, list, caps.len(), parallelism));
+    Ok(OpenBatch { frozen, caps, has_withheld_trades, search: Default::default() })
+}
+
+/// Writes each asset as the difference from the one before, which is usually one byte.
+fn write_amounts(writer: &mut SnapshotWriter, amounts: &AssetMap) -> io::Result<()> {
+    let mut previous = 0;
+    writer.write_items(
+        amounts
+            .iter()
+            .map(|(asset, amount)| (asset.0 - std::mem::replace(&mut previous, asset.0), amount)),
+    )
+}
+
+fn read_amounts(reader: &mut SnapshotReader) -> io::Result<Arc<AssetMap>> {
+    let (mut amounts, mut asset) = (AssetMap::default(), AssetId(0));
+    reader.read_items(|(difference, amount): (u32, u64)| {
+        asset.0 = asset.0.saturating_add(difference);
+        amounts.update(asset, |_| amount);
+    })?;
+    Ok(Arc::new(amounts))
+}

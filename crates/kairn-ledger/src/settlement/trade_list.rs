@@ -1,0 +1,44 @@
+//! Trades in ascending order of number, each with the member that submitted it.
+
+use kairn_protocol::{MemberId, Trade, TradeNumber};
+
+/// Two arrays, so that `trades` moves into netting without a copy.
+#[derive(Clone, Debug, Default)]
+pub(super) struct TradeList {
+    pub trades: Vec<Trade>,
+    pub submitters: Vec<MemberId>,
+}
+
+impl TradeList {
+    #[inline]
+    pub fn push(&mut self, trade: Trade, submitter: MemberId) {
+        self.trades.push(trade);
+        self.submitters.push(submitter);
+    }
+
+    /// Inserts `older` trades at the start.
+    pub fn prepend(&mut self, older: Self) {
+        self.trades.splice(0..0, older.trades);
+        self.submitters.splice(0..0, older.submitters);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Trade, &MemberId)> {
+        self.trades.iter().zip(&self.submitters)
+    }
+}
+
+impl Extend<(Trade, MemberId)> for TradeList {
+    fn extend<I: IntoIterator<Item = (Trade, MemberId)>>(&mut self, items: I) {
+        items.into_iter().for_each(|(trade, submitter)| self.push(trade, submitter));
+    }
+}
+
+pub(super) fn find_index(trades: &[Trade], number: TradeNumber) -> Option<usize> {
+    trades.binary_search_by_key(&number, |trade| trade.number).ok()
+}
+
+/// Returns the party of `trade` that is not `party`.
+#[inline]
+pub(super) fn get_counterparty(trade: &Trade, party: MemberId) -> MemberId {
+    if party == trade.buyer { trade.seller } else { trade.buyer }
+}

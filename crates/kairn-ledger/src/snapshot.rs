@@ -1,0 +1,112 @@
+//! The framing of snapshots: a magic, a format version, then checksummed frames.
+//!
+//! A frame is its length and its CRC-32C (each a little-endian `u32`), then postcard values. Long
+//! sequences span many frames, so neither side holds a second copy of the state.
+
+use std::io::{self, Read, Write};
+
+use kairn_protocol::{decode, decode_sequence, encode, encode_into};
+use serde::{Serialize, de::DeserializeOwned};
+
+const FORMAT_VERSION: u32 = 1;
+/// A frame of a sequence ends with the first item that takes it to this size.
+const FRAME_BYTES: usize = 64 * 1024;
+
+pub(crate) struct SnapshotWriter<'a>(&'a mut dyn Write);
+
+impl<'a> SnapshotWriter<'a> {
+    pub fn new(writer: &'a mut dyn Write, magic: &[u8; 8]) -> io::Result<Self> {
+        writer.write_all(magic)?;
+        writer.write_all(&FORMAT_VERSION.to_le_bytes())?;
+        Ok(Self(writer))
+    }
+
+    pub fn write_value(&mut self, value: &impl Serialize) -> io::Result<()> {
+        self.write_frame(&encode(value))
+    }
+
+    /// Writes `items`, then the empty frame that ends a sequence.
+    pub fn write_items<T: Serialize>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+    ) -> io::Result<()> {
+        let mut frame = Vec::new();
+        for item in items {
+            encode_into(&item, &mut frame);
+            if frame.len() >= FRAME_BYTES {
+                self.write_frame(&frame)?;
+                frame.clear();
+            }
+        }
+        if !frame.is_empty() {
+            self.write_frame(&frame)?;
+        }
+        self.write_frame(&[])
+    }
+
+    fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        let length = u32::try_from(frame.len()).map_err(io::Error::other)?;
+        self.0.write_all([length, crc32c::crc32c(frame)].map(u32::to_le_bytes).as_flattened())?;
+        self.0.write_all(frame)
+    }
+}
+
+pub(crate) struct SnapshotReader<'a> {
+    reader: &'a mut dyn Read,
+    frame: Vec<u8>,
+}
+
+impl<'a> SnapshotReader<'a> {
+    pub fn new(reader: &'a mut dyn Read, magic: &[u8; 8]) -> io::Result<Self> {
+        let mut actual_magic = [0; 8];
+        reader.read_exact(&mut actual_magic)?;
+        if actual_magic != *magic {
+            return Err(build_error(format!("magic is not {}", magic.escape_ascii())));
+        }
+        let mut reader = Self { reader, frame: Vec::new() };
+        match reader.read_word()? {
+            FORMAT_VERSION => Ok(reader),
+            other => Err(build_error(format!("format is {other}, expected {FORMAT_VERSION}"))),
+        }
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode(self.read_frame()?).map_err(build_error)
+    }
+
+    pub fn read_items<T: DeserializeOwned>(&mut self, mut visit: impl FnMut(T)) -> io::Result<()> {
+        while !self.read_frame()?.is_empty() {
+            for item in decode_sequence(&self.frame) {
+                visit(item.map_err(build_error)?);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn collect_items<T: DeserializeOwned, C: Default + Extend<T>>(&mut self) -> io::Result<C> {
+        let mut collection = C::default();
+        self.read_items(|item| collection.extend([item]))?;
+        Ok(collection)
+    }
+
+    fn read_word(&mut self) -> io::Result<u32> {
+        let mut bytes = [0; 4];
+        self.reader.read_exact(&mut bytes)?;
+        Ok(u32::from_le_bytes(bytes))
+    }
+
+    fn read_frame(&mut self) -> io::Result<&[u8]> {
+        let (length, checksum) = (self.read_word()?, self.read_word()?);
+        self.frame.clear();
+        // The buffer grows with the bytes that exist, so a corrupt length cannot exhaust memory.
+        self.reader.take(length.into()).read_to_end(&mut self.frame)?;
+        if self.frame.len() != length as usize || crc32c::crc32c(&self.frame) != checksum {
+            return Err(build_error("a frame is truncated or fails its checksum"));
+        }
+        Ok(&self.frame)
+    }
+}
+
+fn build_error(cause: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("invalid ledger snapshot: {cause}"))
+}
