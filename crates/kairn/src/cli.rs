@@ -19,6 +19,8 @@ pub struct Cli {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Run a member node until SIGTERM or SIGINT
+    Member(node::NodeArgs),
     /// Show each replica's role and progress, and the batches in flight
     Status(status::StatusArgs),
     /// Show a batch's phase, digests and counts
@@ -38,6 +40,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Member(args) => node::run_member(args),
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
             Self::Directory(args) => directory::run(args, output),

@@ -5,5 +5,6 @@ pub mod deposit;
 pub mod directory;
 pub mod key;
 pub mod keygen;
+pub mod node;
 pub mod operator;
 pub mod status;
