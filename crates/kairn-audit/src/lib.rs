@@ -14,11 +14,13 @@ mod directory;
 mod freeze;
 mod intake;
 mod pending;
+mod source;
 mod statement;
 mod trace;
 mod violation;
 mod workers;
 
 pub use auditor::*;
+pub use source::*;
 pub use trace::*;
 pub use violation::*;

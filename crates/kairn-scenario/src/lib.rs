@@ -5,6 +5,7 @@
 //! a replay produced them. `docs/scenarios.md` defines the files.
 
 mod name_index;
+mod replay;
 mod results;
 mod scenario;
 mod scenario_reader;
@@ -12,6 +13,7 @@ mod table;
 mod trade_reader;
 mod workload;
 
+pub use replay::*;
 pub use results::*;
 pub use scenario::*;
 pub use table::*;

@@ -35,6 +35,10 @@ pub enum Command {
     Keygen(keygen::KeygenArgs),
     /// Show, rotate or recover a key
     Key(key::KeyArgs),
+    /// Run a scenario through the ledger on a virtual clock, with no network
+    Replay(replay::ReplayArgs),
+    /// Auditor: recompute the history from the signed commands, and check every promise
+    Audit(audit::AuditArgs),
 }
 
 impl Command {
@@ -48,6 +52,8 @@ impl Command {
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Key(args) => key::run(args, output),
+            Self::Replay(args) => replay::run(args, output),
+            Self::Audit(args) => audit::run(args, output),
         }
     }
 }

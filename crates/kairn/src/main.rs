@@ -5,6 +5,7 @@ mod commands;
 mod logging;
 mod names;
 mod output;
+mod progress;
 mod session;
 
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! One module per command group. Each has a clap `Args` type and a `run` function.
 
+pub mod audit;
 pub mod batch;
 pub mod deposit;
 pub mod directory;
@@ -7,4 +8,5 @@ pub mod key;
 pub mod keygen;
 pub mod node;
 pub mod operator;
+pub mod replay;
 pub mod status;

@@ -1,0 +1,91 @@
+//! A decoded chunk of history, which tests can edit and certify again.
+
+use kairn_audit::{Auditor, Violation};
+use kairn_protocol::*;
+
+use crate::network::list_replica_keys;
+
+#[derive(Clone)]
+pub struct Record {
+    pub stream: StreamId,
+    pub log_index: LogIndex,
+    pub event: Event,
+}
+
+#[derive(Clone, Default)]
+pub struct Chunk {
+    /// In log order.
+    pub records: Vec<Record>,
+}
+
+pub fn audit_chunks(mut auditor: Auditor, chunks: &[Chunk]) -> Result<Auditor, Violation> {
+    for chunk in chunks {
+        let encode_page = |Record { stream, log_index, event }: &Record| {
+            (*stream, encode(&EventFrame { log_index: *log_index, event: &encode(event) }))
+        };
+        auditor.audit_chunk(&chunk.records.iter().map(encode_page).collect::<Vec<_>>())?;
+    }
+    Ok(auditor)
+}
+
+impl Chunk {
+    pub fn find_record(&self, is_match: impl Fn(&Event) -> bool) -> usize {
+        self.records.iter().position(|record| is_match(&record.event)).unwrap()
+    }
+
+    pub fn get_command_mut(&mut self, is_match: impl Fn(&Command) -> bool) -> &mut RecordedCommand {
+        let commands = self.records.iter_mut().filter_map(|record| match &mut record.event {
+            Event::CommandRecorded(recorded) => Some(recorded),
+            _ => None,
+        });
+        commands.into_iter().find(|it| is_match(&it.command.decode_command().unwrap())).unwrap()
+    }
+
+    pub fn get_call_mut(&mut self, member: u16) -> &mut FundingCall {
+        let calls = self.records.iter_mut().filter_map(|record| match &mut record.event {
+            Event::FundingCalled(call) => Some(call),
+            _ => None,
+        });
+        calls.into_iter().nth(member.into()).unwrap()
+    }
+
+    pub fn get_report_mut(&mut self) -> &mut BatchReport {
+        match &mut self.records.last_mut().unwrap().event {
+            Event::BatchSettled(report) => report,
+            event => panic!("the chunk ends with {event:?}"),
+        }
+    }
+
+    pub fn list_statements_mut(&mut self) -> Vec<&mut CertifiedStatement> {
+        let statements = self.records.iter_mut().filter_map(|record| match &mut record.event {
+            Event::Settled(certified) => Some(&mut **certified),
+            _ => None,
+        });
+        statements.collect()
+    }
+
+    /// Edits the statements and the result, and signs them with every replica's key: what a defect
+    /// in all replicas would produce.
+    pub fn certify_edit(&mut self, edit: impl FnOnce(&mut [Statement], &mut BatchResult)) {
+        let mut result = self.get_report_mut().certificate.result.clone();
+        let mut statements: Vec<Statement> =
+            self.list_statements_mut().iter().map(|it| decode(&it.statement).unwrap()).collect();
+        edit(&mut statements, &mut result);
+        let encoded: Vec<_> = statements.iter().map(encode).collect();
+        let leaves: Vec<_> = encoded.iter().map(|bytes| compute_statement_digest(bytes)).collect();
+        let tree = MerkleTree::new(&leaves);
+        result.statements_root = tree.root();
+        let attestations = (list_replica_keys().into_iter())
+            .map(|(replica, key)| Attestation {
+                replica,
+                signature: key.sign(&result.compute_digest()),
+            })
+            .collect();
+        let certificate = Certificate { result, attestations };
+        for (index, certified) in self.list_statements_mut().into_iter().enumerate() {
+            let (proof, statement) = (tree.build_proof(index), encoded[index].clone().into());
+            *certified = CertifiedStatement { certificate: certificate.clone(), proof, statement };
+        }
+        self.get_report_mut().certificate = certificate;
+    }
+}

@@ -1,0 +1,7 @@
+//! Audits histories that the real ledger wrote: unchanged, and with one defect each.
+
+mod history;
+mod network;
+mod random_history;
+mod sources;
+mod tampering;

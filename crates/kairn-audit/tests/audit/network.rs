@@ -1,0 +1,177 @@
+//! A ledger with real keys, which records its history.
+
+use std::collections::BTreeMap;
+
+use kairn_ledger::{Ledger, SettlementOptions};
+use kairn_protocol::*;
+
+use crate::history::{Chunk, Record};
+
+pub const TRADE_DATE: TradeDate = TradeDate(20_000);
+pub const BOND: AssetId = AssetId(1);
+pub const EQUITY: AssetId = AssetId(2);
+pub const BANK: Principal = Principal::Issuer(IssuerId::CENTRAL_BANK);
+pub const DEPOSITORY: Principal = Principal::Issuer(IssuerId(1));
+
+pub fn derive_key(name: impl std::fmt::Display) -> SecretKey {
+    SecretKey::from_seed(Digest::hash_value("test key", &name.to_string()).0)
+}
+
+pub fn list_replica_keys() -> Vec<(ReplicaId, SecretKey)> {
+    (1..=3).map(ReplicaId).map(|id| (id, derive_key(Principal::Replica(id)))).collect()
+}
+
+pub struct Network {
+    pub genesis: Genesis,
+    pub ledger: Ledger,
+    /// The keys that replaced the derived ones.
+    pub rotated_keys: BTreeMap<Principal, SecretKey>,
+    /// The last chunk is still open.
+    pub chunks: Vec<Chunk>,
+    pub call_digests: BTreeMap<(BatchId, MemberId), Digest>,
+    pub member_count: u16,
+}
+
+impl Network {
+    /// Each member opens with `balance` of every asset, and takes trades from every other.
+    pub fn new(member_count: u16, balance: u64, parameters: Parameters) -> Self {
+        let to_replica_key = |(id, key): (_, SecretKey)| ReplicaKey { id, key: key.public_key() };
+        let genesis = Genesis {
+            currency: "EUR".to_owned(),
+            time_ms: TRADE_DATE.to_time_ms(),
+            operator_key: derive_key(Principal::Operator).public_key(),
+            central_bank_key: derive_key(BANK).public_key(),
+            replicas: list_replica_keys().into_iter().map(to_replica_key).collect(),
+            parameters,
+        };
+        let replica_keys = list_replica_keys().into_iter().map(|(_, key)| key).collect();
+        let mut network = Self {
+            ledger: Ledger::new(&genesis, replica_keys, SettlementOptions::default()).unwrap(),
+            genesis,
+            rotated_keys: BTreeMap::new(),
+            chunks: vec![Chunk::default()],
+            call_digests: BTreeMap::new(),
+            member_count: 0,
+        };
+        let isins = vec!["DE0001102580".to_owned(), "FR0000120271".to_owned()];
+        for command in [
+            Command::AdmitIssuer { key: derive_key(DEPOSITORY).public_key() },
+            Command::AdmitAuditor { key: derive_key("auditor").public_key() },
+            Command::ListInstruments { issuer: IssuerId(1), isins },
+            Command::SetSchedule { first_close_ms: TRADE_DATE.to_time_ms() + 10_000 },
+        ] {
+            network.execute(Principal::Operator, &command);
+        }
+        (0..member_count).for_each(|_| network.admit_member());
+        for member in (0..member_count).map(MemberId) {
+            let others = (0..member_count).map(MemberId).filter(|other| *other != member);
+            let limit = AgreementLimit::Unlimited;
+            let agreements = others.map(|submitter| Agreement { submitter, limit }).collect();
+            network.execute(Principal::Member(member), &Command::SetAgreements(agreements));
+            for asset in [AssetId::CASH, BOND, EQUITY] {
+                network.deposit_asset(member, asset, balance);
+            }
+        }
+        network
+    }
+
+    pub fn admit_member(&mut self) {
+        let member = MemberId(self.member_count);
+        self.member_count += 1;
+        let admission = MemberAdmission {
+            bic: format!("B{:03}DEFF", member.0),
+            key: derive_key(Principal::Member(member)).public_key(),
+            recovery_key: derive_key(Principal::Recovery(member)).public_key(),
+        };
+        self.execute(Principal::Operator, &Command::AdmitMembers(vec![admission]));
+    }
+
+    pub fn deposit_asset(&mut self, member: MemberId, asset: AssetId, amount: u64) {
+        let issuer = if asset == AssetId::CASH { BANK } else { DEPOSITORY };
+        self.execute(issuer, &Command::Deposit(vec![Deposit { member, asset, amount }]));
+    }
+
+    pub fn sign_command(
+        &self,
+        signer: Principal,
+        sequence: u64,
+        command: &Command,
+    ) -> SignedCommand {
+        let key = self.rotated_keys.get(&signer).cloned().unwrap_or_else(|| derive_key(signer));
+        SignedCommand::sign(self.genesis.compute_network_id(), signer, sequence, command, &key)
+    }
+
+    pub fn execute(&mut self, signer: Principal, command: &Command) -> Outcome {
+        let sequence = self.ledger.admission().get_next_sequence(signer);
+        let entry = Entry::Commands(vec![self.sign_command(signer, sequence, command)]);
+        self.apply_entry(entry).remove(0)
+    }
+
+    pub fn submit_trades(&mut self, member: MemberId, trades: &[(&str, TradeTerms)]) -> Outcome {
+        let rows = trades.iter().map(|(trade_id, terms)| (trade_id.as_bytes(), *terms));
+        self.execute(
+            Principal::Member(member),
+            &Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, rows)),
+        )
+    }
+
+    pub fn authorise_batch(
+        &mut self,
+        member: MemberId,
+        batch_id: BatchId,
+        cash_cap: u64,
+        delivery_caps: Vec<AssetAmount>,
+    ) {
+        let call_digest =
+            self.call_digests.get(&(batch_id, member)).copied().unwrap_or(Digest::ZERO);
+        let answer = BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
+        self.execute(Principal::Member(member), &Command::AuthoriseBatch(answer));
+    }
+
+    pub fn get_pipeline(&self) -> PipelineState {
+        self.ledger.admission().pipeline()
+    }
+
+    /// Does nothing if the pipeline is full.
+    pub fn freeze_batch(&mut self) {
+        let pipeline = self.get_pipeline();
+        let time_ms = pipeline.next_close_ms.unwrap();
+        self.apply_entry(Entry::Freeze { batch_id: pipeline.collecting_batch(), time_ms });
+    }
+
+    /// Does nothing unless a batch is open for funding and its predecessor has settled.
+    pub fn close_funding(&mut self) {
+        self.apply_entry(Entry::CloseFunding { batch_id: self.get_pipeline().last_closed.next() });
+    }
+
+    /// Does nothing unless a batch's funding has closed.
+    pub fn settle_batch(&mut self) {
+        if let Some(entry) = self.ledger.build_settle_entry() {
+            self.apply_entry(entry);
+            self.chunks.push(Chunk::default());
+        }
+    }
+
+    pub fn get_settled_chunks(&self) -> &[Chunk] {
+        &self.chunks[..self.chunks.len() - 1]
+    }
+
+    fn apply_entry(&mut self, entry: Entry) -> Vec<Outcome> {
+        let replies = self.ledger.apply(entry).unwrap().replies;
+        for (stream, event) in self.ledger.events().iter() {
+            let event = decode(event).unwrap();
+            if let Event::FundingCalled(call) = &event {
+                let member = MemberId(stream.0 as u16 - 1);
+                let digest = compute_call_digest(call.batch_id, member, &call.positions);
+                self.call_digests.insert((call.batch_id, member), digest);
+            }
+            let record = Record { stream, log_index: self.ledger.log_index(), event };
+            self.chunks.last_mut().unwrap().records.push(record);
+        }
+        replies.into_iter().map(|reply| reply.outcome).collect()
+    }
+}
+
+pub fn build_purchase(seller: u16, instrument: AssetId, quantity: u64, amount: u64) -> TradeTerms {
+    TradeTerms { side: Side::Buy, counterparty: MemberId(seller), instrument, quantity, amount }
+}

@@ -1,0 +1,282 @@
+//! The contract of the scenario and result files, through `replay`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use kairn_protocol::MemberId;
+use kairn_scenario::{
+    ReplayError, TradeTotals, Workload, WorkloadKind, WorkloadSpec, replay_scenario,
+};
+use tempfile::TempDir;
+
+const MAX: u64 = i64::MAX as u64;
+/// Rows use these short names, which stand for valid BICs and an ISIN.
+const NAMES: [(&str, &str); 4] =
+    [("$A", "AAAADEFF"), ("$B", "BBBBDEFF"), ("$C", "CCCCDEFF"), ("$X", "DE0001102580")];
+
+/// A scenario directory, with its results in a subdirectory.
+struct Fixture(TempDir);
+
+impl Fixture {
+    /// Members A and B answer funding calls, and C does not. Batches last one second.
+    fn new() -> Self {
+        let fixture = Self(tempfile::tempdir().unwrap());
+        fixture.write_file(
+            "scenario.toml",
+            "batch_interval_ms = 1000\ndrain_batches = 1\nnew_key = 1",
+        );
+        fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,0\n$C,");
+        fixture.write_file("instruments.csv", "isin\n$X");
+        fixture.write_balances("$A,EUR,100\n$B,$X,100\n$C,EUR,100\n$C,$X,0");
+        fixture.write_trades("");
+        fixture
+    }
+
+    fn write_file(&self, name: &str, text: &str) {
+        let text =
+            NAMES.iter().fold(text.to_owned(), |text, (short, full)| text.replace(short, full));
+        fs::write(self.0.path().join(name), text).unwrap();
+    }
+
+    fn write_balances(&self, rows: &str) {
+        self.write_file("balances.csv", &format!("member,asset,amount\n{rows}"));
+    }
+
+    fn write_trades(&self, rows: &str) {
+        let header = "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount";
+        self.write_file("trades.csv", &format!("{header}\n{rows}"));
+    }
+
+    fn write_events(&self, rows: &str) {
+        self.write_file("events.csv", &format!("time_ms,action,member,asset,amount\n{rows}"));
+    }
+
+    fn get_output_directory(&self) -> PathBuf {
+        self.0.path().join("results")
+    }
+
+    fn replay(&self, is_readmission_enabled: bool) -> Result<TradeTotals, ReplayError> {
+        replay_scenario(
+            self.0.path(),
+            &self.get_output_directory(),
+            is_readmission_enabled,
+            &mut |_| {},
+        )
+    }
+
+    /// Returns the rows of a result file, with short names.
+    fn read_rows(&self, name: &str) -> Vec<String> {
+        let text = fs::read_to_string(self.get_output_directory().join(name)).unwrap();
+        let text = NAMES.iter().fold(text, |text, (short, full)| text.replace(full, short));
+        text.lines().skip(1).map(str::to_owned).collect()
+    }
+}
+
+#[test]
+fn first_row_wins_and_invalid_rows_are_rejected_alone() {
+    let fixture = Fixture::new();
+    fixture.write_trades(
+        "0,a,$B,$A,$B,$X,1,1\n0,a,$A,$A,$B,$X,1,2\n0,a,$A,$A,$B,$X,1,1\n0,A,$A,$A,$B,$X,1,1\n\
+         1,b,$A,$A,$B,$X,0,1\n1,b,$A,$A,$B,$X,1,0\n1,b,$A,$A,$A,$X,1,1\n1,b,$C,$A,$B,$X,1,1\n\
+         1,b,$A,$A,$B,EUR,1,1\n1,b,ZZ,ZZ,$B,$X,1,1\n1,,$A,$A,$B,$X,1,1\n999,b,$A,$A,$B,$X,1,1\n\
+         1000,\" =c,\"\"d \",$A,$A,$B,$X,1,1\n1000,a,$B,$A,$B,$X,1,1",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 4, settled: 4, pending: 0 });
+    let expected_prefixes = [
+        "a,$B,accepted,1,",
+        "a,$A,rejected,,trade_id was already accepted",
+        "a,$A,duplicate,1,",
+        "A,$A,accepted,1,",
+        "b,$A,rejected,,quantity",
+        "b,$A,rejected,,amount",
+        "b,$A,rejected,,the buyer and the seller are the same",
+        "b,$C,rejected,,the submitter is neither",
+        "b,$A,rejected,,the ISIN",
+        "b,ZZ,rejected,,\"the buyer, seller or submitter",
+        ",$A,rejected,,trade_id must",
+        "b,$A,accepted,1,",
+        "\" =c,\"\"d \",$A,accepted,2,",
+        "a,$B,duplicate,1,",
+    ];
+    let acks = fixture.read_rows("acks.csv");
+    assert_eq!(acks.len(), expected_prefixes.len());
+    for (ack, prefix) in acks.iter().zip(expected_prefixes) {
+        assert!(ack.starts_with(prefix), "{ack} does not start with {prefix}");
+    }
+    assert_eq!(fixture.read_rows("outcomes.csv")[3], "\" =c,\"\"d \",settled,2");
+    assert_eq!(fixture.read_rows("batches.csv").len(), 3);
+}
+
+#[test]
+fn batch_authorisation_is_drawn_before_the_standing_cap() {
+    let fixture = Fixture::new();
+    fixture.write_trades("0,a,$A,$A,$B,$X,5,70");
+    fixture.write_events(&format!(
+        "0,authorise,$A,EUR,25\n1000,revoke,$A,EUR,\n1000,withdraw,$A,EUR,31\n\
+         1000,withdraw,$A,EUR,30\n1000,deposit,$A,EUR,{MAX}\n1000,deposit,$C,$X,2\n1000,stop_funding,$B,,0"
+    ));
+    fixture.replay(true).unwrap();
+    let expected = [
+        "1,authorise,$A,EUR,25,",
+        "2,authorise_batch,$A,EUR,60,1",
+        "3,authorise_batch,$B,EUR,0,1",
+        "4,settle,,,,1",
+        "5,revoke,$A,EUR,15,",
+        "6,withdraw,$A,EUR,30,",
+        "7,deposit,$C,$X,2,",
+        "8,authorise_batch,$A,EUR,60,2",
+        "9,settle,,,,2",
+        "10,authorise_batch,$A,EUR,60,3",
+        "11,settle,,,,3",
+    ];
+    assert_eq!(fixture.read_rows("account_events.csv"), expected);
+    assert_eq!(fixture.read_rows("transfers.csv"), ["1,EUR,$A,$B,70", "1,$X,$B,$A,5"]);
+    let expected = ["$A,$X,5", "$B,EUR,70", "$B,$X,95", "$C,EUR,100", "$C,$X,2"];
+    assert_eq!(fixture.read_rows("balances.csv"), expected);
+}
+
+#[test]
+fn unfunded_trade_rolls_and_readmission_saves_the_other() {
+    let fixture = Fixture::new();
+    fixture.write_trades("0,small,$A,$A,$B,$X,1,10\n0,large,$A,$A,$B,$X,2,500");
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 2, settled: 1, pending: 1 });
+    assert_eq!(fixture.read_rows("outcomes.csv"), ["small,settled,1", "large,pending,"]);
+    assert_eq!(fixture.read_rows("exclusions.csv"), ["1,$A,1,EUR,450", "2,$A,1,EUR,440"]);
+    let expected = ["2,$A,EUR,-500", "2,$A,$X,2", "2,$B,EUR,500", "2,$B,$X,-2"];
+    assert_eq!(fixture.read_rows("positions.csv")[4..], expected);
+    assert_eq!(fixture.replay(false).unwrap().settled, 0);
+}
+
+#[test]
+fn net_positions_may_exceed_64_bits() {
+    let fixture = Fixture::new();
+    fixture
+        .write_trades(&["a", "b", "c"].map(|id| format!("0,{id},$A,$A,$B,$X,1,{MAX}\n")).concat());
+    assert_eq!(fixture.replay(true).unwrap().pending, 3);
+    assert_eq!(fixture.read_rows("positions.csv")[0], format!("1,$A,EUR,-{}", 3 * u128::from(MAX)));
+}
+
+#[test]
+fn malformed_file_is_refused_with_its_name_line_and_cause() {
+    type WriteDefect = fn(&Fixture);
+    let cases: [(WriteDefect, &str); 9] = [
+        (
+            |it| it.write_trades("5,a,$A,$A,$B,$X,1,1\n4,b,$A,$A,$B,$X,1,1"),
+            "trades.csv, line 3: time_ms \"4\" is below",
+        ),
+        (|it| it.write_trades("1800000000000,a,$A,$A,$B,$X,1,1"), "trades.csv, line 2: time_ms"),
+        (|it| it.write_events("0,borrow,$A,EUR,1"), "events.csv, line 2: action \"borrow\""),
+        (|it| it.write_balances("$A,USD,1"), "balances.csv, line 2: asset \"USD\" is neither"),
+        (
+            |it| it.write_balances("$A,EUR,1\n$A,EUR,1"),
+            "balances.csv, line 3: asset \"EUR\" is listed twice",
+        ),
+        (
+            |it| it.write_balances(&format!("$A,EUR,{MAX}\n$B,EUR,1")),
+            "line 3: asset \"EUR\" has a total supply",
+        ),
+        (
+            |it| it.write_file("instruments.csv", "isin\nDE0001102581"),
+            "instruments.csv, line 2: isin",
+        ),
+        (
+            |it| it.write_file("members.csv", "member,batch_cash_limit\n$A,\n$A,"),
+            "members.csv, line 3: member",
+        ),
+        (|it| it.write_file("scenario.toml", "\ndrain_batches = -1"), "scenario.toml, line 2: "),
+    ];
+    for (write_defect, expected) in cases {
+        let fixture = Fixture::new();
+        write_defect(&fixture);
+        let message = fixture.replay(true).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+        assert!(!fixture.get_output_directory().join("report.json").exists());
+    }
+}
+
+#[test]
+fn results_never_overwrite_a_scenario() {
+    let fixture = Fixture::new();
+    let directory = fixture.0.path();
+    assert!(replay_scenario(directory, directory, true, &mut |_| {}).is_err());
+    assert!(fixture.replay(true).is_ok());
+}
+
+#[test]
+fn example_scenario_settles_after_the_dealer_resumes() {
+    let (fixture, examples) =
+        (Fixture::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
+    let output_directory = fixture.get_output_directory();
+    replay_scenario(&examples.join("dealer-default"), &output_directory, true, &mut |_| {})
+        .unwrap();
+    let mut outcomes = fixture.read_rows("outcomes.csv");
+    outcomes.sort();
+    let expected = [(1, 1), (2, 1), (3, 1), (5, 4), (6, 4), (7, 2), (8, 3)];
+    assert_eq!(outcomes, expected.map(|(trade, batch)| format!("T{trade},settled,{batch}")));
+}
+
+#[test]
+fn every_run_writes_the_same_bytes() {
+    let spec = WorkloadSpec {
+        rate: 70_000,
+        batch_count: 2,
+        member_count: 40,
+        instrument_count: 200,
+        batch_interval_ms: 1000,
+        ..WorkloadSpec::new(WorkloadKind::Peak)
+    };
+    let workload = Workload::new(spec).unwrap();
+    let (scenario, fixture) = (workload.build_scenario(), Fixture::new());
+    let get_bic = |member: MemberId| &scenario.members[member.to_index()].bic;
+    let members: String =
+        scenario.members.iter().map(|it| format!("{},20000000\n", it.bic)).collect();
+    fixture.write_file("members.csv", &format!("member,batch_cash_limit\n{members}"));
+    fixture.write_file("instruments.csv", &format!("isin\n{}", scenario.isins.join("\n")));
+    let assets = [std::slice::from_ref(&scenario.settings.currency), &scenario.isins].concat();
+    let balances = scenario.opening_balances.iter().map(|deposit| {
+        format!(
+            "{},{},{}\n",
+            get_bic(deposit.member),
+            assets[deposit.asset.to_index()],
+            deposit.amount
+        )
+    });
+    fixture.write_balances(&balances.collect::<String>());
+    let mut trades: Vec<_> =
+        scenario.iter_member_ids().flat_map(|it| workload.generate_trades(it)).collect();
+    trades.sort_by_key(|trade| trade.time_us);
+    let rows = trades.iter().map(|it| {
+        let trade = it.terms.to_trade(it.submitter, Default::default());
+        let [submitter, buyer, seller] = [it.submitter, trade.buyer, trade.seller].map(get_bic);
+        let (time_ms, isin) = (it.time_us / 1000, &assets[trade.instrument.to_index()]);
+        format!(
+            "{time_ms},{},{submitter},{buyer},{seller},{isin},{},{}\n",
+            it.trade_id, trade.quantity, trade.amount
+        )
+    });
+    fixture.write_trades(&rows.collect::<String>());
+
+    let replay_and_read = || {
+        let totals = fixture.replay(true).unwrap();
+        assert!(
+            totals.accepted == 140_000 && totals.settled > 70_000 && totals.pending > 0,
+            "{totals:?}"
+        );
+        let names = [
+            "acks",
+            "outcomes",
+            "positions",
+            "transfers",
+            "account_events",
+            "balances",
+            "exclusions",
+        ];
+        let mut files = Vec::from(names.map(|name| fixture.read_rows(&format!("{name}.csv"))));
+        let remove_timings = |row: &String| row.split(',').take(12).collect::<Vec<_>>().join(",");
+        files.push(fixture.read_rows("batches.csv").iter().map(remove_timings).collect());
+        files
+    };
+    assert!(replay_and_read() == replay_and_read());
+}
