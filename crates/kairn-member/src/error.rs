@@ -23,6 +23,8 @@ pub enum MemberError {
     ForeignDataDirectory,
     #[error("cannot use data_directory: {0}")]
     Storage(Arc<StorageError>),
+    #[error("cannot write the next key: {0}")]
+    KeyFile(String),
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(

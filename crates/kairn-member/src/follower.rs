@@ -58,12 +58,10 @@ pub(crate) async fn follow_stream(
         match error {
             BooksError::Forked(batch_id) => return Err(Rollback::Certificate(batch_id).into()),
             BooksError::Certificate(CertificateError::NoMajority(batch_id))
-                if settled_batch == BatchId(0) =>
+                if settled_batch == BatchId(0) && learn_signers(context, batch_id).await =>
             {
-                if learn_signers(context, batch_id).await {
-                    stream = context.client.subscribe(context.member.into(), cursor);
-                    continue;
-                }
+                stream = context.client.subscribe(context.member.into(), cursor);
+                continue;
             }
             _ => {}
         }

@@ -10,6 +10,7 @@
 //! The outbox, the books and the funder are separate tasks, so that verifying a large batch delays
 //! no acknowledgement, and no queue of trades delays an authorisation.
 
+pub mod api;
 mod archive;
 mod books;
 mod config;
@@ -25,6 +26,7 @@ mod observer;
 mod outbox;
 mod process;
 mod signers;
+mod statement;
 
 pub use books::{
     BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
@@ -38,4 +40,5 @@ pub use observer::Observer;
 pub use outbox::{
     MAX_IDEMPOTENCY_KEYS, MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress,
 };
-pub use process::run_process;
+pub use process::{run_member, run_process};
+pub use statement::{VerificationError, VerificationReport, format_csv, verify_daily_statement};

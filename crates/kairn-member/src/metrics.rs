@@ -1,7 +1,10 @@
 //! The counters of one member node.
 
 use kairn_protocol::{TradeAck, TradeAcks};
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -15,6 +18,31 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub fn create_registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("kairn_member");
+        let counters = [
+            ("accepted_trades", "Submitted trades that were accepted", &self.accepted_trades),
+            ("duplicate_trades", "Submitted trades that were duplicates", &self.duplicate_trades),
+            (
+                "rejected_trades",
+                "Submitted trades that the network rejected",
+                &self.rejected_trades,
+            ),
+            ("authorised_batches", "Funding calls answered in time", &self.authorised_batches),
+            ("refused_pages", "Pages of events that failed verification", &self.refused_pages),
+        ];
+        for (name, help, counter) in counters {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("queued_trades", "Trades not yet signed", self.queued_trades.clone());
+        registry.register(
+            "open_commands",
+            "Commands without an outcome",
+            self.open_commands.clone(),
+        );
+        registry
+    }
+
     pub fn count_acks(&self, acks: &TradeAcks) {
         let accepted_count = (acks.row_count as usize).saturating_sub(acks.exceptions.len());
         self.accepted_trades.inc_by(accepted_count as u64);

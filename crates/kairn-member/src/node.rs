@@ -12,9 +12,7 @@ use std::{
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
 use kairn_platform::Environment;
-use kairn_protocol::{
-    BatchId, Command, Digest, MemberId, NetworkId, Principal, Receipt, SecretKey,
-};
+use kairn_protocol::{BatchId, Command, MemberId, NetworkId, Principal, Receipt, SecretKey};
 use tokio::{
     sync::{Notify, RwLock, Semaphore, mpsc, watch},
     task::JoinSet,
@@ -159,10 +157,7 @@ impl MemberNode {
         command: Command,
         idempotency_key: Option<&str>,
     ) -> Result<Receipt, MemberError> {
-        let key = idempotency_key.map(|key| RequestKey {
-            key: Digest::hash_value("kairn idempotency key", key),
-            request: Digest::hash_value("kairn request", &command),
-        });
+        let key = idempotency_key.map(|key| RequestKey::new(key.as_bytes(), &command));
         self.0.context.execute_command(command, key, true).await
     }
 

@@ -6,6 +6,8 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::BooksError;
+
 /// The current signers, with the certificates in which each set named its successor. The proof of
 /// a signer set therefore grows with the number of replica changes, not of batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +39,32 @@ impl SignerHistory {
             signers: self.signers.clone(),
         };
         Ok(chain.verify_next(certificate)?.digest)
+    }
+
+    /// Like [`Self::verify`], and checks that `certificate` follows `previous`, a batch with its digest.
+    pub fn verify_link(
+        &self,
+        certificate: &Certificate,
+        previous: Option<(BatchId, Digest)>,
+    ) -> Result<Digest, BooksError> {
+        let (result, digest) = (&certificate.result, self.verify(certificate)?);
+        match previous {
+            Some((batch_id, _)) if result.batch_id != batch_id.next() => {
+                Err(BooksError::UnexpectedBatch(result.batch_id))
+            }
+            Some((_, previous_digest)) if result.previous_digest != previous_digest => {
+                Err(BooksError::Forked(result.batch_id))
+            }
+            _ => Ok(digest),
+        }
+    }
+
+    /// Returns the history whose current signers are those of `batch_id`.
+    pub fn truncate(&self, genesis: &Genesis, batch_id: BatchId) -> Self {
+        let mut history = Self::new(genesis);
+        let earlier = self.changes.iter().filter(|change| change.result.batch_id < batch_id);
+        earlier.for_each(|change| history.advance(change));
+        history
     }
 
     /// Adopts the next signers of `certificate`, which [`Self::verify`] has accepted.

@@ -27,7 +27,7 @@ impl Movement {
         let sign = if self.is_deposit == is_reversed { -1 } else { 1 };
         self.amounts
             .iter()
-            .try_for_each(|item| balances.add(item.asset, sign * i128::from(item.amount)).map(drop))
+            .try_for_each(|item| balances.add(item.asset, sign * i128::from(item.amount)))
     }
 }
 
@@ -60,12 +60,11 @@ impl Amounts {
         };
     }
 
-    /// Returns the new amount.
-    pub fn add(&mut self, asset: AssetId, difference: i128) -> Result<u64, BooksError> {
+    pub fn add(&mut self, asset: AssetId, difference: i128) -> Result<(), BooksError> {
         let amount = u64::try_from(i128::from(self.get(asset)) + difference)
             .map_err(|_| BooksError::BalanceOutOfRange(asset))?;
         self.set(asset, amount);
-        Ok(amount)
+        Ok(())
     }
 }
 

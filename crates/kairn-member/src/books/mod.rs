@@ -136,7 +136,6 @@ pub(crate) struct DayOpening {
     pub date: TradeDate,
     pub first_batch: BatchId,
     pub balances: Amounts,
-    pub movements_digest: Digest,
     pub backlog: Backlog,
 }
 

@@ -130,7 +130,9 @@ impl Books {
     fn verify_batch(&self, certified: &CertifiedStatement) -> Result<VerifiedBatch, BooksError> {
         let result = &certified.certificate.result;
         let batch_id = result.batch_id;
-        let digest = self.verify_certificate(certified)?;
+        let previous = Some((self.checkpoint.settled_batch, self.checkpoint.settled_digest))
+            .filter(|(batch_id, _)| *batch_id != BatchId(0));
+        let digest = self.checkpoint.signers.verify_link(&certified.certificate, previous)?;
         let statement = certified.open_statement(self.checkpoint.member)?;
         let batch = (self.frozen.front())
             .filter(|batch| batch.call.batch_id == batch_id && !batch.is_open)
@@ -180,22 +182,6 @@ impl Books {
             movements,
             opening,
         })
-    }
-
-    /// Verifies the certificate as the next link of the chain, and returns its digest.
-    fn verify_certificate(&self, certified: &CertifiedStatement) -> Result<Digest, BooksError> {
-        let checkpoint = &self.checkpoint;
-        let result = &certified.certificate.result;
-        let digest = checkpoint.signers.verify(&certified.certificate)?;
-        if checkpoint.settled_batch == BatchId(0) {
-            Ok(digest)
-        } else if result.batch_id != checkpoint.settled_batch.next() {
-            Err(BooksError::UnexpectedBatch(result.batch_id))
-        } else if result.previous_digest != checkpoint.settled_digest {
-            Err(BooksError::Forked(result.batch_id))
-        } else {
-            Ok(digest)
-        }
     }
 
     /// Checks that each listed trade is a pending trade of the batch, and is listed once.
@@ -279,9 +265,8 @@ impl Books {
         for movement in account.movements.iter().rev() {
             movement.apply(&mut balances, true)?;
         }
-        let movements_digest = account.closed_movements_digest;
         let backlog = self.checkpoint.backlog.clone();
-        Ok(DayOpening { date, first_batch, balances, movements_digest, backlog })
+        Ok(DayOpening { date, first_batch, balances, backlog })
     }
 
     fn update_backlog(&mut self, batch: &FrozenBatch, outcomes: Outcomes) {

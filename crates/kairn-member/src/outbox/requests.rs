@@ -15,6 +15,13 @@ pub(crate) struct RequestKey {
     pub request: Digest,
 }
 
+impl RequestKey {
+    pub fn new(key: &[u8], request: &impl Serialize) -> Self {
+        let key = Digest::hash_parts("kairn idempotency key", &[key]);
+        Self { key, request: Digest::hash_value("kairn request", request) }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FinishedRequest {
     pub key: RequestKey,

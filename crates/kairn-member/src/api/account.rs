@@ -1,0 +1,97 @@
+//! Reads the member's status, balances, funding calls and agreements.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use kairn_protocol::{Agreement, AgreementLimit, BatchId, Holding};
+
+use super::{
+    ApiState,
+    error::ApiResult,
+    names::Names,
+    types::{
+        AgreementLimitView, AgreementView, Balances, FundingCallView, HoldingView, NodeStatus, U64,
+        U128,
+    },
+};
+use crate::{Books, CallState};
+
+/// Returns the member's identity, and how far its books have come.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = NodeStatus)))]
+pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<NodeStatus> {
+    let node = state.get_node()?;
+    let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
+    let books = node.context().books.read().await;
+    Ok(Json(NodeStatus {
+        bic,
+        member_id: node.member_id().0,
+        currency: state.genesis.currency.clone(),
+        network_id: node.client().network_id().to_string(),
+        is_ready: node.is_ready(),
+        is_suspended: books.is_suspended(),
+        is_funding_enabled: node.is_funding_enabled(),
+        settled_batch: books.settled_batch().0,
+        pending_count: books.count_pending(),
+        cursor: U64(books.cursor()),
+    }))
+}
+
+/// Returns the balances and standing caps in the member's own books.
+#[utoipa::path(get, path = "/v1/balances", responses((status = OK, body = Balances)))]
+pub(super) async fn get_balances(State(state): State<Arc<ApiState>>) -> ApiResult<Balances> {
+    fn describe(names: &Names, (settled_batch, holdings): &(BatchId, Vec<Holding>)) -> Balances {
+        let holdings = holdings.iter().map(|holding| HoldingView {
+            asset: names.get_asset_name(holding.asset),
+            balance: U64(holding.balance),
+            standing_cap: U64(holding.standing_cap),
+        });
+        Balances { settled_batch: settled_batch.0, holdings: holdings.collect() }
+    }
+    let node = state.get_ready_node()?;
+    let holdings = node.read_books(|books| (books.settled_batch(), books.compute_holdings())).await;
+    Ok(Json(state.convert(&node, holdings, describe).await?))
+}
+
+/// Lists the funding calls of the unsettled batches. Each equals the net of the member's own trades.
+#[utoipa::path(get, path = "/v1/funding-calls", responses((status = OK, body = Vec<FundingCallView>)))]
+pub(super) async fn list_funding_calls(
+    State(state): State<Arc<ApiState>>,
+) -> ApiResult<Vec<FundingCallView>> {
+    let node = state.get_ready_node()?;
+    let calls = node.read_books(Books::list_calls).await;
+    let views = state.convert(&node, calls, |names, calls: &Vec<CallState>| {
+        let views =
+            calls.iter().map(|CallState { call, authorised_cash, is_open, .. }| FundingCallView {
+                batch_id: call.batch_id.0,
+                close_time_ms: call.close_time_ms,
+                positions: names.describe_positions(&call.positions),
+                worst_case_cash: U128(call.worst_case_cash),
+                cash_headroom: U64(call.cash_headroom),
+                authorised_cash: authorised_cash.map(U64),
+                is_open: *is_open,
+            });
+        views.collect()
+    });
+    Ok(Json(views.await?))
+}
+
+/// Lists the members whose trades bind this member.
+#[utoipa::path(get, path = "/v1/agreements", responses((status = OK, body = Vec<AgreementView>)))]
+pub(super) async fn list_agreements(
+    State(state): State<Arc<ApiState>>,
+) -> ApiResult<Vec<AgreementView>> {
+    let node = state.get_ready_node()?;
+    let agreements = node.read_books(Books::list_agreements).await;
+    let views = state.convert(&node, agreements, |names, agreements: &Vec<Agreement>| {
+        let views = agreements.iter().map(|agreement| AgreementView {
+            submitter: names.get_bic(agreement.submitter),
+            limit: match agreement.limit {
+                AgreementLimit::Revoked => AgreementLimitView::Revoked,
+                AgreementLimit::Value(value) => AgreementLimitView::Value(U64(value)),
+                AgreementLimit::Unlimited => AgreementLimitView::Unlimited,
+            },
+        });
+        views.collect()
+    });
+    Ok(Json(views.await?))
+}

@@ -1,0 +1,246 @@
+//! A typed client of the back-office API.
+
+use std::{
+    error::Error,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt};
+use kairn_api::load_secret;
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url, redirect::Policy};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{commands::IDEMPOTENCY_KEY_HEADER, types::*};
+use crate::MemberConfig;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than the node waits for the network or for events.
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+const TRADES_PER_REQUEST: usize = 100_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiClientError {
+    #[error("{0}")]
+    Configuration(String),
+    /// The request may or may not have taken effect.
+    #[error("no answer from the member node: {0}")]
+    Transport(String),
+    #[error("{message}")]
+    Response { status: u16, code: String, message: String },
+}
+
+impl From<reqwest::Error> for ApiClientError {
+    fn from(error: reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
+        Self::Transport(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    }
+}
+
+fn create_configuration_error(cause: impl ToString) -> ApiClientError {
+    ApiClientError::Configuration(cause.to_string())
+}
+
+#[derive(Clone)]
+pub struct ApiClient {
+    http: reqwest::Client,
+    base_url: Url,
+    token: String,
+}
+
+impl ApiClient {
+    /// `certificate_pem`, if present, replaces the system's trusted certificates.
+    pub fn new(
+        base_url: &str,
+        token: &str,
+        certificate_pem: Option<&[u8]>,
+    ) -> Result<Self, ApiClientError> {
+        Self::create(base_url, token, certificate_pem, false)
+    }
+
+    /// Returns a client of the node that runs on this machine with `config`.
+    pub fn from_config(config: &MemberConfig) -> Result<Self, ApiClientError> {
+        let api = config.api.as_ref();
+        let api = api.ok_or_else(|| {
+            create_configuration_error("the member's configuration has no [api] section")
+        })?;
+        let token = load_secret(&api.token_file).map_err(|error| {
+            create_configuration_error(format!(
+                "{error} (the member node creates this file when it starts)"
+            ))
+        })?;
+        let mut address = api.listen_address;
+        if address.ip().is_unspecified() {
+            address.set_ip(if address.is_ipv4() {
+                Ipv4Addr::LOCALHOST.into()
+            } else {
+                Ipv6Addr::LOCALHOST.into()
+            });
+        }
+        let Some(tls) = &api.tls else {
+            return Self::new(&format!("http://{address}"), &token, None);
+        };
+        let certificate = std::fs::read(&tls.certificate_file).map_err(|error| {
+            create_configuration_error(format!("{}: {error}", tls.certificate_file.display()))
+        })?;
+        Self::create(&format!("https://{address}"), &token, Some(&certificate), true)
+    }
+
+    /// With `is_pinned`, the certificate is the node's own, whose host names are for other machines.
+    fn create(
+        base_url: &str,
+        token: &str,
+        certificate_pem: Option<&[u8]>,
+        is_pinned: bool,
+    ) -> Result<Self, ApiClientError> {
+        let base_url = Url::parse(base_url)
+            .map_err(|error| create_configuration_error(format!("{base_url:?}: {error}")))?;
+        let host = base_url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_loopback =
+            host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
+        if base_url.scheme() != "https" && !is_loopback {
+            return Err(create_configuration_error(format!(
+                "{base_url} would expose the token; use https"
+            )));
+        }
+        let mut builder = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT);
+        // Plain HTTP needs no roots, and a machine may have none to load.
+        if certificate_pem.is_some() || base_url.scheme() != "https" {
+            let roots = Certificate::from_pem_bundle(certificate_pem.unwrap_or_default());
+            builder = builder.tls_certs_only(roots.map_err(create_configuration_error)?);
+            builder = builder.tls_danger_accept_invalid_hostnames(is_pinned);
+        }
+        let http = builder.build().map_err(create_configuration_error)?;
+        Ok(Self { http, base_url, token: token.trim().to_owned() })
+    }
+
+    fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.base_url.clone();
+        if let Ok(mut segments) = url.path_segments_mut() {
+            segments.pop_if_empty().push("v1").extend(path);
+        }
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    async fn get<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: &impl Serialize,
+    ) -> Result<T, ApiClientError> {
+        receive_json(self.create_request(Method::GET, path).query(query)).await
+    }
+
+    pub async fn get_status(&self) -> Result<NodeStatus, ApiClientError> {
+        self.get(&["status"], &()).await
+    }
+
+    /// Returns one result per trade, in order. After an error, submitting all of them again is safe.
+    pub async fn submit_trades(
+        &self,
+        trades: &[TradeRequest],
+    ) -> Result<Vec<TradeResult>, ApiClientError> {
+        #[derive(Serialize)]
+        struct Body<'a> {
+            trades: &'a [TradeRequest],
+        }
+        // One request at a time keeps the order, which decides between rows with the same id.
+        let responses = futures::stream::iter(trades.chunks(TRADES_PER_REQUEST)).then(|trades| {
+            receive_json::<SubmitResponse>(
+                self.create_request(Method::POST, &["trades"]).json(&Body { trades }),
+            )
+        });
+        responses.map_ok(|response| response.results).try_concat().await
+    }
+
+    pub async fn get_trade(
+        &self,
+        trade_id: &str,
+        trade_date: Option<&str>,
+    ) -> Result<TradeDetails, ApiClientError> {
+        self.get(&["trade"], &[("trade_id", Some(trade_id)), ("trade_date", trade_date)]).await
+    }
+
+    pub async fn list_pending(
+        &self,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<PendingPage, ApiClientError> {
+        self.get(&["pending"], &[("after", after), ("limit", Some(limit as u64))]).await
+    }
+
+    pub async fn get_balances(&self) -> Result<Balances, ApiClientError> {
+        self.get(&["balances"], &()).await
+    }
+
+    pub async fn list_funding_calls(&self) -> Result<Vec<FundingCallView>, ApiClientError> {
+        self.get(&["funding-calls"], &()).await
+    }
+
+    pub async fn list_agreements(&self) -> Result<Vec<AgreementView>, ApiClientError> {
+        self.get(&["agreements"], &()).await
+    }
+
+    /// After a `Transport` error or the code `outcome_unknown`, repeat it with the same key.
+    pub async fn execute_command(
+        &self,
+        command: &CommandRequest,
+        idempotency_key: &str,
+    ) -> Result<CommandResult, ApiClientError> {
+        let request = self.create_request(Method::POST, &["commands"]).json(command);
+        receive_json(request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key)).await
+    }
+
+    pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), ApiClientError> {
+        let request = self.create_request(Method::PUT, &["funding"]);
+        send_request(request.json(&FundingSetting { is_enabled })).await.map(drop)
+    }
+
+    pub async fn rotate_key(&self) -> Result<KeyRotation, ApiClientError> {
+        receive_json(self.create_request(Method::POST, &["key-rotation"])).await
+    }
+
+    pub async fn list_events(&self, after: u64, wait_ms: u64) -> Result<EventPage, ApiClientError> {
+        self.get(&["events"], &[("after", after), ("wait_ms", wait_ms)]).await
+    }
+
+    pub async fn get_statement(&self, date: &str) -> Result<DailyStatement, ApiClientError> {
+        self.get_statement_range(date, None, None).await
+    }
+
+    /// Returns a part of a date that is too large for [`Self::get_statement`].
+    pub async fn get_statement_range(
+        &self,
+        date: &str,
+        first_batch: Option<u64>,
+        last_batch: Option<u64>,
+    ) -> Result<DailyStatement, ApiClientError> {
+        self.get(&["statements", date], &[("first_batch", first_batch), ("last_batch", last_batch)])
+            .await
+    }
+
+    pub async fn get_statement_csv(&self, date: &str) -> Result<String, ApiClientError> {
+        let request = self.create_request(Method::GET, &["statements", date]);
+        Ok(send_request(request.query(&[("format", "csv")])).await?.text().await?)
+    }
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let ErrorBody { code, message } = response.json().await.unwrap_or_else(|_| ErrorBody {
+        code: "http".to_owned(),
+        message: format!("the server answered {status}"),
+    });
+    Err(ApiClientError::Response { status: status.as_u16(), code, message })
+}
+
+async fn receive_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ApiClientError> {
+    Ok(send_request(request).await?.json().await?)
+}

@@ -1,0 +1,160 @@
+//! Requests that change the member's account or its node.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, extract::State, http::HeaderMap};
+use kairn_protocol::{
+    Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest,
+    Receipt,
+};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::{
+    ApiState,
+    error::{ApiError, ApiResult, JsonBody},
+    names::Names,
+    state::{NETWORK_TIMEOUT, wait_for_cursor},
+    trades::find_trade,
+    types::{
+        AgreementLimitView, AgreementView, CommandRequest, CommandResult, FundingSetting,
+        KeyRotation, U64,
+    },
+};
+use crate::{Books, MemberNode, outbox::RequestKey};
+
+pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Signs and sends one command, and waits for its outcome.
+///
+/// The command applies at most once per idempotency key, also across restarts of the node. After a
+/// timeout or a lost connection, repeat the request with the same key.
+#[utoipa::path(post, path = "/v1/commands", request_body = CommandRequest,
+    params(("Idempotency-Key" = String, Header, description = "A unique value, such as a UUID")),
+    responses((status = OK, body = CommandResult)))]
+pub(super) async fn execute_command(
+    State(state): State<Arc<ApiState>>,
+    headers: HeaderMap,
+    JsonBody(request): JsonBody<CommandRequest>,
+) -> ApiResult<CommandResult> {
+    let key = headers.get(IDEMPOTENCY_KEY_HEADER).filter(|key| !key.is_empty());
+    let key = key.ok_or_else(|| ApiError::invalid("the Idempotency-Key header is required"))?;
+    let key = RequestKey::new(key.as_bytes(), &request);
+    let node = state.get_node()?;
+    let command = resolve_command(&state, &node, request).await?;
+    let receipt =
+        timeout(NETWORK_TIMEOUT, node.context().execute_command(command, Some(key), true));
+    let receipt = receipt.await.map_err(|_| {
+        ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
+    })??;
+    wait_for_own_commands(&node).await;
+    Ok(Json(match receipt {
+        Receipt::Revoked { amount } => {
+            CommandResult { revoked_amount: Some(U64(amount)), ..Default::default() }
+        }
+        Receipt::Cancellation { is_complete } => {
+            CommandResult { is_cancellation_complete: Some(is_complete), ..Default::default() }
+        }
+        _ => CommandResult::default(),
+    }))
+}
+
+/// Lets the books catch up, so that the caller's next read shows the effect of its command.
+async fn wait_for_own_commands(node: &MemberNode) {
+    if let Ok(identity) = node.client().with_timeout(CATCH_UP_TIMEOUT).get_identity().await {
+        wait_for_cursor(node, identity.log_index, CATCH_UP_TIMEOUT).await;
+    }
+}
+
+async fn resolve_command(
+    state: &ApiState,
+    node: &MemberNode,
+    request: CommandRequest,
+) -> Result<Command, ApiError> {
+    let find_asset = |name: String| async {
+        let resolve = |names: &Names, name: &String| -> Result<AssetId, ApiError> {
+            let unknown = || {
+                ApiError::invalid(format!("asset {name:?} is not the currency or a listed ISIN"))
+            };
+            names.find_asset(name).ok_or_else(unknown)
+        };
+        state.convert(node, name, resolve).await?
+    };
+    let find_number = |trade_id: String, trade_date: Option<String>| async move {
+        find_trade(state, node, &trade_id, trade_date.as_deref()).await.map(|trade| trade.number)
+    };
+    Ok(match request {
+        CommandRequest::Authorise { asset, amount } => Command::Authorise(vec![AssetAmount {
+            asset: find_asset(asset).await?,
+            amount: amount.0,
+        }]),
+        CommandRequest::Revoke { asset } => Command::Revoke { asset: find_asset(asset).await? },
+        CommandRequest::Withdraw { asset, amount } => {
+            Command::Withdraw(AssetAmount { asset: find_asset(asset).await?, amount: amount.0 })
+        }
+        CommandRequest::AuthoriseBatch { batch_id, cash_cap } => {
+            let batch_id = BatchId(batch_id);
+            let calls = node.read_books(Books::list_calls).await;
+            let call = calls.iter().find(|state| state.call.batch_id == batch_id);
+            // Without a verified call, a repeat gets its stored result and anything else a rejection.
+            let call_digest = call.map_or(Digest::ZERO, |state| state.call_digest);
+            let (cash_cap, delivery_caps) = (cash_cap.0, Vec::new());
+            Command::AuthoriseBatch(BatchAuthorisation {
+                batch_id,
+                call_digest,
+                cash_cap,
+                delivery_caps,
+            })
+        }
+        CommandRequest::Hold { trade_id, trade_date } => {
+            Command::Hold { trade: find_number(trade_id, trade_date).await? }
+        }
+        CommandRequest::Release { trade_id, trade_date } => {
+            Command::Release { trade: find_number(trade_id, trade_date).await? }
+        }
+        CommandRequest::Cancel { trade_id, trade_date } => {
+            Command::Cancel { trade: find_number(trade_id, trade_date).await? }
+        }
+        CommandRequest::SetAgreements { agreements } => {
+            let resolved = state.convert(node, agreements, |names, views: &Vec<AgreementView>| {
+                views.iter().map(|view| resolve_agreement(names, view)).collect::<Result<_, _>>()
+            });
+            Command::SetAgreements(resolved.await??)
+        }
+    })
+}
+
+fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, ApiError> {
+    let unknown = || ApiError::invalid(format!("submitter {:?} is not a member", view.submitter));
+    let limit = match view.limit {
+        AgreementLimitView::Revoked => AgreementLimit::Revoked,
+        AgreementLimitView::Unlimited => AgreementLimit::Unlimited,
+        AgreementLimitView::Value(value) => AgreementLimit::Value(value.0),
+    };
+    Ok(Agreement { submitter: names.find_member(&view.submitter).ok_or_else(unknown)?, limit })
+}
+
+/// Stops or resumes the automatic answers to funding calls. The setting survives a restart.
+#[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting, responses((status = OK, body = FundingSetting)))]
+pub(super) async fn set_funding(
+    State(state): State<Arc<ApiState>>,
+    JsonBody(setting): JsonBody<FundingSetting>,
+) -> ApiResult<FundingSetting> {
+    state.get_node()?.set_funding_enabled(setting.is_enabled).await?;
+    Ok(Json(setting))
+}
+
+/// Generates a new signing key, registers it, and replaces the node's key file.
+#[utoipa::path(post, path = "/v1/key-rotation", responses((status = OK, body = KeyRotation)))]
+pub(super) async fn rotate_key(State(state): State<Arc<ApiState>>) -> ApiResult<KeyRotation> {
+    state.get_node()?;
+    let (reply, receiver) = oneshot::channel();
+    state
+        .rotations
+        .try_send(reply)
+        .map_err(|_| ApiError::unavailable("a key rotation is in progress"))?;
+    let result = timeout(NETWORK_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+    let result =
+        result.ok_or_else(|| ApiError::outcome_unknown("no answer yet; the node keeps trying"))?;
+    Ok(Json(KeyRotation { public_key: result?.to_string() }))
+}

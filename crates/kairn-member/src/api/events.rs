@@ -1,0 +1,246 @@
+//! The member's events from a cursor.
+//!
+//! The node keeps no copy of its stream. It reads the range from a replica, no further than its
+//! books have come, and verifies each statement in it again.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::State,
+    response::{IntoResponse, Response},
+};
+use kairn_protocol::{
+    AssetAmount, Command, Digest, Event, Instruction, LogIndex, MemberId, Outcome, Receipt,
+    RecordedCommand, Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+    decode_events,
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    ApiState,
+    error::{ApiError, Query},
+    names::{Names, describe_numbers, describe_roll_reason},
+    state::{NETWORK_TIMEOUT, wait_for_cursor},
+    types::{EventPage, EventView, InstructionKind, RolledTrades, U64},
+};
+use crate::{
+    BookedTrade, BooksError, MemberNode, signers::SignerHistory, statement::describe_transfers,
+};
+
+const MAX_WAIT_MS: u64 = 60_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EventParameters {
+    /// The `next_cursor` of the previous page. The default, 0, starts at the member's admission.
+    after: Option<U64>,
+    /// How long to wait for the cursor to advance, up to 60,000. The default is 0.
+    wait_ms: Option<u64>,
+}
+
+enum CheckedEvent {
+    Settled(Box<Statement>, Digest),
+    Other(Event),
+}
+
+/// Returns the next events in log order. A page may be empty while `next_cursor` advances.
+#[utoipa::path(get, path = "/v1/events", params(EventParameters), responses((status = OK, body = EventPage)))]
+pub(super) async fn list_events(
+    State(state): State<Arc<ApiState>>,
+    Query(parameters): Query<EventParameters>,
+) -> Result<Response, ApiError> {
+    let (after, wait_ms) = (parameters.after.unwrap_or_default(), parameters.wait_ms.unwrap_or(0));
+    if wait_ms > MAX_WAIT_MS {
+        return Err(ApiError::invalid(format!("wait_ms must be at most {MAX_WAIT_MS}")));
+    }
+    let node = state.get_node()?;
+    if !wait_for_cursor(&node, after.0.saturating_add(1), Duration::from_millis(wait_ms)).await {
+        return Ok(Json(EventPage { events: Vec::new(), next_cursor: after }).into_response());
+    }
+    let page = tokio::time::timeout(NETWORK_TIMEOUT, read_page(&state, &node, after.0)).await;
+    let page =
+        page.map_err(|_| ApiError::unavailable("no replica serves this part of the stream"))??;
+    let response = state.convert(&node, page, |names, (checked, cursor): &(Vec<_>, _)| {
+        let mut events = Vec::new();
+        checked.iter().for_each(|event| describe_event(names, event, &mut events));
+        Json(EventPage { events, next_cursor: U64(*cursor) }).into_response()
+    });
+    response.await
+}
+
+async fn read_page(
+    state: &Arc<ApiState>,
+    node: &MemberNode,
+    after: LogIndex,
+) -> Result<(Vec<CheckedEvent>, LogIndex), ApiError> {
+    let (books_cursor, signers) =
+        node.read_books(|books| (books.cursor(), books.checkpoint().signers.clone())).await;
+    let member = node.member_id();
+    let mut stream = node.client().subscribe(member.into(), after);
+    loop {
+        let page = stream.next_page().await?;
+        let cursor = page.through_index.min(books_cursor).max(after);
+        if page.frames.is_empty() && cursor < books_cursor {
+            continue;
+        }
+        let (state, signers) = (state.clone(), signers.clone());
+        let check = move || check_events(&state, &signers, member, &page.frames, cursor);
+        match node.context().disk.environment.run_blocking(check).await {
+            Ok(events) => return Ok((events, cursor)),
+            Err(error) => {
+                node.client().shun_replica(page.replica);
+                return Err(ApiError::unavailable(format!(
+                    "replica {} sent bad events: {error}",
+                    page.replica
+                )));
+            }
+        }
+    }
+}
+
+fn check_events(
+    state: &ApiState,
+    signers: &SignerHistory,
+    member: MemberId,
+    frames: &[u8],
+    cursor: LogIndex,
+) -> Result<Vec<CheckedEvent>, BooksError> {
+    let mut events = Vec::new();
+    for event in decode_events(frames) {
+        events.push(match event? {
+            (log_index, _) if log_index > cursor => break,
+            (_, Event::Settled(certified)) => {
+                let signers =
+                    signers.truncate(&state.genesis, certified.certificate.result.batch_id);
+                let digest = signers.verify(&certified.certificate)?;
+                CheckedEvent::Settled(Box::new(certified.open_statement(member)?), digest)
+            }
+            (_, event) => CheckedEvent::Other(event),
+        });
+    }
+    Ok(events)
+}
+
+fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView>) {
+    let event = match event {
+        CheckedEvent::Settled(statement, digest) => {
+            return views.push(describe_statement(names, statement, digest));
+        }
+        CheckedEvent::Other(event) => event,
+    };
+    match *event {
+        Event::TradeReceived { number, trade_date, trade_id, terms } => {
+            let trade =
+                BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
+            views.push(describe_accepted(names, &trade));
+        }
+        Event::CommandRecorded(ref recorded) => describe_command(names, recorded, views),
+        Event::Deposited(ref amounts) => {
+            views.extend(amounts.iter().map(|item| EventView::Deposited {
+                asset: names.get_asset_name(item.asset),
+                amount: U64(item.amount),
+            }))
+        }
+        Event::CounterpartyInstruction { trade, instruction } => {
+            views.push(describe_instruction(trade, instruction, false))
+        }
+        Event::SuspensionChanged { is_suspended } => {
+            views.push(EventView::SuspensionChanged { is_suspended })
+        }
+        Event::FundingCalled(ref call) => views.push(EventView::FundingCalled {
+            batch_id: call.batch_id.0,
+            close_time_ms: call.close_time_ms,
+            positions: names.describe_positions(&call.positions),
+        }),
+        _ => {}
+    }
+}
+
+fn describe_accepted(names: &Names, trade: &BookedTrade) -> EventView {
+    EventView::TradeAccepted {
+        trade: names.describe_trade(trade),
+        is_own_submission: trade.is_own_submission,
+    }
+}
+
+fn describe_instruction(trade: TradeNumber, instruction: Instruction, is_own: bool) -> EventView {
+    let instruction = match instruction {
+        Instruction::Hold => InstructionKind::Hold,
+        Instruction::Release => InstructionKind::Release,
+        Instruction::Cancel => InstructionKind::Cancel,
+    };
+    EventView::Instructed { trade_number: U64(trade.0), instruction, is_own }
+}
+
+fn describe_command(names: &Names, recorded: &RecordedCommand, views: &mut Vec<EventView>) {
+    let (Ok(command), Outcome::Applied(receipt)) =
+        (recorded.command.decode_command(), &recorded.outcome)
+    else {
+        return;
+    };
+    match (command, receipt) {
+        (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
+            describe_group(names, &group, acks, views)
+        }
+        (Command::Withdraw(AssetAmount { asset, amount }), _) => {
+            views.push(EventView::Withdrawn {
+                asset: names.get_asset_name(asset),
+                amount: U64(amount),
+            });
+        }
+        (Command::Hold { trade }, _) => {
+            views.push(describe_instruction(trade, Instruction::Hold, true))
+        }
+        (Command::Release { trade }, _) => {
+            views.push(describe_instruction(trade, Instruction::Release, true))
+        }
+        (Command::Cancel { trade }, _) => {
+            views.push(describe_instruction(trade, Instruction::Cancel, true))
+        }
+        _ => {}
+    }
+}
+
+fn describe_group(names: &Names, group: &TradeGroup, acks: &TradeAcks, views: &mut Vec<EventView>) {
+    let trade_date = group.trade_date;
+    for (row, ack) in group.iter_rows().flatten().zip(acks.iter()) {
+        let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id_suffix) else { continue };
+        match ack {
+            TradeAck::Accepted(number) => {
+                let trade = BookedTrade {
+                    number,
+                    trade_date,
+                    trade_id,
+                    terms: row.terms,
+                    is_own_submission: true,
+                };
+                views.push(describe_accepted(names, &trade));
+            }
+            TradeAck::Rejected(rejection) => views.push(EventView::TradeRejected {
+                trade_id: trade_id.to_string(),
+                trade_date: trade_date.to_string(),
+                reason: rejection.to_string(),
+            }),
+            TradeAck::Duplicate(_) => {}
+        }
+    }
+}
+
+fn describe_statement(names: &Names, statement: &Statement, digest: &Digest) -> EventView {
+    let rolled = statement.rolled.iter().map(|(reason, numbers)| RolledTrades {
+        reason: describe_roll_reason(*reason),
+        trade_numbers: describe_numbers(numbers),
+    });
+    EventView::Settled {
+        batch_id: statement.batch_id.0,
+        settlement_digest: digest.to_string(),
+        transfers: describe_transfers(names, statement).collect(),
+        retried: describe_numbers(&statement.retried),
+        rolled: rolled.collect(),
+        cancelled: describe_numbers(&statement.cancelled),
+        shortfalls: names.describe_shortfalls(&statement.shortfalls),
+    }
+}

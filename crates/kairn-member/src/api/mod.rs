@@ -1,0 +1,20 @@
+//! The back-office HTTP/JSON API, and its Rust client. `/openapi.json` describes every route.
+
+mod account;
+mod client;
+mod commands;
+mod error;
+mod events;
+mod monitoring;
+pub(crate) mod names;
+mod server;
+mod state;
+mod statements;
+mod trades;
+pub mod types;
+
+pub use client::{ApiClient, ApiClientError};
+pub(crate) use server::ApiServer;
+pub use server::build_openapi;
+pub(crate) use state::{ApiState, RotationReply};
+pub use trades::MAX_REQUEST_TRADES;

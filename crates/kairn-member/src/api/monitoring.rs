@@ -1,0 +1,55 @@
+//! Health checks and Prometheus metrics.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge};
+
+use super::{ApiState, error::ApiError};
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Succeeds while the process runs.
+#[utoipa::path(get, path = "/livez", security(()), responses((status = OK, body = String)))]
+pub(super) async fn check_liveness() -> &'static str {
+    "ok\n"
+}
+
+/// Succeeds if the books have caught up, and a majority of replicas answers.
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String)))]
+pub(super) async fn check_readiness(
+    State(state): State<Arc<ApiState>>,
+) -> Result<&'static str, ApiError> {
+    let identity =
+        state.get_ready_node()?.client().with_timeout(READINESS_TIMEOUT).get_identity().await;
+    // The route needs no token, so it does not pass on the cause, which names replicas.
+    identity.map(|_| "ok\n").map_err(|_| ApiError::unavailable("the cluster does not answer"))
+}
+
+/// Returns the node's metrics in the OpenMetrics text format.
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+pub(super) async fn get_metrics(
+    State(state): State<Arc<ApiState>>,
+) -> Result<impl IntoResponse, ApiError> {
+    let node = state.get_node()?;
+    let mut registry = node.context().metrics.create_registry();
+    let books = node.context().books.read().await;
+    let gauges = [
+        ("ready", "1 once the books have caught up", u64::from(node.is_ready())),
+        ("funding_enabled", "1 unless funding is stopped", u64::from(node.is_funding_enabled())),
+        ("settled_batch", "The last verified batch", books.settled_batch().0),
+        ("pending_trades", "Acknowledged trades that have not settled", books.count_pending()),
+        (
+            "short_assets",
+            "Assets with a shortfall in the last batch",
+            books.shortfalls().len() as u64,
+        ),
+    ];
+    drop(books);
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).map_err(ApiError::internal)?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}

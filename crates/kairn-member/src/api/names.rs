@@ -1,0 +1,117 @@
+//! Translates between the network's indexes and the BICs and ISINs of the API.
+
+use std::{cell::Cell, sync::Arc};
+
+use kairn_client::Directory;
+use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, TradeNumberSet};
+
+use super::types::{AssetTotal, I128, PendingTradeView, PositionView, TradeView, U64, U128};
+use crate::{BookedTrade, PendingTrade, TradeInstructions};
+
+pub(crate) struct Names {
+    directory: Arc<Directory>,
+    pub member: MemberId,
+    has_missed: Cell<bool>,
+}
+
+impl Names {
+    pub fn new(directory: Arc<Directory>, member: MemberId) -> Self {
+        Self { directory, member, has_missed: Cell::new(false) }
+    }
+
+    /// Returns whether any look-up has failed.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.get()
+    }
+
+    fn note_miss<T>(&self, result: Option<T>) -> Option<T> {
+        self.has_missed.update(|has_missed| has_missed || result.is_none());
+        result
+    }
+
+    pub fn find_member(&self, bic: &str) -> Option<MemberId> {
+        self.note_miss(self.directory.find_member(bic))
+    }
+
+    pub fn find_instrument(&self, isin: &str) -> Option<AssetId> {
+        self.note_miss(self.directory.find_instrument(isin))
+    }
+
+    pub fn find_asset(&self, name: &str) -> Option<AssetId> {
+        self.note_miss(self.directory.find_asset(name))
+    }
+
+    pub fn get_bic(&self, member: MemberId) -> String {
+        let bic = self.note_miss(self.directory.get_bic(member));
+        bic.map_or_else(|| format!("member {member}"), str::to_owned)
+    }
+
+    pub fn get_asset_name(&self, asset: AssetId) -> String {
+        let name = self.note_miss(self.directory.get_asset_name(asset));
+        name.map_or_else(|| format!("asset {asset}"), str::to_owned)
+    }
+
+    pub fn describe_trade(&self, booked: &BookedTrade) -> TradeView {
+        let trade = booked.terms.to_trade(self.member, booked.number);
+        TradeView {
+            trade_id: booked.trade_id.as_str().to_owned(),
+            trade_date: booked.trade_date.to_string(),
+            trade_number: U64(trade.number.0),
+            batch_id: trade.number.batch_id().0,
+            buyer: self.get_bic(trade.buyer),
+            seller: self.get_bic(trade.seller),
+            isin: self.get_asset_name(trade.instrument),
+            quantity: U64(trade.quantity),
+            amount: U64(trade.amount),
+        }
+    }
+
+    pub fn describe_pending(
+        &self,
+        (pending, instructions): &(PendingTrade, TradeInstructions),
+    ) -> PendingTradeView {
+        PendingTradeView {
+            trade: self.describe_trade(&pending.trade),
+            roll_reason: pending.roll_reason.map(describe_roll_reason),
+            is_held: instructions.own.is_held,
+            is_held_by_counterparty: instructions.counterparty.is_held,
+            is_cancel_requested: instructions.own.is_cancel_requested,
+            is_cancel_requested_by_counterparty: instructions.counterparty.is_cancel_requested,
+            has_own_record: pending.has_own_record,
+        }
+    }
+
+    pub fn describe_positions(&self, positions: &[Position]) -> Vec<PositionView> {
+        let describe = |position: &Position| PositionView {
+            asset: self.get_asset_name(position.asset),
+            net: I128(position.net),
+        };
+        positions.iter().map(describe).collect()
+    }
+
+    pub fn describe_shortfalls(&self, shortfalls: &[(AssetId, u128)]) -> Vec<AssetTotal> {
+        let describe = |&(asset, amount)| AssetTotal {
+            asset: self.get_asset_name(asset),
+            amount: U128(amount),
+        };
+        shortfalls.iter().map(describe).collect()
+    }
+}
+
+pub(crate) fn describe_roll_reason(reason: RollReason) -> String {
+    let keyword = match reason {
+        RollReason::OwnCash => "own_cash",
+        RollReason::OwnSecurities => "own_securities",
+        RollReason::CounterpartyCash => "counterparty_cash",
+        RollReason::CounterpartySecurities => "counterparty_securities",
+        RollReason::OwnHold => "own_hold",
+        RollReason::CounterpartyHold => "counterparty_hold",
+        RollReason::Suspended => "suspended",
+        RollReason::Cancelling => "cancelling",
+    };
+    keyword.to_owned()
+}
+
+pub(super) fn describe_numbers(numbers: &TradeNumberSet) -> Vec<U64> {
+    numbers.iter().map(|TradeNumber(number)| U64(number)).collect()
+}

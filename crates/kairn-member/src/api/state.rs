@@ -1,0 +1,84 @@
+//! What the handlers share.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_client::DirectoryCache;
+use kairn_protocol::{Genesis, LogIndex, PublicKey};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::{error::ApiError, names::Names};
+use crate::{MemberError, MemberNode};
+
+/// How long a request waits for the network before it reports that the outcome is unknown.
+pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most mebibytes of trade submissions that are handled at one time. Further ones wait.
+const SUBMISSION_BUDGET_MIB: usize = 512;
+
+pub(crate) type RotationReply = oneshot::Sender<Result<PublicKey, MemberError>>;
+
+pub(crate) struct ApiState {
+    pub genesis: Genesis,
+    /// `None` while the node starts, which it does again after a key rotation.
+    pub node: Mutex<Option<MemberNode>>,
+    pub rotations: mpsc::Sender<RotationReply>,
+    pub submission_budget: Semaphore,
+    directory: DirectoryCache,
+}
+
+impl ApiState {
+    pub fn new(genesis: Genesis, rotations: mpsc::Sender<RotationReply>) -> Arc<Self> {
+        Arc::new(Self {
+            genesis,
+            node: Mutex::new(None),
+            rotations,
+            submission_budget: Semaphore::new(SUBMISSION_BUDGET_MIB),
+            directory: DirectoryCache::default(),
+        })
+    }
+
+    pub(super) fn get_node(&self) -> Result<MemberNode, ApiError> {
+        let node = self.node.lock().clone();
+        node.ok_or_else(|| ApiError::unavailable("the member node is waiting for the cluster"))
+    }
+
+    /// Books that are still catching up would show old balances as current.
+    pub(super) fn get_ready_node(&self) -> Result<MemberNode, ApiError> {
+        let node = Some(self.get_node()?).filter(MemberNode::is_ready);
+        node.ok_or_else(|| ApiError::unavailable("the member node is reading its event stream"))
+    }
+
+    /// Runs `convert` on another thread. If it meets a member or an asset that the cached directory
+    /// lacks, it runs again after a refresh, so the usual request needs no query.
+    pub(super) async fn convert<I: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        node: &MemberNode,
+        input: impl Into<Arc<I>>,
+        convert: fn(&Names, &I) -> T,
+    ) -> Result<T, ApiError> {
+        let input = input.into();
+        let run = |directory| {
+            let (input, names) = (input.clone(), Names::new(directory, node.member_id()));
+            let job = move || (convert(&names, &input), names.has_missed());
+            node.context().disk.environment.run_blocking(job)
+        };
+        if let (output, false) = run(self.directory.get()).await {
+            return Ok(output);
+        }
+        Ok(run(self.directory.refresh(node.client()).await?).await.0)
+    }
+
+    pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {
+        Ok(self.directory.refresh(node.client()).await?.parameters().retention_days)
+    }
+}
+
+/// Waits until the books have read the log up to `log_index`.
+pub(super) async fn wait_for_cursor(
+    node: &MemberNode,
+    log_index: LogIndex,
+    timeout: Duration,
+) -> bool {
+    let reached = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
+    tokio::time::timeout(timeout, reached).await.is_ok()
+}

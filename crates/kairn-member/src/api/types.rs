@@ -1,0 +1,398 @@
+//! The JSON bodies of the API. Members are BICs, and assets are ISINs or the currency code.
+
+use std::{fmt, num::ParseIntError};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+macro_rules! define_integer_string {
+    ($name:ident($integer:ty), $pattern:literal) => {
+        /// A decimal integer in a string, since a JSON number loses precision above 2^53.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(try_from = "String", into = "String")]
+        #[schema(value_type = String, pattern = $pattern)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = ParseIntError;
+
+            fn try_from(text: String) -> Result<Self, Self::Error> {
+                text.parse().map(Self)
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(value: $name) -> Self {
+                value.0.to_string()
+            }
+        }
+    };
+}
+
+define_integer_string!(U64(u64), "^[0-9]+$");
+define_integer_string!(U128(u128), "^[0-9]+$");
+define_integer_string!(I128(i128), "^-?[0-9]+$");
+
+/// Declares enums whose JSON and `Display` forms are both the variant's name in snake case.
+macro_rules! define_keywords {
+    ($($(#[$documentation:meta])* $name:ident { $($variants:tt)* })*) => {$(
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub enum $name { $($variants)* }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.serialize(formatter)
+            }
+        }
+    )*};
+}
+
+define_keywords! {
+    /// `queued`: no answer yet, but the trade is in the durable outbox and will be sent.
+    /// `unknown`: no answer yet. Submitting the trade again is safe in both cases.
+    SubmissionStatus { Accepted, Duplicate, Rejected, Queued, Unknown }
+    TradeState { Pending, Settled, Cancelled }
+    MovementKind { Deposit, Withdrawal, Transfer }
+    InstructionKind { Hold, Release, Cancel }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    /// A stable keyword, such as `rejected` or `outcome_unknown`.
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub bic: String,
+    pub member_id: u16,
+    pub currency: String,
+    pub network_id: String,
+    pub is_ready: bool,
+    pub is_suspended: bool,
+    pub is_funding_enabled: bool,
+    pub settled_batch: u64,
+    pub pending_count: u64,
+    /// Pass it to `/v1/events` to get the events from now on.
+    pub cursor: U64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TradeRequest {
+    /// 1 to 52 printable ASCII characters. With `trade_date`, it identifies the trade.
+    pub trade_id: String,
+    /// `YYYY-MM-DD`.
+    pub trade_date: String,
+    pub buyer: String,
+    pub seller: String,
+    pub isin: String,
+    pub quantity: U64,
+    /// The total cash that the buyer pays, in minor units.
+    pub amount: U64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    pub trades: Vec<TradeRequest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TradeResult {
+    pub trade_id: String,
+    pub status: SubmissionStatus,
+    /// The batch that first acknowledged the trade.
+    pub batch_id: Option<u64>,
+    pub trade_number: Option<U64>,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SubmitResponse {
+    /// One per trade, in the order of the request.
+    pub results: Vec<TradeResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TradeView {
+    pub trade_id: String,
+    pub trade_date: String,
+    pub trade_number: U64,
+    /// The batch that acknowledged the trade.
+    pub batch_id: u64,
+    pub buyer: String,
+    pub seller: String,
+    pub isin: String,
+    pub quantity: U64,
+    pub amount: U64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingTradeView {
+    pub trade: TradeView,
+    /// Why the trade last rolled: `own_cash`, `own_securities`, `counterparty_cash`,
+    /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended` or `cancelling`.
+    pub roll_reason: Option<String>,
+    pub is_held: bool,
+    pub is_held_by_counterparty: bool,
+    pub is_cancel_requested: bool,
+    pub is_cancel_requested_by_counterparty: bool,
+    /// Whether this member has submitted the trade.
+    pub has_own_record: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TradeDetails {
+    pub trade_id: String,
+    pub trade_date: String,
+    pub trade_number: U64,
+    pub buyer: String,
+    pub seller: String,
+    pub status: TradeState,
+    pub acknowledged_batch: u64,
+    /// The batch that settled or cancelled the trade.
+    pub final_batch: Option<u64>,
+    pub pending: Option<PendingTradeView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AssetTotal {
+    pub asset: String,
+    pub amount: U128,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingPage {
+    pub trades: Vec<PendingTradeView>,
+    /// The value of `after` for the next page, if there is one.
+    pub next: Option<U64>,
+    pub total_count: u64,
+    /// The further cover with which no trade would have rolled for the member's own shortage.
+    pub shortfalls: Vec<AssetTotal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HoldingView {
+    pub asset: String,
+    pub balance: U64,
+    pub standing_cap: U64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Balances {
+    pub settled_batch: u64,
+    pub holdings: Vec<HoldingView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PositionView {
+    pub asset: String,
+    /// Negative for a debit.
+    pub net: I128,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FundingCallView {
+    pub batch_id: u64,
+    pub close_time_ms: u64,
+    pub positions: Vec<PositionView>,
+    /// The most that the exclusion of other members can leave this member owing.
+    pub worst_case_cash: U128,
+    /// The cash balance, less the most that earlier batches can still draw.
+    pub cash_headroom: U64,
+    pub authorised_cash: Option<U64>,
+    pub is_open: bool,
+}
+
+/// The most that the cash amounts of the submitter's unsettled trades with this member may sum to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AgreementLimitView {
+    Revoked,
+    Unlimited,
+    Value(U64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AgreementView {
+    pub submitter: String,
+    pub limit: AgreementLimitView,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum CommandRequest {
+    /// Raises the standing cap on `asset` by `amount`.
+    Authorise {
+        asset: String,
+        amount: U64,
+    },
+    /// Cancels the part of the standing cap on `asset` that is neither drawn nor reserved.
+    Revoke {
+        asset: String,
+    },
+    Withdraw {
+        asset: String,
+        amount: U64,
+    },
+    /// Answers a funding call, replacing an earlier answer. It authorises all the batch's deliveries.
+    AuthoriseBatch {
+        batch_id: u64,
+        cash_cap: U64,
+    },
+    Hold {
+        trade_id: String,
+        trade_date: Option<String>,
+    },
+    Release {
+        trade_id: String,
+        trade_date: Option<String>,
+    },
+    /// Agrees to cancel a trade, which takes effect once both parties have. It cannot be withdrawn.
+    Cancel {
+        trade_id: String,
+        trade_date: Option<String>,
+    },
+    SetAgreements {
+        agreements: Vec<AgreementView>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommandResult {
+    pub revoked_amount: Option<U64>,
+    pub is_cancellation_complete: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FundingSetting {
+    pub is_enabled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyRotation {
+    pub public_key: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MovementView {
+    /// The first batch whose funding closed after the movement, or the batch of the transfer.
+    pub batch_id: u64,
+    pub kind: MovementKind,
+    pub asset: String,
+    pub counterparty: Option<String>,
+    /// Negative for a debit.
+    pub amount: I128,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RolledTrades {
+    pub reason: String,
+    pub trade_numbers: Vec<U64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum EventView {
+    /// The network accepted a trade of this member, from either party.
+    TradeAccepted {
+        trade: TradeView,
+        is_own_submission: bool,
+    },
+    TradeRejected {
+        trade_id: String,
+        trade_date: String,
+        reason: String,
+    },
+    Deposited {
+        asset: String,
+        amount: U64,
+    },
+    Withdrawn {
+        asset: String,
+        amount: U64,
+    },
+    Instructed {
+        trade_number: U64,
+        instruction: InstructionKind,
+        is_own: bool,
+    },
+    SuspensionChanged {
+        is_suspended: bool,
+    },
+    FundingCalled {
+        batch_id: u64,
+        close_time_ms: u64,
+        positions: Vec<PositionView>,
+    },
+    /// A verified statement. The trades that the batch acknowledged and those in `retried` settled,
+    /// unless `rolled` lists them.
+    Settled {
+        batch_id: u64,
+        settlement_digest: String,
+        transfers: Vec<MovementView>,
+        retried: Vec<U64>,
+        rolled: Vec<RolledTrades>,
+        cancelled: Vec<U64>,
+        shortfalls: Vec<AssetTotal>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EventPage {
+    pub events: Vec<EventView>,
+    /// The value of `after` for the next request. It stays valid across restarts and lost disks.
+    pub next_cursor: U64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalanceLine {
+    pub asset: String,
+    pub asset_id: u32,
+    pub opening: U64,
+    pub closing: U64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CounterpartyLine {
+    pub bic: String,
+    pub member_id: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PendingLine {
+    pub trade: TradeView,
+    pub roll_reason: String,
+}
+
+/// A member's account over the batches that closed on one UTC date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DailyStatement {
+    pub format_version: u32,
+    pub network_id: String,
+    pub bic: String,
+    pub member_id: u16,
+    pub date: String,
+    pub first_batch: u64,
+    pub last_batch: u64,
+    pub balances: Vec<BalanceLine>,
+    pub counterparties: Vec<CounterpartyLine>,
+    pub movements: Vec<MovementView>,
+    /// The trades still unsettled after `last_batch`; null if the date has later batches.
+    pub pending: Option<Vec<PendingLine>>,
+    /// The certificates and certified statements, in hexadecimal, for `kairn verify`.
+    pub proof: String,
+}
