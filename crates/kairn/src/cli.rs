@@ -27,6 +27,8 @@ pub enum Command {
     Batch(batch::BatchArgs),
     /// List the members or the instruments
     Directory(directory::DirectoryArgs),
+    #[command(flatten)]
+    BackOffice(back_office::BackOfficeCommand),
     /// Issuer: credit cash or securities to members
     Deposit(deposit::DepositArgs),
     /// Operator: admit, list, suspend, schedule, and change parameters and replicas
@@ -48,6 +50,7 @@ impl Command {
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
             Self::Directory(args) => directory::run(args, output),
+            Self::BackOffice(command) => back_office::run(command, output),
             Self::Deposit(args) => deposit::run(args, output),
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
@@ -55,5 +58,15 @@ impl Command {
             Self::Replay(args) => replay::run(args, output),
             Self::Audit(args) => audit::run(args, output),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_arguments_of_every_subcommand_are_consistent() {
+        super::Cli::command().debug_assert();
     }
 }

@@ -2,6 +2,7 @@
 
 mod cli;
 mod commands;
+mod exit;
 mod logging;
 mod names;
 mod output;
@@ -16,9 +17,6 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The exit code of a command that may still be applied. Other failures give 1, and bad usage 2.
-const EXIT_OUTCOME_UNKNOWN: u8 = 3;
-
 fn main() -> ExitCode {
     let cli = cli::Cli::parse();
     logging::start_logging(cli.log_format);
@@ -26,16 +24,8 @@ fn main() -> ExitCode {
     let output = output::Output { is_json: cli.json };
     match cli.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            let is_outcome_unknown = is_outcome_unknown(&error);
-            output.print_error(&error, is_outcome_unknown);
-            if is_outcome_unknown { EXIT_OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
-        }
+        Err(error) => exit::report_error(&error, output),
     }
-}
-
-fn is_outcome_unknown(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(kairn_client::ClientError::OutcomeUnknown { .. }))
 }
 
 /// A member holds three connections, so 1,000 members exceed the usual soft limit of 1,024 files.

@@ -22,18 +22,6 @@ impl Output {
             _ => Ok(()),
         }
     }
-
-    /// Prints `error` on standard error.
-    pub fn print_error(self, error: &anyhow::Error, is_outcome_unknown: bool) {
-        let message = format!("{error:#}");
-        if self.is_json {
-            let error =
-                serde_json::json!({ "error": message, "is_outcome_unknown": is_outcome_unknown });
-            eprintln!("{error}");
-        } else {
-            eprintln!("error: {message}");
-        }
-    }
 }
 
 /// Formats `rows` in aligned columns. A column whose header starts with `>` is right-aligned.
@@ -68,6 +56,10 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
 /// Formats an absent value as `-`.
 pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+pub fn format_flag(is_set: bool) -> String {
+    if is_set { "yes" } else { "no" }.to_owned()
 }
 
 /// Formats a Unix time as RFC 3339, in UTC.

@@ -1,6 +1,7 @@
 //! One module per command group. Each has a clap `Args` type and a `run` function.
 
 pub mod audit;
+pub mod back_office;
 pub mod batch;
 pub mod deposit;
 pub mod directory;

@@ -9,7 +9,7 @@ use kairn_protocol::{NetworkId, ReplicaId, ReplicaStatus};
 use serde::Serialize;
 
 use crate::{
-    output::{Output, format_fields, format_optional, format_table, format_time},
+    output::{Output, format_fields, format_flag, format_optional, format_table, format_time},
     session::SessionArgs,
 };
 
@@ -101,7 +101,7 @@ fn format_status(network: &NetworkStatus) -> String {
             replica.id.to_string(),
             replica.address.clone(),
             role.unwrap_or_else(|| "unreachable".to_owned()),
-            format_cell(|it| if it.is_serving { "yes" } else { "no" }.to_owned()),
+            format_cell(|it| format_flag(it.is_serving)),
             format_cell(|it| it.term.to_string()),
             format_cell(|it| it.applied_index.to_string()),
             format_cell(|it| it.pipeline.last_settled.to_string()),

@@ -1,0 +1,73 @@
+//! `kairn agreements`: who may submit trades that bind the member.
+
+use std::path::PathBuf;
+
+use kairn_member::api::{
+    ApiClient,
+    types::{AgreementLimitView, AgreementView, CommandRequest, U64},
+};
+use kairn_scenario::Table;
+
+use super::instructions::IdempotencyArgs;
+use crate::{
+    names::parse_amount,
+    output::{Output, format_table},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct AgreementsArgs {
+    /// The BIC of the member whose agreement to set
+    #[arg(requires = "limit")]
+    submitter: Option<String>,
+    /// The most that its unsettled trades with this member may be worth, or `unlimited` or `revoked`
+    #[arg(value_parser = parse_limit)]
+    limit: Option<AgreementLimitView>,
+    /// A CSV file with the columns submitter and limit. Agreements that it omits stay as they are
+    #[arg(long)]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    idempotency: IdempotencyArgs,
+}
+
+fn parse_limit(text: &str) -> Result<AgreementLimitView, String> {
+    match text.to_ascii_lowercase().as_str() {
+        "unlimited" => Ok(AgreementLimitView::Unlimited),
+        "revoked" => Ok(AgreementLimitView::Revoked),
+        _ => match parse_amount(text) {
+            Ok(value) => Ok(AgreementLimitView::Value(U64(value))),
+            Err(cause) => Err(format!("limit is {text:?}; {cause}, `unlimited` or `revoked`")),
+        },
+    }
+}
+
+pub async fn update_agreements(
+    client: &ApiClient,
+    args: AgreementsArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut agreements = Vec::new();
+    if let Some(path) = &args.file {
+        let mut table = Table::open(path, &["submitter", "limit"], &[])?;
+        while let Some(row) = table.read_row()? {
+            let limit = parse_limit(row.get_text(1)?).map_err(|cause| row.build_error(cause))?;
+            agreements.push(AgreementView { submitter: row.get_text(0)?.to_owned(), limit });
+        }
+    }
+    let single = args.submitter.zip(args.limit);
+    agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit }));
+    if !agreements.is_empty() {
+        let request = CommandRequest::SetAgreements { agreements };
+        args.idempotency.execute_command(client, &request).await?;
+    }
+
+    let current = client.list_agreements().await?;
+    let rows = current.iter().map(|agreement| {
+        let limit = match &agreement.limit {
+            AgreementLimitView::Revoked => "revoked".to_owned(),
+            AgreementLimitView::Unlimited => "unlimited".to_owned(),
+            AgreementLimitView::Value(value) => value.to_string(),
+        };
+        [agreement.submitter.clone(), limit]
+    });
+    output.print(&current, || format_table(["submitter", ">limit"], rows))
+}

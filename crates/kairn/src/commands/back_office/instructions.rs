@@ -1,0 +1,166 @@
+//! Commands that change a member's caps, balances and trades.
+
+use anyhow::{Context, ensure};
+use kairn_member::api::{
+    ApiClient, ApiClientError,
+    types::{CommandRequest, CommandResult, U64},
+};
+use kairn_platform::Environment;
+
+use super::reports::TradeArgs;
+use crate::{exit::OutcomeUnknown, names::parse_amount, output::Output};
+
+#[derive(Debug, clap::Args)]
+pub struct IdempotencyArgs {
+    /// Any unique text. A command that is repeated with the same one applies once [default: random]
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<String>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct AssetArgs {
+    /// The currency code or an ISIN
+    asset: String,
+    #[command(flatten)]
+    idempotency: IdempotencyArgs,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct AssetAmountArgs {
+    #[command(flatten)]
+    target: AssetArgs,
+    /// In minor units
+    #[arg(value_parser = parse_amount)]
+    amount: u64,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct AuthoriseArgs {
+    #[command(flatten)]
+    cap: AssetAmountArgs,
+    /// Answer this batch's funding call with a cash cap and all its deliveries, instead of raising
+    /// a standing cap
+    #[arg(long, value_name = "BATCH_ID")]
+    batch: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct TradeInstructionArgs {
+    #[command(flatten)]
+    trade: TradeArgs,
+    #[command(flatten)]
+    idempotency: IdempotencyArgs,
+}
+
+impl IdempotencyArgs {
+    pub async fn execute_command(
+        self,
+        client: &ApiClient,
+        request: &CommandRequest,
+    ) -> anyhow::Result<CommandResult> {
+        let generate_key = || format!("cli-{:016x}", Environment::from_system().generate_u64());
+        let key = self.idempotency_key.unwrap_or_else(generate_key);
+        check_node_is_reachable(client).await?;
+        match client.execute_command(request, &key).await {
+            Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
+            result => result.context(OutcomeUnknown).with_context(|| {
+                format!("to finish safely, repeat the command with --idempotency-key {key}")
+            }),
+        }
+    }
+}
+
+/// A failure of this read is known to have changed nothing, unlike one of the command after it.
+pub async fn check_node_is_reachable(client: &ApiClient) -> Result<(), ApiClientError> {
+    client.get_status().await.map(drop)
+}
+
+pub async fn authorise_debit(
+    client: &ApiClient,
+    AuthoriseArgs { cap, batch }: AuthoriseArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let AssetAmountArgs { target: AssetArgs { asset, idempotency }, amount } = cap;
+    let (text, request) = match batch {
+        Some(batch_id) => {
+            let currency = client.get_status().await?.currency;
+            ensure!(asset == currency, "with --batch, the asset must be {currency}");
+            let text = format!("batch {batch_id} may debit up to {amount} {asset}");
+            (text, CommandRequest::AuthoriseBatch { batch_id, cash_cap: U64(amount) })
+        }
+        None => {
+            let text = format!("raised the standing cap on {asset} by {amount}");
+            (text, CommandRequest::Authorise { asset, amount: U64(amount) })
+        }
+    };
+    output.print(&idempotency.execute_command(client, &request).await?, || text)
+}
+
+pub async fn revoke_cap(client: &ApiClient, args: AssetArgs, output: Output) -> anyhow::Result<()> {
+    let request = CommandRequest::Revoke { asset: args.asset.clone() };
+    let result = args.idempotency.execute_command(client, &request).await?;
+    let amount = result.revoked_amount.map_or(0, |amount| amount.0);
+    output.print(&result, || format!("revoked {amount} of the standing cap on {}", args.asset))
+}
+
+pub async fn withdraw_asset(
+    client: &ApiClient,
+    AssetAmountArgs { target, amount }: AssetAmountArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let request = CommandRequest::Withdraw { asset: target.asset.clone(), amount: U64(amount) };
+    let result = target.idempotency.execute_command(client, &request).await?;
+    output.print(&result, || format!("withdrew {amount} {}", target.asset))
+}
+
+impl TradeInstructionArgs {
+    /// `describe_result` completes the sentence "trade ID ...".
+    async fn send_instruction(
+        self,
+        client: &ApiClient,
+        create_request: fn(String, Option<String>) -> CommandRequest,
+        describe_result: fn(&CommandResult) -> &'static str,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let TradeArgs { trade_id, trade_date } = self.trade;
+        let request = create_request(trade_id.clone(), trade_date.map(|date| date.to_string()));
+        let result = self.idempotency.execute_command(client, &request).await?;
+        output.print(&result, || format!("trade {trade_id} {}", describe_result(&result)))
+    }
+}
+
+pub async fn hold_trade(
+    client: &ApiClient,
+    args: TradeInstructionArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let create_request = |trade_id, trade_date| CommandRequest::Hold { trade_id, trade_date };
+    args.send_instruction(client, create_request, |_| "is held", output).await
+}
+
+pub async fn release_trade(
+    client: &ApiClient,
+    args: TradeInstructionArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let create_request = |trade_id, trade_date| CommandRequest::Release { trade_id, trade_date };
+    args.send_instruction(client, create_request, |_| "is released", output).await
+}
+
+pub async fn cancel_trade(
+    client: &ApiClient,
+    args: TradeInstructionArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let create_request = |trade_id, trade_date| CommandRequest::Cancel { trade_id, trade_date };
+    let describe_result = |result: &CommandResult| match result.is_cancellation_complete {
+        Some(true) => "is cancelled",
+        _ => "will be cancelled if the counterparty agrees before it settles",
+    };
+    args.send_instruction(client, create_request, describe_result, output).await
+}
+
+pub async fn rotate_key(client: &ApiClient, output: Output) -> anyhow::Result<()> {
+    let rotation = client.rotate_key().await?;
+    output.print(&rotation, || format!("the node's key is now {}", rotation.public_key))
+}

@@ -1,0 +1,68 @@
+//! A member's commands. They call the HTTP API of the member's node, which holds the key, the
+//! outbox and the books.
+
+mod agreements;
+mod instructions;
+mod node_args;
+mod reports;
+mod statement;
+mod submit;
+
+use crate::output::Output;
+use instructions::{AssetAmountArgs, AssetArgs, AuthoriseArgs, TradeInstructionArgs};
+use node_args::{NodeArgs, WithNode};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum BackOfficeCommand {
+    /// Member: submit the trades of a CSV file. Safe to repeat with the same trade date
+    Submit(WithNode<submit::SubmitArgs>),
+    /// Member: look up one trade
+    Trade(WithNode<reports::TradeArgs>),
+    /// Member: list the unsettled trades, and why they rolled
+    Pending(WithNode<reports::PendingArgs>),
+    /// Member: show balances and standing caps
+    Balances(NodeArgs),
+    /// Member: show the node's state and its funding calls, or stop or resume answering them
+    Funding(WithNode<reports::FundingArgs>),
+    /// Member: raise a standing cap, or authorise one batch
+    Authorise(WithNode<AuthoriseArgs>),
+    /// Member: cancel the part of a standing cap that is neither drawn nor reserved
+    Revoke(WithNode<AssetArgs>),
+    /// Member: redeem part of a balance
+    Withdraw(WithNode<AssetAmountArgs>),
+    /// Member: keep an unsettled trade from settling
+    Hold(WithNode<TradeInstructionArgs>),
+    /// Member: lift one's own hold
+    Release(WithNode<TradeInstructionArgs>),
+    /// Member: agree to cancel an unsettled trade. It takes effect once both parties have
+    Cancel(WithNode<TradeInstructionArgs>),
+    /// Member: list or set the agreements under which others may submit trades that bind it
+    Agreements(WithNode<agreements::AgreementsArgs>),
+    /// Member: make the node replace its signing key
+    RotateKey(NodeArgs),
+    /// Member: write the statement of one day, as CSV, or with --json as a proof for `verify`
+    Statement(WithNode<statement::StatementArgs>),
+    /// Check a JSON statement against the replicas' signatures, offline
+    Verify(statement::VerifyArgs),
+}
+
+pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
+    use BackOfficeCommand::*;
+    match command {
+        Submit(it) => it.run(submit::submit_trades, output),
+        Trade(it) => it.run(reports::show_trade, output),
+        Pending(it) => it.run(reports::list_pending, output),
+        Balances(node) => node.run(reports::show_balances, output),
+        Funding(it) => it.run(reports::show_funding, output),
+        Authorise(it) => it.run(instructions::authorise_debit, output),
+        Revoke(it) => it.run(instructions::revoke_cap, output),
+        Withdraw(it) => it.run(instructions::withdraw_asset, output),
+        Hold(it) => it.run(instructions::hold_trade, output),
+        Release(it) => it.run(instructions::release_trade, output),
+        Cancel(it) => it.run(instructions::cancel_trade, output),
+        Agreements(it) => it.run(agreements::update_agreements, output),
+        RotateKey(node) => node.run(instructions::rotate_key, output),
+        Statement(it) => it.run(statement::write_statement, output),
+        Verify(args) => statement::verify_statement(args, output),
+    }
+}

@@ -1,0 +1,64 @@
+//! The daily statement, and its offline verification.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use kairn_member::{api::ApiClient, verify_daily_statement};
+use kairn_platform::Environment;
+use kairn_protocol::TradeDate;
+
+use crate::{output::Output, session::NetworkArgs};
+
+#[derive(Debug, clap::Args)]
+pub struct StatementArgs {
+    /// [default: today, in UTC]
+    #[arg(value_name = "YYYY-MM-DD")]
+    date: Option<TradeDate>,
+    /// With --json: start at this batch, to split a day that is too large for one statement
+    #[arg(long, value_name = "BATCH_ID")]
+    first_batch: Option<u64>,
+    /// With --json: end at this batch
+    #[arg(long, value_name = "BATCH_ID")]
+    last_batch: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct VerifyArgs {
+    /// The output of `kairn statement --json`
+    file: PathBuf,
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+pub fn get_current_date() -> TradeDate {
+    TradeDate::from_time_ms(Environment::from_system().get_time_ms())
+}
+
+pub async fn write_statement(
+    client: &ApiClient,
+    args: StatementArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let date = args.date.unwrap_or_else(get_current_date).to_string();
+    if output.is_json {
+        let statement =
+            client.get_statement_range(&date, args.first_batch, args.last_batch).await?;
+        output.print(&statement, String::new)
+    } else {
+        let has_range = args.first_batch.or(args.last_batch).is_some();
+        ensure!(!has_range, "--first-batch and --last-batch need --json");
+        let csv = client.get_statement_csv(&date).await?;
+        output.print(&(), || csv)
+    }
+}
+
+pub fn verify_statement(args: VerifyArgs, output: Output) -> anyhow::Result<()> {
+    let genesis = args.network.load_network()?.genesis;
+    let name = args.file.display();
+    let bytes = std::fs::read(&args.file).with_context(|| name.to_string())?;
+    let statement = serde_json::from_slice(&bytes)
+        .with_context(|| format!("{name} is not the output of `kairn statement --json`"))?;
+    let report = verify_daily_statement(&statement, &genesis)
+        .with_context(|| format!("{name} is not a valid statement"))?;
+    output.print(&report, || report.to_string())
+}

@@ -1,0 +1,120 @@
+//! `kairn submit`: the trades of a CSV file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use kairn_member::api::{
+    ApiClient,
+    types::{SubmissionStatus, TradeRequest, TradeResult, U64},
+};
+use kairn_protocol::TradeDate;
+use kairn_scenario::{InputError, Table};
+use serde::Serialize;
+
+use super::{instructions::check_node_is_reachable, statement::get_current_date};
+use crate::{
+    exit::OutcomeUnknown,
+    output::{Output, format_optional, format_table},
+};
+
+/// The most rows in the text output. `--json` has them all.
+const MAX_LISTED_ROWS: usize = 20;
+
+#[derive(Debug, clap::Args)]
+pub struct SubmitArgs {
+    /// A CSV file with the columns trade_id, buyer, seller, isin, quantity and amount, and
+    /// optionally trade_date
+    file: PathBuf,
+    /// The date of the rows without a trade_date [default: today, in UTC]
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    trade_date: Option<TradeDate>,
+}
+
+#[derive(Default, Serialize)]
+struct SubmissionReport {
+    accepted: usize,
+    duplicate: usize,
+    rejected: usize,
+    unknown: usize,
+    /// One per row, in order.
+    results: Vec<TradeResult>,
+}
+
+pub async fn submit_trades(
+    client: &ApiClient,
+    args: SubmitArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    // A trade is identified by its date and id, so a repeat after midnight must name the same date.
+    let default_date = args.trade_date.unwrap_or_else(get_current_date);
+    let hint = format!("to finish safely, repeat the command with --trade-date {default_date}");
+    let (lines, trades) = read_trades(&args.file, default_date)?;
+    check_node_is_reachable(client).await?;
+    let results = client.submit_trades(&trades).await;
+    let results = results.context(OutcomeUnknown).context(hint.clone())?;
+
+    let mut report = SubmissionReport::default();
+    for result in &results {
+        *match result.status {
+            SubmissionStatus::Accepted => &mut report.accepted,
+            SubmissionStatus::Duplicate => &mut report.duplicate,
+            SubmissionStatus::Rejected => &mut report.rejected,
+            SubmissionStatus::Queued | SubmissionStatus::Unknown => &mut report.unknown,
+        } += 1;
+    }
+    report.results = results;
+    output.print(&report, || format_report(&report, &lines))?;
+    if report.unknown > 0 {
+        return Err(OutcomeUnknown).context(hint);
+    }
+    ensure!(report.rejected == 0, "{} of {} trades were rejected", report.rejected, trades.len());
+    Ok(())
+}
+
+/// Returns each row's line and trade. A malformed file is refused before anything is submitted.
+fn read_trades(
+    path: &Path,
+    default_date: TradeDate,
+) -> Result<(Vec<u64>, Vec<TradeRequest>), InputError> {
+    let columns = ["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
+    let mut table = Table::open(path, &columns, &["trade_date"])?;
+    let default_date = default_date.to_string();
+    let (mut lines, mut trades) = (Vec::new(), Vec::new());
+    while let Some(row) = table.read_row()? {
+        let trade_date = match row.get_text(6)? {
+            "" => default_date.clone(),
+            text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?.to_string(),
+        };
+        lines.push(row.get_line());
+        trades.push(TradeRequest {
+            trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
+            trade_date: trade_date,
+            buyer: row.get_text(1)?.to_owned(),
+            seller: row.get_text(2)?.to_owned(),
+            isin: row.get_text(3)?.to_owned(),
+            quantity: U64(row.parse_amount(4)?),
+            amount: U64(row.parse_amount(5)?),
+        });
+    }
+    Ok((lines, trades))
+}
+
+/// Lists every row of a short file, and of a long one only the rows that need attention.
+fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
+    let SubmissionReport { accepted, duplicate, rejected, unknown, results } = report;
+    let listed = (lines.iter().zip(results))
+        .filter(|(_, result)| results.len() <= MAX_LISTED_ROWS || result.batch_id.is_none());
+    let rows = listed.take(MAX_LISTED_ROWS).map(|(line, result)| {
+        [
+            line.to_string(),
+            result.trade_id.escape_debug().to_string(),
+            result.status.to_string(),
+            format_optional(result.batch_id),
+            result.reason.clone().unwrap_or_default(),
+        ]
+    });
+    let table = format_table([">line", "trade", "status", ">batch", "reason"], rows);
+    let note = if rejected + unknown > MAX_LISTED_ROWS { " (--json lists every row)" } else { "" };
+    let totals = format!("{accepted} accepted, {duplicate} duplicate, {rejected} rejected");
+    format!("{table}\n{totals}, {unknown} unknown{note}")
+}

@@ -1,0 +1,29 @@
+//! Exit codes: 0 for success, 1 for failure, 2 for bad usage, and 3 for an unknown outcome.
+
+use std::process::ExitCode;
+
+use kairn_client::ClientError;
+
+use crate::output::Output;
+
+const EXIT_OUTCOME_UNKNOWN: u8 = 3;
+
+/// Marks an error after which the command may have been applied.
+#[derive(Debug, thiserror::Error)]
+#[error("the outcome is unknown")]
+pub struct OutcomeUnknown;
+
+/// Prints `error` on standard error, and returns its exit code.
+pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
+    let is_outcome_unknown = error.is::<OutcomeUnknown>()
+        || matches!(error.downcast_ref(), Some(ClientError::OutcomeUnknown { .. }));
+    let message = format!("{error:#}");
+    if output.is_json {
+        let json =
+            serde_json::json!({ "error": message, "is_outcome_unknown": is_outcome_unknown });
+        eprintln!("{json}");
+    } else {
+        eprintln!("error: {message}");
+    }
+    if is_outcome_unknown { EXIT_OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
+}
