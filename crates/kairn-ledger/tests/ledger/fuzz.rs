@@ -1,0 +1,219 @@
+//! Seeded random entries. The model checks every one, and a twin that keeps restarting from its
+//! own snapshots must produce the same bytes.
+
+use kairn_protocol::{limits::MAX_AMOUNT, *};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::*;
+
+const MEMBER_COUNT: u16 = 4;
+const INSTRUMENT_COUNT: u32 = 3;
+
+struct Generator {
+    rng: ChaCha8Rng,
+    sent: Vec<SignedCommand>,
+}
+
+impl Generator {
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.random_range(0..choices.len())]
+    }
+
+    fn generate_amount(&mut self) -> u64 {
+        if self.rng.random_ratio(1, 25) {
+            self.pick(&[0, MAX_AMOUNT - 1, MAX_AMOUNT, MAX_AMOUNT + 1, u64::MAX])
+        } else {
+            self.rng.random_range(1..30)
+        }
+    }
+
+    fn generate_member(&mut self) -> MemberId {
+        let extra_count = u16::from(self.rng.random_ratio(1, 8)) * 2;
+        MemberId(self.rng.random_range(0..MEMBER_COUNT + extra_count))
+    }
+
+    fn generate_asset_amount(&mut self) -> AssetAmount {
+        let last_asset = INSTRUMENT_COUNT + u32::from(self.rng.random_ratio(1, 8));
+        AssetAmount {
+            asset: AssetId(self.rng.random_range(0..=last_asset)),
+            amount: self.generate_amount(),
+        }
+    }
+
+    fn generate_group(&mut self) -> Command {
+        let rows = (0..self.rng.random_range(0..5)).map(|_| {
+            let AssetAmount { asset, amount } = self.generate_asset_amount();
+            let terms =
+                build_purchase(self.generate_member(), asset, amount, self.generate_amount());
+            let side = self.pick(&[Side::Buy, Side::Sell]);
+            (self.rng.random_range(0..600).to_string(), TradeTerms { side, ..terms })
+        });
+        let rows: Vec<_> = rows.collect();
+        build_group(TradeDate(TODAY.0 - 5 + self.pick(&[0, 5, 5, 5, 5, 6, 7])), &rows)
+    }
+
+    fn generate_instruction(&mut self, network: &Network) -> (Principal, Command) {
+        let pending = &network.model.pending;
+        let trade = pending.values().nth(self.rng.random_range(0..=pending.len().min(4)));
+        let Trade { number: trade, buyer, seller, .. } = trade.copied().unwrap_or_default();
+        let command = match self.rng.random_range(0..5) {
+            0 => Command::Hold { trade },
+            1 | 2 => Command::Release { trade },
+            _ => Command::Cancel { trade },
+        };
+        (Principal::Member(self.pick(&[buyer, seller, buyer, seller, ALICE])), command)
+    }
+
+    fn generate_operator_command(&mut self) -> Command {
+        match self.rng.random_range(0..9) {
+            0 => Command::AdmitMembers(vec![build_admission(MEMBER_COUNT)]),
+            1 => Command::SetSchedule { first_close_ms: self.pick(&[0, START_MS, u64::MAX]) },
+            2 => Command::AddReplica(build_replica(self.rng.random_range(0..7))),
+            3 => Command::RemoveReplica { replica: ReplicaId(self.rng.random_range(0..7)) },
+            4 => Command::ActivateRules {
+                version: self.pick(&[0, 1, 2]),
+                first_batch: BatchId(self.generate_amount()),
+            },
+            5 => Command::SetParameters(Parameters {
+                is_readmission_enabled: self.rng.random_ratio(3, 4),
+                max_retry_trades: self.pick(&[0, 1, 3, 10, 1000]),
+                max_batch_trades: self.pick(&[5, 1000]),
+                max_pending_trades: self.pick(&[10, u64::MAX]),
+                max_clock_step_ms: self.pick(&[10_000, DAY_MS / 8]),
+                ..Parameters::default()
+            }),
+            _ => Command::SetSuspended {
+                member: self.generate_member(),
+                is_suspended: self.rng.random_ratio(1, 5),
+            },
+        }
+    }
+
+    fn generate_command(&mut self, network: &Network) -> (Principal, Command) {
+        let (member, item) = (self.generate_member(), self.generate_asset_amount());
+        let command = match self.rng.random_range(0..41) {
+            0..10 => self.generate_group(),
+            10..14 => Command::Authorise(vec![item, self.generate_asset_amount()]),
+            14 => Command::Revoke { asset: item.asset },
+            15 | 16 => Command::Withdraw(item),
+            17 => Command::ReportReady,
+            18 => {
+                let limits = [
+                    AgreementLimit::Revoked,
+                    AgreementLimit::Value(item.amount),
+                    AgreementLimit::Unlimited,
+                ];
+                Command::SetAgreements(vec![Agreement {
+                    submitter: self.generate_member(),
+                    limit: self.pick(&limits),
+                }])
+            }
+            19..27 => {
+                let batch_id =
+                    BatchId(network.get_pipeline().last_closed.0 + self.pick(&[0, 1, 1, 1, 2]));
+                let mut authorisation =
+                    network.build_authorisation(member, batch_id, self.generate_amount());
+                authorisation.delivery_caps.extend(self.rng.random_ratio(1, 4).then_some(item));
+                Command::AuthoriseBatch(authorisation)
+            }
+            27..33 => return self.generate_instruction(network),
+            33..38 => {
+                let deposit = Deposit { member, asset: item.asset, amount: item.amount };
+                return (
+                    if item.asset == CASH { CENTRAL_BANK } else { DEPOSITORY },
+                    Command::Deposit(vec![deposit]),
+                );
+            }
+            38 if self.rng.random_ratio(1, 10) => {
+                // The member alternates between a key that signs nothing here and its usual one.
+                let new_key =
+                    self.pick(&[derive_key("spare").public_key(), build_admission(member.0).key]);
+                return (Principal::Recovery(member), Command::RecoverKey { new_key });
+            }
+            _ => return (Principal::Operator, self.generate_operator_command()),
+        };
+        (Principal::Member(member), command)
+    }
+
+    fn generate_signed(&mut self, network: &Network, index_in_entry: u64) -> SignedCommand {
+        if !self.sent.is_empty() && self.rng.random_ratio(1, 10) {
+            return self.sent[self.rng.random_range(0..self.sent.len())].clone();
+        }
+        let (signer, command) = self.generate_command(network);
+        let sequence = network.ledger.admission().get_next_sequence(signer) + index_in_entry;
+        let mut signed = network.sign_at(signer, sequence, &command);
+        // A mutated replica key would be one that cannot sign here.
+        if self.rng.random_ratio(1, 8) && !matches!(command, Command::AddReplica(_)) {
+            let mut payload = signed.payload.to_vec();
+            let index = self.rng.random_range(0..payload.len());
+            payload[index] = self.rng.random();
+            signed.payload = payload.into();
+            signed.signature =
+                derive_key(signer).sign(&signed.compute_digest(network.get_network_id()));
+        }
+        self.sent.push(signed.clone());
+        signed
+    }
+
+    fn generate_entry(&mut self, network: &Network) -> Entry {
+        let pipeline = network.get_pipeline();
+        match self.rng.random_range(0..10) {
+            0 => Entry::Freeze {
+                batch_id: pipeline.collecting_batch(),
+                time_ms: self.pick(&[0, START_MS, START_MS + DAY_MS, u64::MAX]),
+            },
+            1 | 2 => {
+                let close = Entry::CloseFunding { batch_id: pipeline.last_closed.next() };
+                network.ledger.build_settle_entry().unwrap_or(close)
+            }
+            _ => {
+                let indexes = 0..self.rng.random_range(0..4);
+                Entry::Commands(indexes.map(|index| self.generate_signed(network, index)).collect())
+            }
+        }
+    }
+}
+
+/// Returns the counts of the settled batches.
+fn run_seed(seed: u64) -> Vec<BatchCounts> {
+    let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new() };
+    let mut network = Network::new(MEMBER_COUNT, INSTRUMENT_COUNT as usize);
+    let mut twin = network.clone();
+    let mut counts = Vec::new();
+    for _ in 0..400 {
+        let entry = generator.generate_entry(&network);
+        let command_count = if let Entry::Commands(commands) = &entry { commands.len() } else { 0 };
+        let (output, twin_output) =
+            (network.apply(entry.clone()), twin.ledger.apply(entry).unwrap());
+        assert_eq!(output.replies.len(), command_count);
+        assert_eq!(
+            (&output.replies, &output.progress),
+            (&twin_output.replies, &twin_output.progress)
+        );
+        assert_eq!(network.ledger.events(), twin.ledger.events(), "seed {seed}");
+        network.ledger.is_funding_ready();
+        if generator.rng.random_ratio(1, 5)
+            && let Some(bytes) = twin.write_snapshot()
+        {
+            assert_eq!(network.write_snapshot().as_ref(), Some(&bytes), "seed {seed}");
+            twin.restore_snapshot(&bytes).unwrap();
+        }
+        if let Some(kairn_ledger::Progress::Settled { report, .. }) = output.progress {
+            counts.push(report.counts);
+        }
+    }
+    counts
+}
+
+/// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
+#[test]
+fn random_entries_keep_every_promise_across_restores() {
+    let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(100, |count| count.parse().unwrap());
+    let counts: Vec<_> = (0..seed_count).flat_map(run_seed).collect();
+    let sum_counts = |get_count: fn(&BatchCounts) -> u64| counts.iter().map(get_count).sum::<u64>();
+    // A run that settles, retries or cancels nothing proves nothing.
+    assert!(sum_counts(|counts| counts.settled_count) > 10 * seed_count);
+    assert!(sum_counts(|counts| counts.retried_count) > 10 * seed_count);
+    assert!(sum_counts(|counts| counts.cancelled_count) > seed_count);
+}

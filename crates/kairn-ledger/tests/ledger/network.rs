@@ -1,0 +1,279 @@
+//! A small provisioned network, and shorthand for its commands.
+
+use kairn_ledger::{Ledger, Progress, SettlementOptions, SettlementOutput};
+use kairn_protocol::*;
+
+use crate::model::Model;
+
+pub const CASH: AssetId = AssetId::CASH;
+pub const BOND: AssetId = AssetId(1);
+pub const EQUITY: AssetId = AssetId(2);
+pub const ALICE: MemberId = MemberId(0);
+pub const BOB: MemberId = MemberId(1);
+pub const CAROL: MemberId = MemberId(2);
+pub const CENTRAL_BANK: Principal = Principal::Issuer(IssuerId::CENTRAL_BANK);
+pub const DEPOSITORY: Principal = Principal::Issuer(IssuerId(1));
+pub const TODAY: TradeDate = TradeDate(20_000);
+pub const START_MS: u64 = 20_000 * DAY_MS;
+pub const DONE: Outcome = Outcome::Applied(Receipt::Done);
+
+pub fn derive_key(name: impl std::fmt::Display) -> SecretKey {
+    SecretKey::from_seed(Digest::hash_value("test key", &name.to_string()).0)
+}
+
+pub fn build_admission(index: u16) -> MemberAdmission {
+    MemberAdmission {
+        bic: format!("{index:04}DEFF"),
+        key: derive_key(Principal::Member(MemberId(index))).public_key(),
+        recovery_key: derive_key(Principal::Recovery(MemberId(index))).public_key(),
+    }
+}
+
+pub fn build_listing(indexes: std::ops::Range<usize>) -> Command {
+    let isins = indexes.map(|index| {
+        let body = format!("XS{index:09}");
+        format!("{body}{}", char::from(compute_isin_check_digit(body.as_bytes()).unwrap()))
+    });
+    Command::ListInstruments { issuer: IssuerId(1), isins: isins.collect() }
+}
+
+pub fn build_replica(id: u64) -> ReplicaInfo {
+    let key = derive_key(Principal::Replica(ReplicaId(id))).public_key();
+    ReplicaInfo { id: ReplicaId(id), key, address: format!("replica{id}:7000") }
+}
+
+pub fn build_genesis() -> Genesis {
+    Genesis {
+        currency: "EUR".into(),
+        time_ms: START_MS,
+        operator_key: derive_key(Principal::Operator).public_key(),
+        central_bank_key: derive_key(CENTRAL_BANK).public_key(),
+        replicas: (1..=3)
+            .map(build_replica)
+            .map(|info| ReplicaKey { id: info.id, key: info.key })
+            .collect(),
+        parameters: Parameters::default(),
+    }
+}
+
+pub fn build_purchase(
+    seller: MemberId,
+    instrument: AssetId,
+    quantity: u64,
+    amount: u64,
+) -> TradeTerms {
+    TradeTerms { side: Side::Buy, counterparty: seller, instrument, quantity, amount }
+}
+
+pub fn build_group(trade_date: TradeDate, rows: &[(impl AsRef<str>, TradeTerms)]) -> Command {
+    let rows = rows.iter().map(|(trade_id, terms)| (trade_id.as_ref().as_bytes(), *terms));
+    Command::SubmitTrades(TradeGroup::pack(trade_date, rows))
+}
+
+pub fn list_acks(outcome: Outcome) -> Vec<TradeAck> {
+    match outcome {
+        Outcome::Applied(Receipt::Trades(acks)) => acks.iter().collect(),
+        other => panic!("expected acknowledgements, got {other:?}"),
+    }
+}
+
+#[track_caller]
+pub fn assert_invalid(outcome: Outcome) {
+    assert!(matches!(outcome, Outcome::Rejected(Rejection::Invalid(_))), "got {outcome:?}");
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub ledger: Ledger,
+    pub model: Model,
+    next_trade_id: u64,
+}
+
+impl Network {
+    /// Returns a network whose members have unlimited agreements with each other, and no assets.
+    pub fn new(member_count: u16, instrument_count: usize) -> Self {
+        Self::with_options(member_count, instrument_count, SettlementOptions::default())
+    }
+
+    pub fn with_options(
+        member_count: u16,
+        instrument_count: usize,
+        options: SettlementOptions,
+    ) -> Self {
+        let genesis = build_genesis();
+        let replica_keys = (1..=12).map(|id| derive_key(Principal::Replica(ReplicaId(id))));
+        let ledger = Ledger::new(&genesis, replica_keys.collect(), options).unwrap();
+        let mut network = Self { ledger, model: Model::new(&genesis), next_trade_id: 0 };
+        network.operate(Command::AdmitIssuer { key: derive_key(DEPOSITORY).public_key() });
+        network.operate(Command::AdmitMembers((0..member_count).map(build_admission).collect()));
+        network.operate(build_listing(0..instrument_count));
+        network.operate(Command::SetSchedule { first_close_ms: START_MS + 10_000 });
+        let members = (0..member_count).map(MemberId);
+        let agreements = members
+            .clone()
+            .map(|submitter| Agreement { submitter, limit: AgreementLimit::Unlimited });
+        let command = Command::SetAgreements(agreements.collect());
+        members.for_each(|member| assert_eq!(network.send(member, command.clone()), DONE));
+        network
+    }
+
+    pub fn apply(&mut self, entry: Entry) -> SettlementOutput {
+        let output = self.ledger.apply(entry).unwrap();
+        self.model.check_entry(&self.ledger);
+        output
+    }
+
+    pub fn sign(&self, signer: Principal, command: &Command) -> SignedCommand {
+        self.sign_at(signer, self.ledger.admission().get_next_sequence(signer), command)
+    }
+
+    pub fn sign_at(&self, signer: Principal, sequence: u64, command: &Command) -> SignedCommand {
+        SignedCommand::sign(self.get_network_id(), signer, sequence, command, &derive_key(signer))
+    }
+
+    pub fn get_network_id(&self) -> NetworkId {
+        self.ledger.admission().directory().network_id()
+    }
+
+    pub fn submit(&mut self, command: &SignedCommand) -> Outcome {
+        self.apply(Entry::Commands(vec![command.clone()])).replies.remove(0).outcome
+    }
+
+    pub fn execute(&mut self, signer: Principal, command: Command) -> Outcome {
+        let outcome = self.ledger.execute(signer, &command);
+        self.model.check_entry(&self.ledger);
+        outcome
+    }
+
+    pub fn send(&mut self, member: MemberId, command: Command) -> Outcome {
+        self.execute(Principal::Member(member), command)
+    }
+
+    #[track_caller]
+    pub fn operate(&mut self, command: Command) {
+        let outcome = self.execute(Principal::Operator, command);
+        assert!(matches!(outcome, Outcome::Applied(_)), "got {outcome:?}");
+    }
+
+    pub fn change_parameters(&mut self, change: impl FnOnce(&mut Parameters)) {
+        let mut parameters = self.ledger.admission().directory().parameters().clone();
+        change(&mut parameters);
+        self.operate(Command::SetParameters(parameters));
+    }
+
+    pub fn deposit(&mut self, member: MemberId, asset: AssetId, amount: u64) -> Outcome {
+        let issuer = if asset == CASH { CENTRAL_BANK } else { DEPOSITORY };
+        self.execute(issuer, Command::Deposit(vec![Deposit { member, asset, amount }]))
+    }
+
+    /// Deposits `amount`, and raises the member's standing cap by as much.
+    pub fn fund(&mut self, member: MemberId, asset: AssetId, amount: u64) {
+        assert_eq!(self.deposit(member, asset, amount), DONE);
+        assert_eq!(
+            self.send(member, Command::Authorise(vec![AssetAmount { asset, amount }])),
+            DONE
+        );
+    }
+
+    /// Submits trades under fresh ids.
+    pub fn submit_trades(
+        &mut self,
+        submitter: MemberId,
+        trades: impl IntoIterator<Item = TradeTerms>,
+    ) -> Outcome {
+        let rows = trades.into_iter().map(|terms| {
+            self.next_trade_id += 1;
+            (format!("T{}", self.next_trade_id), terms)
+        });
+        let group = build_group(TODAY, &rows.collect::<Vec<_>>());
+        self.send(submitter, group)
+    }
+
+    #[track_caller]
+    pub fn trade(&mut self, submitter: MemberId, terms: TradeTerms) -> TradeNumber {
+        match list_acks(self.submit_trades(submitter, [terms]))[0] {
+            TradeAck::Accepted(number) => number,
+            other => panic!("expected an accepted trade, got {other:?}"),
+        }
+    }
+
+    pub fn build_authorisation(
+        &self,
+        member: MemberId,
+        batch_id: BatchId,
+        cash_cap: u64,
+    ) -> BatchAuthorisation {
+        let call = self.model.calls.get(&(batch_id, member));
+        let call_digest =
+            compute_call_digest(batch_id, member, call.map_or(&[], |call| &call.positions));
+        BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps: Vec::new() }
+    }
+
+    pub fn authorise_batch(&mut self, member: MemberId, batch: u64, cash_cap: u64) -> Outcome {
+        let authorisation = self.build_authorisation(member, BatchId(batch), cash_cap);
+        self.send(member, Command::AuthoriseBatch(authorisation))
+    }
+
+    pub fn get_pipeline(&self) -> PipelineState {
+        self.ledger.admission().pipeline()
+    }
+
+    /// Like the other control methods, returns whether the entry applied.
+    pub fn freeze_at(&mut self, time_ms: u64) -> bool {
+        let batch_id = self.get_pipeline().collecting_batch();
+        self.apply(Entry::Freeze { batch_id, time_ms }).progress.is_some()
+    }
+
+    pub fn freeze(&mut self) -> bool {
+        self.freeze_at(self.get_pipeline().next_close_ms.unwrap())
+    }
+
+    pub fn close_funding(&mut self) -> bool {
+        let batch_id = self.get_pipeline().last_closed.next();
+        self.apply(Entry::CloseFunding { batch_id }).progress.is_some()
+    }
+
+    pub fn settle(&mut self) -> Option<BatchCounts> {
+        match self.apply(self.ledger.build_settle_entry()?).progress {
+            Some(Progress::Settled { report, .. }) => Some(report.counts),
+            other => panic!("expected a settled batch, got {other:?}"),
+        }
+    }
+
+    pub fn finish_batch(&mut self) -> BatchCounts {
+        assert!(self.close_funding());
+        self.settle().unwrap()
+    }
+
+    pub fn run_batch(&mut self) -> BatchCounts {
+        assert!(self.freeze());
+        self.finish_batch()
+    }
+
+    pub fn get_holding(&self, member: MemberId, asset: AssetId) -> Holding {
+        let holdings = self.ledger.settlement().get_account(member, Vec::new()).holdings;
+        holdings.into_iter().find(|holding| holding.asset == asset).unwrap_or_default()
+    }
+
+    /// Returns the reason that the member's last statement gives for `number`.
+    pub fn find_roll_reason(&self, member: MemberId, number: TradeNumber) -> Option<RollReason> {
+        let rolled = &self.model.statements[&member].rolled;
+        rolled.iter().find(|(_, numbers)| numbers.contains(number)).map(|(reason, _)| *reason)
+    }
+
+    pub fn write_snapshot(&self) -> Option<Vec<u8>> {
+        let settlement = self.ledger.settlement().take_snapshot()?;
+        let mut bytes = Vec::new();
+        self.ledger.admission().write_snapshot(&mut bytes).unwrap();
+        settlement.write(&mut bytes).unwrap();
+        Some(bytes)
+    }
+
+    pub fn restore_snapshot(&mut self, mut bytes: &[u8]) -> std::io::Result<()> {
+        let admission = kairn_ledger::Admission::read_snapshot(&mut bytes)?;
+        let settlement = kairn_ledger::Settlement::read_snapshot(&mut bytes, Default::default())?;
+        assert!(bytes.is_empty());
+        self.ledger.restore_stages(admission, settlement);
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Validation, de-duplication, agreements and dates, with row 15 of the public failures.
+
+use kairn_protocol::{TradeAck::*, TradeRejection::*, limits::MAX_AMOUNT, *};
+
+use crate::network::*;
+
+#[test]
+fn invalid_row_is_rejected_alone_and_its_id_stays_free() {
+    let mut network = Network::new(2, 1);
+    let valid = build_purchase(BOB, BOND, MAX_AMOUNT, MAX_AMOUNT);
+    let (longest_id, overlong_id) = ("X".repeat(52), "X".repeat(53));
+    let cases = [
+        ("", valid, InvalidTradeId),
+        ("\n", valid, InvalidTradeId),
+        (&overlong_id, valid, InvalidTradeId),
+        ("A", TradeTerms { counterparty: CAROL, ..valid }, UnknownMember),
+        ("A", TradeTerms { counterparty: ALICE, ..valid }, SelfTrade),
+        ("A", TradeTerms { instrument: CASH, ..valid }, UnknownInstrument),
+        ("A", TradeTerms { instrument: EQUITY, ..valid }, UnknownInstrument),
+        ("A", TradeTerms { quantity: 0, ..valid }, InvalidQuantity),
+        ("A", TradeTerms { quantity: MAX_AMOUNT + 1, ..valid }, InvalidQuantity),
+        ("A", TradeTerms { amount: 0, ..valid }, InvalidAmount),
+        ("A", TradeTerms { amount: MAX_AMOUNT + 1, ..valid }, InvalidAmount),
+    ];
+    let mut rows = cases.map(|(trade_id, terms, _)| (trade_id, terms)).to_vec();
+    let mut expected = cases.map(|(_, _, rejection)| Rejected(rejection)).to_vec();
+    rows.extend([("A", valid), (&longest_id, valid)]);
+    expected.extend([0, 1].map(|index| Accepted(TradeNumber::new(BatchId(1), index))));
+    assert_eq!(list_acks(network.send(ALICE, build_group(TODAY, &rows))), expected);
+}
+
+#[test]
+fn trade_is_accepted_once_whichever_party_repeats_it() {
+    let mut network = Network::new(3, 1);
+    let terms = build_purchase(BOB, BOND, 1, 10);
+    let mirrored = TradeTerms { side: Side::Sell, counterparty: ALICE, ..terms };
+    let rows = [("A", terms), ("A", terms), ("A", TradeTerms { amount: 11, ..terms })];
+    let first = network.sign(Principal::Member(ALICE), &build_group(TODAY, &rows));
+    let second = network.sign(Principal::Member(BOB), &build_group(TODAY, &[("A", mirrored)]));
+    let replies =
+        network.apply(Entry::Commands(vec![first.clone(), second, first.clone()])).replies;
+    let acks: Vec<_> = replies.into_iter().map(|reply| list_acks(reply.outcome)).collect();
+    let number = TradeNumber::new(BatchId(1), 0);
+    let expected = vec![Accepted(number), Duplicate(number), Rejected(ConflictingTerms)];
+    assert_eq!(acks, [expected.clone(), vec![Duplicate(number)], expected.clone()]);
+
+    network.run_batch();
+    network.operate(Command::SetSuspended { member: ALICE, is_suspended: true });
+    assert_eq!(list_acks(network.submit(&first)), expected);
+    assert_eq!(
+        list_acks(network.send(BOB, build_group(TODAY, &[("A", mirrored)]))),
+        [Duplicate(number)]
+    );
+    let outsider = build_group(TODAY, &[("A", terms)]);
+    assert_eq!(list_acks(network.send(CAROL, outsider)), [Rejected(ConflictingTerms)]);
+    let other_date = build_group(TradeDate(TODAY.0 - 1), &[("A", terms)]);
+    assert_eq!(
+        list_acks(network.send(CAROL, other_date)),
+        [Accepted(TradeNumber::new(BatchId(2), 0))]
+    );
+}
+
+#[test]
+fn agreement_limit_covers_every_unsettled_trade() {
+    let mut network = Network::new(2, 1);
+    let set_limit = |network: &mut Network, limit| {
+        network.send(BOB, Command::SetAgreements(vec![Agreement { submitter: ALICE, limit }]));
+    };
+    let submit = |network: &mut Network, amount| {
+        list_acks(network.submit_trades(ALICE, [build_purchase(BOB, BOND, 1, amount)]))[0]
+    };
+    network.trade(ALICE, build_purchase(BOB, BOND, 1, 40));
+    network.run_batch();
+    set_limit(&mut network, AgreementLimit::Value(100));
+    for _ in 0..2 {
+        network.trade(ALICE, build_purchase(BOB, BOND, 1, 20));
+        network.freeze();
+    }
+    assert_eq!(submit(&mut network, 21), Rejected(AgreementLimitExceeded));
+    network.trade(ALICE, build_purchase(BOB, BOND, 1, 20));
+    assert_eq!(submit(&mut network, 1), Rejected(AgreementLimitExceeded));
+
+    network.fund(ALICE, CASH, 60);
+    network.fund(BOB, BOND, 2);
+    assert_eq!(network.finish_batch().settled_value, 60);
+    assert_eq!(submit(&mut network, 61), Rejected(AgreementLimitExceeded));
+    network.trade(ALICE, build_purchase(BOB, BOND, 1, 60));
+
+    set_limit(&mut network, AgreementLimit::Revoked);
+    assert_eq!(submit(&mut network, 1), Rejected(NoAgreement));
+    assert_eq!(network.ledger.admission().list_agreements(BOB), []);
+}
+
+#[test]
+fn dates_follow_the_ledger_clock_and_the_floor_never_moves_back() {
+    let mut network = Network::new(2, 1);
+    let submit = |network: &mut Network, day_offset: i16| {
+        let trade_date = TradeDate(TODAY.0.strict_add_signed(day_offset));
+        network.send(ALICE, build_group(trade_date, &[("A", build_purchase(BOB, BOND, 1, 1))]))
+    };
+    for (day_offset, is_accepted) in [(-6, false), (-5, true), (1, true), (2, false)] {
+        let ack = list_acks(submit(&mut network, day_offset))[0];
+        assert_eq!(ack == Rejected(DateOutsideWindow), !is_accepted);
+    }
+
+    network.freeze_at(START_MS + 3 * DAY_MS);
+    network.finish_batch();
+    assert_eq!(network.ledger.admission().time_ms(), START_MS + 3_600_000);
+    let refusal =
+        Refusal::LedgerDateBehind { trade_date: TradeDate(TODAY.0 + 3), ledger_date: TODAY };
+    assert_eq!(submit(&mut network, 3), Outcome::Refused(refusal));
+    assert_eq!(list_acks(submit(&mut network, 5)), [Rejected(DateOutsideWindow)]);
+
+    network.change_parameters(|parameters| parameters.max_clock_step_ms = u64::MAX);
+    network.run_batch();
+    assert!(matches!(list_acks(submit(&mut network, 3))[0], Accepted(_)));
+    network.change_parameters(|parameters| parameters.retention_days = 30);
+    network.run_batch();
+    assert_eq!(list_acks(submit(&mut network, -5)), [Rejected(DateOutsideWindow)]);
+    assert_eq!(network.ledger.admission().index_checksums().len(), 2);
+}
+
+#[test]
+fn offsetting_trades_and_delivery_cycles_settle_without_assets() {
+    let mut network = Network::new(3, 2);
+    for (buyer, seller) in [(ALICE, BOB), (BOB, CAROL), (CAROL, ALICE)] {
+        network.trade(buyer, build_purchase(seller, BOND, 7, 100));
+    }
+    for (buyer, seller) in [(ALICE, BOB), (BOB, ALICE)] {
+        network.trade(buyer, build_purchase(seller, EQUITY, MAX_AMOUNT, MAX_AMOUNT));
+    }
+    let counts = network.run_batch();
+    assert_eq!((counts.settled_count, counts.transfer_count), (5, 0));
+}
