@@ -1,0 +1,122 @@
+//! Settings, and their translation to openraft's.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use kairn_protocol::ReplicaId;
+use openraft::SnapshotPolicy;
+use serde::{Deserialize, Serialize};
+
+use crate::FatalError;
+
+/// The largest payload of one entry.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug)]
+pub struct ConsensusConfig {
+    pub replica_id: ReplicaId,
+    /// The first membership of a new cluster. It must be the same on every replica.
+    pub genesis_voters: BTreeSet<ReplicaId>,
+    /// Further replicas to contact while the own log names no current membership.
+    pub seed_replicas: BTreeSet<ReplicaId>,
+    /// Replicas that the operator declares permanently dead, so that a restart of the whole cluster
+    /// does not wait for them. Each counts as a lost disk, and its calls are refused.
+    pub lost_replicas: BTreeSet<ReplicaId>,
+    /// Starts although a majority of disks is lost, as after restoring a backup. It is off by
+    /// default because acknowledged entries may be missing; see `journal/rejoin.md`.
+    pub allow_lost_majority: bool,
+    /// Holds the log and the vote.
+    pub directory: PathBuf,
+    /// Lets a restarted process skip Rejoin if its disk is provably current. The file must be on a
+    /// file system that a reboot empties, be private to this replica, and be set on every start.
+    pub resume_file: Option<PathBuf>,
+    pub tuning: ConsensusTuning,
+}
+
+impl ConsensusConfig {
+    pub fn new(
+        replica_id: ReplicaId,
+        genesis_voters: BTreeSet<ReplicaId>,
+        directory: PathBuf,
+    ) -> Self {
+        Self {
+            replica_id,
+            genesis_voters,
+            seed_replicas: BTreeSet::new(),
+            lost_replicas: BTreeSet::new(),
+            allow_lost_majority: false,
+            directory,
+            resume_file: None,
+            tuning: ConsensusTuning::default(),
+        }
+    }
+
+    pub(crate) fn build_raft_config(&self) -> Result<openraft::Config, FatalError> {
+        const STAGGER_STEP_COUNT: u64 = 8;
+        let tuning = &self.tuning;
+        // openraft waits for the leader's lease (`election_timeout_max`) and then for a timeout
+        // from `min..max`. A range of one value keeps its unseeded generator out of the simulation,
+        // and the replica id staggers the timeouts instead.
+        let stagger = STAGGER_STEP_COUNT - 1 - self.replica_id.0 % STAGGER_STEP_COUNT;
+        let timeout_ms = tuning.election_timeout_ms / 2 + stagger * tuning.election_timeout_ms / 64;
+        let config = openraft::Config {
+            heartbeat_interval: tuning.heartbeat_interval_ms,
+            heartbeat_min_interval: Some(tuning.heartbeat_interval_ms),
+            election_timeout_min: timeout_ms,
+            election_timeout_max: timeout_ms + 1,
+            // A leader that can send but not receive must fall silent, or nobody would replace it.
+            quorum_loss_probe_interval: Some(2 * (timeout_ms + 1)),
+            enable_pre_vote: Some(true),
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            snapshot_policy: SnapshotPolicy::Never,
+            // The log is purged by size, in `maintenance`.
+            max_in_snapshot_log_to_keep: u64::MAX,
+            // A full channel would stop heartbeats while the state machine is busy.
+            state_machine_channel_size: Some(1 << 20),
+            broadcast_submitted_on_append: Some(true),
+            backoff: Some("25ms 50ms ...200ms".to_owned()),
+            ..Default::default()
+        };
+        config.validate().map_err(|error| FatalError::InvalidConfig(error.to_string()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsensusTuning {
+    pub heartbeat_interval_ms: u64,
+    /// A follower campaigns after this much silence from the leader, plus up to 22% by its id.
+    pub election_timeout_ms: u64,
+    /// A leader hands over when its disk trails a majority's by this much three times in a row.
+    pub slow_disk_timeout_ms: u64,
+    /// The size of the recent entries that are kept in memory.
+    pub log_cache_bytes: u64,
+    pub log_segment_bytes: u64,
+    /// The size of the log that is kept although a snapshot covers it.
+    pub retained_log_bytes: u64,
+    /// The same, while a responsive follower lags or installs a snapshot.
+    pub max_retained_log_bytes: u64,
+}
+
+impl Default for ConsensusTuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval_ms: 50,
+            election_timeout_ms: 540,
+            slow_disk_timeout_ms: 200,
+            log_cache_bytes: 64 << 20,
+            log_segment_bytes: 64 << 20,
+            retained_log_bytes: 64 << 20,
+            max_retained_log_bytes: 4 << 30,
+        }
+    }
+}
+
+impl ConsensusTuning {
+    /// Returns how long a replica counts as connected after its last contact with a majority. It
+    /// exceeds a normal failover, which therefore does not interrupt members.
+    pub(crate) fn get_majority_timeout(&self) -> Duration {
+        Duration::from_millis(self.election_timeout_ms * 7 / 4)
+    }
+}

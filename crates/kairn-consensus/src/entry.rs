@@ -1,0 +1,59 @@
+//! Log entries, as they are stored and sent.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use kairn_coordinator::rejoin::LogId;
+use kairn_protocol::{DecodeError, ReplicaId, decode_next, encode};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// One set, or two while joint.
+    pub voter_sets: Vec<BTreeSet<ReplicaId>>,
+    pub learners: BTreeSet<ReplicaId>,
+}
+
+impl Membership {
+    pub fn collect_voters(&self) -> BTreeSet<ReplicaId> {
+        self.voter_sets.iter().flatten().copied().collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EntryKind {
+    Blank,
+    Payload,
+    Membership(Arc<Membership>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryHeader {
+    pub log_id: LogId,
+    pub kind: EntryKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub header: EntryHeader,
+    /// Empty unless the kind is [`EntryKind::Payload`].
+    pub payload: Bytes,
+}
+
+impl Entry {
+    pub fn from_genesis(voters: BTreeSet<ReplicaId>) -> Self {
+        let membership = Membership { voter_sets: vec![voters], learners: BTreeSet::new() };
+        let kind = EntryKind::Membership(Arc::new(membership));
+        Self { header: EntryHeader { log_id: LogId::GENESIS, kind }, payload: Bytes::new() }
+    }
+
+    pub fn encode_record(&self) -> Vec<u8> {
+        [&encode(&self.header)[..], &self.payload].concat()
+    }
+
+    pub fn decode_record(record: &Bytes) -> Result<Self, DecodeError> {
+        let mut remainder = &record[..];
+        let header = decode_next(&mut remainder)?;
+        Ok(Self { header, payload: record.slice(record.len() - remainder.len()..) })
+    }
+}

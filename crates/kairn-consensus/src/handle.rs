@@ -1,0 +1,103 @@
+//! The public handle.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use kairn_api::Connector;
+use kairn_platform::Environment;
+use kairn_protocol::{LogIndex, ReplicaId};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::DropGuard;
+use tonic::service::Routes;
+
+use crate::{
+    ConsensusConfig, ConsensusError, FatalError, Output, Peers, Progress, Proposal, SnapshotPoint,
+    Status, failover, membership,
+    node::{Lifecycle, Node},
+    proposals,
+    reads::ReadScope,
+    service::Service,
+    status,
+    wire::{MAX_MESSAGE_BYTES, proto::raft_server::RaftServer},
+};
+
+/// One replica's part in the replicated log. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Consensus {
+    pub(crate) node: Arc<Node>,
+    _stop_guard: Arc<DropGuard>,
+}
+
+impl Consensus {
+    /// Opens the log and starts Rejoin in the background. The committed entries after `restored`,
+    /// the owner's last published or installed snapshot, arrive on `output`.
+    ///
+    /// If the log is corrupt or starts after `restored`, the replica rejoins as after a lost disk.
+    pub async fn start(
+        config: ConsensusConfig,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+        peers: Arc<dyn Peers>,
+        restored: Option<SnapshotPoint>,
+        output: mpsc::Sender<Output>,
+    ) -> Result<Self, FatalError> {
+        let lifecycle = Lifecycle::default();
+        let stop_guard = Arc::new(lifecycle.stop_token.clone().drop_guard());
+        let node = Node::start(config, environment, connector, peers, restored, output, lifecycle);
+        Ok(Self { node: node.await?, _stop_guard: stop_guard })
+    }
+
+    /// Adds the gRPC service that the other replicas call. It must be served during Rejoin too.
+    pub fn add_service(&self, routes: Routes) -> Routes {
+        let server = RaftServer::new(Service(Arc::downgrade(&self.node)));
+        routes.add_service(server.max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        status::read_progress(&self.node)
+    }
+
+    /// Queues `payload` on the leader. The caller bounds how much is in flight.
+    ///
+    /// While the status keeps its role, term and majority, every proposal commits, in call order.
+    pub fn propose(&self, payload: Bytes) -> Proposal {
+        proposals::propose(&self.node, payload)
+    }
+
+    /// Returns an index at or above every entry that was committed before this call. A read is
+    /// linearizable once the state machine has applied that index. It fails within a second.
+    pub async fn get_read_index(&self) -> Result<LogIndex, ConsensusError> {
+        self.node.get_read_index(ReadScope::AnyReplica).await
+    }
+
+    /// On the leader, makes `voters` the committed membership. New voters first catch up as
+    /// learners, without a timeout. The call is idempotent and may be cancelled.
+    pub async fn set_membership(&self, voters: BTreeSet<ReplicaId>) -> Result<(), ConsensusError> {
+        membership::set_membership(&self.node, &voters).await
+    }
+
+    /// On the leader, starts a transfer to the most up-to-date other voter.
+    pub async fn transfer_leadership(&self) -> Result<(), ConsensusError> {
+        failover::transfer_leadership(&self.node).await
+    }
+
+    /// Offers `snapshot` to other replicas, and allows the log before it to be purged. A restart
+    /// must from now on restore this snapshot or a newer one. An older snapshot is ignored.
+    pub fn publish_snapshot(&self, snapshot: SnapshotPoint) {
+        self.node.delivery.publish_snapshot(snapshot);
+    }
+
+    /// Returns when consensus has stopped because of an error. The process should then exit.
+    pub async fn wait_for_fatal_error(&self) -> FatalError {
+        self.node.lifecycle.wait_for_fatal_error().await
+    }
+
+    /// Stops consensus, and returns when it no longer writes to its files.
+    pub async fn shutdown(&self) {
+        self.node.lifecycle.shutdown().await;
+    }
+}

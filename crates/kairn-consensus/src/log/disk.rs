@@ -1,0 +1,138 @@
+//! The files of the log, and their recovery. Every function here blocks.
+
+use std::path::{Path, PathBuf};
+
+use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_platform::Environment;
+use kairn_storage::{Format, Log, LogOptions, StorageError, read_value, write_value};
+use serde::{Deserialize, Serialize};
+
+use super::view::{LogView, get_next_index};
+use crate::{ConsensusConfig, entry::Entry};
+
+const METADATA_FORMAT: Format = Format { magic: *b"KAIRNRFT", version: 1 };
+const METADATA_FILE_NAME: &str = "metadata";
+const LOG_DIRECTORY_PREFIX: &str = "log-";
+const SCAN_PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Metadata {
+    /// Names the log's directory. It increases whenever a log is abandoned.
+    generation: u64,
+    pub vote: Ballot,
+    pub is_vote_committed: bool,
+    pub purged: Option<LogId>,
+    pub has_lost_disk: bool,
+}
+
+pub(super) struct Disk {
+    environment: Environment,
+    directory: PathBuf,
+    pub log: Log,
+    pub metadata: Metadata,
+}
+
+impl Disk {
+    /// Opens the log of a state machine that stands at `restored`.
+    ///
+    /// A log that is corrupt, or starts after `restored`, is abandoned whole and counts as a lost
+    /// disk. Its files stay until the next such event, for an operator to salvage.
+    pub fn open(
+        environment: &Environment,
+        config: &ConsensusConfig,
+        restored: Option<LogId>,
+    ) -> Result<(Self, LogView), StorageError> {
+        environment.file_system.create_directory(&config.directory)?;
+        let metadata_path = config.directory.join(METADATA_FILE_NAME);
+        let result =
+            read_value(environment, &metadata_path, METADATA_FORMAT).and_then(|metadata| {
+                metadata
+                    .map(|metadata| Self::load(environment, config, metadata, restored))
+                    .transpose()
+            });
+        match result {
+            Ok(Some(opened)) => return Ok(opened),
+            Ok(None) => {}
+            Err(error) if error.is_corrupt() => {
+                tracing::error!(%error, "abandoning the log; rejoining as after a lost disk");
+            }
+            Err(error) => return Err(error),
+        }
+        let generation = remove_abandoned_logs(environment, &config.directory)? + 1;
+        let metadata = Metadata { generation, has_lost_disk: true, ..Metadata::default() };
+        write_value(environment, &metadata_path, METADATA_FORMAT, &metadata)?;
+        Self::load(environment, config, metadata, restored)
+    }
+
+    fn load(
+        environment: &Environment,
+        config: &ConsensusConfig,
+        metadata: Metadata,
+        restored: Option<LogId>,
+    ) -> Result<(Self, LogView), StorageError> {
+        let path = get_log_path(&config.directory, metadata.generation);
+        let create_error = |reason: String| StorageError::Corrupt { path: path.clone(), reason };
+        let segment_bytes = config.tuning.log_segment_bytes;
+        let options = LogOptions { segment_bytes, ..LogOptions::default() };
+        // Opening syncs the log. openraft assumes that what it recovers is durable.
+        let log = Log::open(environment, &path, options)?;
+        let first_index = get_next_index(metadata.purged);
+        if first_index > get_next_index(restored) || log.get_range().start > first_index {
+            return Err(create_error("the log starts after the restored snapshot".to_owned()));
+        }
+        if log.get_range().end == 0 && metadata.purged.is_none() && !metadata.has_lost_disk {
+            return Err(create_error("the log has no entries".to_owned()));
+        }
+        if log.get_range().start < first_index {
+            log.purge_prefix(first_index)?;
+        }
+
+        let mut view = LogView::default();
+        metadata.purged.into_iter().for_each(|log_id| view.purge(log_id));
+        while view.get_range().end < log.get_range().end {
+            for record in log.read(view.get_range().end..u64::MAX, SCAN_PAGE_BYTES)? {
+                let entry = Entry::decode_record(&record);
+                let entry = entry.map_err(|error| create_error(error.to_string()))?;
+                let log_id = entry.header.log_id;
+                if log_id.index != view.get_range().end || Some(log_id) < view.get_last() {
+                    return Err(create_error(format!("{log_id:?} is out of order")));
+                }
+                view.append(entry);
+            }
+            view.evict(u64::MAX, config.tuning.log_cache_bytes);
+        }
+        let directory = config.directory.clone();
+        Ok((Self { environment: environment.clone(), directory, log, metadata }, view))
+    }
+
+    pub fn update_metadata(
+        &mut self,
+        update: impl FnOnce(&mut Metadata),
+    ) -> Result<(), StorageError> {
+        update(&mut self.metadata);
+        let path = self.directory.join(METADATA_FILE_NAME);
+        write_value(&self.environment, &path, METADATA_FORMAT, &self.metadata)
+    }
+
+    /// Removes the entries through `log_id`. [`Self::load`] completes an interrupted purge.
+    pub fn purge(&mut self, log_id: LogId) -> Result<(), StorageError> {
+        self.update_metadata(|metadata| metadata.purged = Some(log_id))?;
+        self.log.purge_prefix(log_id.index + 1)
+    }
+}
+
+fn get_log_path(directory: &Path, generation: u64) -> PathBuf {
+    directory.join(format!("{LOG_DIRECTORY_PREFIX}{generation}"))
+}
+
+/// Removes every log but the newest, and returns that one's generation, or 0.
+fn remove_abandoned_logs(environment: &Environment, directory: &Path) -> Result<u64, StorageError> {
+    let names = environment.file_system.list_directory(directory)?;
+    let parse_generation = |name: &String| name.strip_prefix(LOG_DIRECTORY_PREFIX)?.parse().ok();
+    let generations: Vec<u64> = names.iter().filter_map(parse_generation).collect();
+    let newest = generations.iter().copied().max().unwrap_or(0);
+    for generation in generations.into_iter().filter(|generation| *generation < newest) {
+        environment.file_system.remove_directory(&get_log_path(directory, generation))?;
+    }
+    Ok(newest)
+}

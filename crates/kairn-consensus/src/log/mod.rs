@@ -1,0 +1,252 @@
+//! The Raft log and vote. A change is visible in memory at once, and a writer thread makes it
+//! durable, so a leader replicates an entry while it syncs it.
+
+mod adapter;
+mod disk;
+mod resume;
+mod view;
+mod writer;
+
+use std::{io, ops::Range, sync::Arc};
+
+use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_platform::Environment;
+use kairn_protocol::LogIndex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::{mpsc, oneshot, watch};
+pub(crate) use view::{LogView, get_next_index};
+
+use self::{
+    disk::Disk,
+    writer::{Callback, Operation, Writer},
+};
+use crate::{ConsensusConfig, FatalError, entry::Entry, node::Lifecycle};
+
+/// Appends wait while more than this is not yet durable.
+const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
+
+struct State {
+    view: LogView,
+    vote: Ballot,
+    is_vote_committed: bool,
+    has_lost_disk: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct LogStore {
+    state: Arc<Mutex<State>>,
+    log: kairn_storage::Log,
+    environment: Environment,
+    queue: mpsc::UnboundedSender<(Operation, Callback)>,
+    durable_log_id: watch::Receiver<Option<LogId>>,
+    cache_bytes: u64,
+}
+
+impl LogStore {
+    /// Opens the log, and also returns whether the resume file proves it current.
+    pub async fn open(
+        environment: &Environment,
+        config: &ConsensusConfig,
+        restored: Option<LogId>,
+        lifecycle: &Lifecycle,
+    ) -> Result<(Self, bool), FatalError> {
+        let arguments = (environment.clone(), config.clone());
+        let open_files = move || {
+            let (environment, config) = arguments;
+            let (disk, view) = Disk::open(&environment, &config, restored)?;
+            let is_current = check_resume_file(&environment, &config, &disk, &view)?;
+            Ok::<_, FatalError>((disk, view, is_current))
+        };
+        let (disk, view, is_current) = environment.run_blocking(open_files).await?;
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let last_log_id = view.get_last();
+        let durable_log_id = watch::Sender::new(last_log_id);
+        let disk::Metadata { vote, is_vote_committed, has_lost_disk, .. } = disk.metadata;
+        let store = Self {
+            state: Arc::new(Mutex::new(State { view, vote, is_vote_committed, has_lost_disk })),
+            log: disk.log.clone(),
+            environment: environment.clone(),
+            queue,
+            durable_log_id: durable_log_id.subscribe(),
+            cache_bytes: config.tuning.log_cache_bytes,
+        };
+        let writer = Writer {
+            disk,
+            file_system: environment.file_system.clone(),
+            last_log_id,
+            durable_log_id,
+            resume_path: config.resume_file.clone(),
+            resume_file: None,
+        };
+        let writer = lifecycle.track(writer.run(receiver, lifecycle.clone()));
+        environment.spawn_worker("raft-log", writer);
+        Ok((store, is_current))
+    }
+
+    pub fn lock_view(&self) -> MappedMutexGuard<'_, LogView> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.view)
+    }
+
+    pub fn get_vote(&self) -> Ballot {
+        self.state.lock().vote
+    }
+
+    pub fn has_lost_disk(&self) -> bool {
+        self.state.lock().has_lost_disk
+    }
+
+    pub fn get_durable_log_id(&self) -> Option<LogId> {
+        *self.durable_log_id.borrow()
+    }
+
+    pub fn watch_durable_log_id(&self) -> watch::Receiver<Option<LogId>> {
+        self.durable_log_id.clone()
+    }
+
+    /// Returns a page of entries, as [`LogView::iter_page`] defines it. It is empty if the entries
+    /// are purged or replaced while they are read.
+    pub async fn read_page(
+        &self,
+        range: Range<LogIndex>,
+        max_bytes: u64,
+    ) -> io::Result<Vec<Entry>> {
+        let page: Vec<_> = (self.lock_view().iter_page(range.clone(), max_bytes))
+            .map(|slot| (slot.header.clone(), slot.payload.clone()))
+            .collect();
+        let evicted_count = page.iter().take_while(|(_, payload)| payload.is_none()).count();
+        if evicted_count == 0 {
+            let entries =
+                page.into_iter().map(|(header, payload)| Some(Entry { header, payload: payload? }));
+            return Ok(entries.map_while(|entry| entry).collect());
+        }
+        let log = self.log.clone();
+        let evicted_range = range.start..range.start + evicted_count as u64;
+        let result =
+            self.environment.run_blocking(move || log.read(evicted_range, usize::MAX)).await;
+        let records = match result {
+            Err(error) if error.is_missing() => return Ok(Vec::new()),
+            result => result?,
+        };
+        let mut entries = Vec::new();
+        for (record, (header, _)) in records.iter().zip(page) {
+            let entry = Entry::decode_record(record).map_err(io::Error::other)?;
+            if entry.header != header {
+                break;
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    /// Appends `entries`, and calls `callback` once they are durable.
+    pub async fn append(&self, entries: Vec<Entry>, callback: Callback) -> io::Result<()> {
+        let durable_end_index = get_next_index(self.get_durable_log_id());
+        if self.lock_view().count_bytes_from(durable_end_index) > MAX_UNSYNCED_BYTES {
+            self.flush().await?;
+        }
+        let mut view = self.lock_view();
+        entries.iter().for_each(|entry| view.append(entry.clone()));
+        view.evict(durable_end_index, self.cache_bytes);
+        let operation =
+            if entries.is_empty() { Operation::Flush } else { Operation::Append(entries) };
+        self.enqueue(operation, callback)
+    }
+
+    pub async fn append_durably(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.append(entries, Box::new(|| {})).await?;
+        self.flush().await
+    }
+
+    pub async fn truncate_after(&self, log_id: Option<LogId>) -> io::Result<()> {
+        if get_next_index(log_id) >= self.lock_view().get_range().end {
+            return Ok(());
+        }
+        self.lock_view().truncate(get_next_index(log_id));
+        self.execute(Operation::TruncateAfter(log_id)).await
+    }
+
+    /// Removes the entries through `log_id`, which a durable snapshot covers, without waiting.
+    pub fn purge(&self, log_id: LogId) -> io::Result<()> {
+        let mut view = self.lock_view();
+        if log_id.index < view.get_range().start {
+            return Ok(());
+        }
+        view.purge(log_id);
+        self.enqueue(Operation::Purge(log_id), Box::new(|| {}))
+    }
+
+    /// Makes the log consistent with a snapshot at `log_id`. Raft must be stopped.
+    ///
+    /// A crash between installing a snapshot and purging leaves a log that is shorter than the
+    /// snapshot or conflicts with it. No entry of such a log is needed.
+    pub async fn reconcile_with_snapshot(&self, log_id: LogId) -> io::Result<()> {
+        if !self.lock_view().contains(log_id) {
+            let purged = self.lock_view().get_purged();
+            let has_conflict = log_id.index < self.lock_view().get_range().end;
+            if has_conflict {
+                self.truncate_after(purged).await?;
+            }
+            self.purge(log_id)?;
+        }
+        self.raise_vote(log_id.ballot).await?;
+        self.flush().await
+    }
+
+    pub async fn save_vote(&self, vote: Ballot, is_committed: bool) -> io::Result<()> {
+        {
+            let mut state = self.state.lock();
+            (state.vote, state.is_vote_committed) = (vote, is_committed);
+        }
+        self.execute(Operation::SaveVote { vote, is_committed }).await
+    }
+
+    /// Makes the vote at least `floor`. Raft must be stopped.
+    pub async fn raise_vote(&self, floor: Ballot) -> io::Result<()> {
+        if floor > self.get_vote() { self.save_vote(floor, false).await } else { Ok(()) }
+    }
+
+    /// Records that the disk is current, and keeps the resume file from now on.
+    pub async fn mark_rejoined(&self) -> io::Result<()> {
+        self.execute(Operation::MarkRejoined).await?;
+        self.state.lock().has_lost_disk = false;
+        Ok(())
+    }
+
+    pub async fn flush(&self) -> io::Result<()> {
+        self.execute(Operation::Flush).await
+    }
+
+    async fn execute(&self, operation: Operation) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue(operation, Box::new(move || _ = sender.send(())))?;
+        receiver.await.map_err(|_| create_stopped_error())
+    }
+
+    fn enqueue(&self, operation: Operation, callback: Callback) -> io::Result<()> {
+        self.queue.send((operation, callback)).map_err(|_| create_stopped_error())
+    }
+}
+
+fn create_stopped_error() -> io::Error {
+    io::Error::other("the log writer has stopped")
+}
+
+/// Returns whether the disk covers the resume record. Otherwise it removes the record, because this
+/// process will make promises that the record does not show.
+fn check_resume_file(
+    environment: &Environment,
+    config: &ConsensusConfig,
+    disk: &Disk,
+    view: &LogView,
+) -> io::Result<bool> {
+    let Some(path) = &config.resume_file else { return Ok(false) };
+    let is_current = resume::read_record(&*environment.file_system, path).is_some_and(|record| {
+        !disk.metadata.has_lost_disk
+            && disk.metadata.vote >= record.vote
+            && record.last_log_id.is_some_and(|log_id| view.contains(log_id))
+    });
+    if !is_current {
+        resume::remove_record(&*environment.file_system, path)?;
+    }
+    Ok(is_current)
+}

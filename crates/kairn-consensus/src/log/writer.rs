@@ -1,0 +1,117 @@
+//! The one worker that changes the log's files, in order and with group commit.
+
+use std::{path::PathBuf, sync::Arc};
+
+use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_platform::FileSystem;
+use kairn_storage::StorageError;
+use tokio::sync::{mpsc, watch};
+
+use super::{
+    disk::Disk,
+    resume::{ResumeFile, ResumeRecord, remove_record},
+    view::get_next_index,
+};
+use crate::{entry::Entry, node::Lifecycle};
+
+const MAX_GROUP_SIZE: usize = 1024;
+
+pub(super) enum Operation {
+    Append(Vec<Entry>),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+    SaveVote {
+        vote: Ballot,
+        is_committed: bool,
+    },
+    MarkRejoined,
+    /// Changes nothing; its callback runs when all earlier operations are durable.
+    Flush,
+}
+
+/// Called once an operation is durable. It is dropped instead if the writer stops first.
+pub(super) type Callback = Box<dyn FnOnce() + Send>;
+
+pub(super) struct Writer {
+    pub disk: Disk,
+    pub file_system: Arc<dyn FileSystem>,
+    pub last_log_id: Option<LogId>,
+    pub durable_log_id: watch::Sender<Option<LogId>>,
+    pub resume_path: Option<PathBuf>,
+    pub resume_file: Option<ResumeFile>,
+}
+
+impl Writer {
+    pub async fn run(
+        mut self,
+        mut queue: mpsc::UnboundedReceiver<(Operation, Callback)>,
+        lifecycle: Lifecycle,
+    ) {
+        let mut group = Vec::new();
+        while let Some(1..) = lifecycle.run(queue.recv_many(&mut group, MAX_GROUP_SIZE)).await {
+            let (operations, callbacks): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            if let Err(error) = self.write_group(operations) {
+                return lifecycle.fail(error.into());
+            }
+            self.durable_log_id.send_replace(self.last_log_id);
+            callbacks.into_iter().for_each(|callback| callback());
+        }
+    }
+
+    fn write_group(&mut self, operations: Vec<Operation>) -> Result<(), StorageError> {
+        operations.into_iter().try_for_each(|operation| self.execute(operation))?;
+        self.disk.log.sync()?;
+        if let Some(resume_file) = &self.resume_file {
+            resume_file.write_record(self.build_resume_record())?;
+        }
+        Ok(())
+    }
+
+    fn execute(&mut self, operation: Operation) -> Result<(), StorageError> {
+        match operation {
+            Operation::Append(entries) => {
+                let records: Vec<_> = entries.iter().map(Entry::encode_record).collect();
+                self.disk.log.append(get_next_index(self.last_log_id), &records)?;
+                self.last_log_id = entries.last().map(|entry| entry.header.log_id);
+            }
+            Operation::TruncateAfter(log_id) => {
+                self.disk.log.truncate_suffix(get_next_index(log_id))?;
+                self.last_log_id = log_id;
+            }
+            Operation::Purge(log_id) => {
+                self.disk.purge(log_id)?;
+                if get_next_index(self.last_log_id) <= log_id.index + 1 {
+                    self.last_log_id = Some(log_id);
+                }
+            }
+            Operation::SaveVote { vote, is_committed } => {
+                self.disk.update_metadata(|metadata| {
+                    (metadata.vote, metadata.is_vote_committed) = (vote, is_committed);
+                })?;
+            }
+            Operation::MarkRejoined => self.mark_rejoined()?,
+            Operation::Flush => {}
+        }
+        Ok(())
+    }
+
+    fn mark_rejoined(&mut self) -> Result<(), StorageError> {
+        self.disk.log.sync()?;
+        if self.disk.metadata.has_lost_disk {
+            self.disk.update_metadata(|metadata| metadata.has_lost_disk = false)?;
+        }
+        let Some(path) = &self.resume_path else { return Ok(()) };
+        match ResumeFile::create(&*self.file_system, path, self.build_resume_record()) {
+            Ok(resume_file) => self.resume_file = Some(resume_file),
+            Err(error) => {
+                tracing::warn!(%error, "cannot write the resume file; a restart will need Rejoin");
+                remove_record(&*self.file_system, path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn build_resume_record(&self) -> ResumeRecord {
+        ResumeRecord { vote: self.disk.metadata.vote, last_log_id: self.last_log_id }
+    }
+}

@@ -1,0 +1,244 @@
+//! openraft's network traits: the calling side of the Raft messages.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{self, BoxFuture},
+    stream::{self, BoxStream},
+};
+use kairn_protocol::ReplicaId;
+use openraft::{
+    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+use tonic::{Response, Status, Streaming};
+
+use crate::{
+    SnapshotPoint,
+    raft_types::*,
+    status::MajorityContact,
+    transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
+    wire::{Envelope, decode_append_result, encode_append},
+};
+
+/// A repeated offer waits for an installation in progress, so this need not cover the slowest one.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+
+type RpcResult<T> = Result<T, RPCError<Types>>;
+
+/// Every failure is `Unreachable`, the only kind after which openraft always backs off.
+fn to_rpc_error<E: From<Unreachable<Types>>>(status: Status) -> E {
+    Unreachable::from_string(status.message()).into()
+}
+
+/// A separate function, because the compiler cannot prove the inlined future `Send`.
+fn start_append_call(
+    mut client: Client,
+    requests: impl Stream<Item = Envelope> + Send + 'static,
+) -> BoxFuture<'static, Result<Response<Streaming<Envelope>>, Status>> {
+    async move { client.append(requests).await }.boxed()
+}
+
+#[derive(Clone)]
+pub(crate) struct Network {
+    pub transport: Arc<Transport>,
+    pub majority_contact: Arc<MajorityContact>,
+}
+
+impl Network {
+    fn create_link(&self, target: u64, kind: ConnectionKind) -> Link {
+        Link { network: self.clone(), peer: ReplicaId(target), kind }
+    }
+
+    fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
+        encode_append(request, self.majority_contact.is_fresh())
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
+        self.create_link(target, ConnectionKind::Bulk)
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u64, _: &EmptyNode) -> Link {
+        self.create_link(target, ConnectionKind::Control)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Link {
+    network: Network,
+    peer: ReplicaId,
+    /// The connection for appends.
+    kind: ConnectionKind,
+}
+
+/// What the two directions of an append stream know of each other.
+#[derive(Default)]
+struct StreamState {
+    unanswered_count: AtomicUsize,
+    is_input_complete: AtomicBool,
+}
+
+impl Link {
+    async fn send_heartbeat(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> RpcResult<AppendResult<Types>> {
+        let envelope = self.network.encode_append(request);
+        let send_request = |mut client: Client| async move { client.heartbeat(envelope).await };
+        let response =
+            self.network.transport.call(self.peer, self.kind, CALL_TIMEOUT, send_request);
+        response.await.and_then(|envelope| decode_append_result(&envelope)).map_err(to_rpc_error)
+    }
+
+    async fn open_append_stream(
+        &self,
+        input: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    ) -> RpcResult<BoxStream<'_, RpcResult<AppendResult<Types>>>> {
+        let state = Arc::new(StreamState::default());
+        let seed = (input, self.clone(), state.clone());
+        let requests = stream::unfold(seed, |(mut input, link, state)| async move {
+            let Some(request) = input.next().await else {
+                state.is_input_complete.store(true, SeqCst);
+                return None;
+            };
+            link.network.transport.get_endpoint(link.peer).ok()?;
+            state.unanswered_count.fetch_add(1, SeqCst);
+            Some((link.network.encode_append(request), (input, link, state)))
+        });
+        let send_request = |client| start_append_call(client, requests.fuse());
+        let replies = self.network.transport.call(self.peer, self.kind, PAGE_TIMEOUT, send_request);
+        let seed = (replies.await.map_err(to_rpc_error::<RPCError<Types>>)?, state);
+        let results = stream::try_unfold(seed, move |(mut replies, state)| async move {
+            let result = self.receive_append_result(&mut replies, &state).await;
+            result
+                .map(|result| result.map(|result| (result, (replies, state))))
+                .map_err(to_rpc_error)
+        });
+        Ok(results.boxed())
+    }
+
+    async fn receive_append_result(
+        &self,
+        replies: &mut Streaming<Envelope>,
+        state: &StreamState,
+    ) -> Result<Option<AppendResult<Types>>, Status> {
+        let transport = &self.network.transport;
+        let reply = loop {
+            let was_waiting = state.unanswered_count.load(SeqCst) > 0;
+            match tokio::time::timeout(PAGE_TIMEOUT, replies.message()).await {
+                Ok(reply) => break reply?,
+                Err(_) if was_waiting => return Err(transport.handle_timeout(self.peer, self.kind)),
+                Err(_) => {}
+            }
+        };
+        transport.get_endpoint(self.peer)?;
+        let has_unanswered = state.unanswered_count.load(SeqCst) > 0;
+        match reply {
+            Some(envelope) if has_unanswered => {
+                state.unanswered_count.fetch_sub(1, SeqCst);
+                decode_append_result(&envelope).map(Some)
+            }
+            None if !has_unanswered && state.is_input_complete.load(SeqCst) => Ok(None),
+            // After an early end without an error, openraft would reconnect in a busy loop.
+            _ => Err(Status::aborted("the replies do not match the appends")),
+        }
+    }
+
+    async fn call_control<T: serde::de::DeserializeOwned>(
+        &self,
+        method: ControlMethod,
+        request: &impl serde::Serialize,
+    ) -> RpcResult<T> {
+        self.network.transport.call_control(self.peer, method, request).await.map_err(to_rpc_error)
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = SnapshotPoint;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<Types>> {
+        self.send_heartbeat(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let link = &*self;
+        match link.kind {
+            ConnectionKind::Bulk => link.open_append_stream(input).boxed(),
+            ConnectionKind::Control => {
+                future::ok(input.then(|request| link.send_heartbeat(request)).boxed()).boxed()
+            }
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.call_control(ControlMethod::Vote, &request).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        self.call_control(ControlMethod::PreVote, &request).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<Types>> {
+        self.call_control(ControlMethod::TransferLeader, &request).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: RaftSnapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let envelope = Envelope::from_header(&(get_ballot(&vote), snapshot.snapshot));
+        let send_request =
+            |mut client: Client| async move { client.install_snapshot(envelope).await };
+        let transport = &self.network.transport;
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            response = transport.call(self.peer, self.kind, SNAPSHOT_TIMEOUT, send_request) => {
+                let vote = response.and_then(|envelope| envelope.decode_header());
+                vote.map(SnapshotResponse::new).map_err(to_rpc_error)
+            }
+        }
+    }
+}

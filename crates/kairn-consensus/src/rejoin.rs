@@ -1,0 +1,284 @@
+//! The I/O around [`kairn_coordinator::rejoin`]: polls, the request to a leader, and the log copy.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
+
+use futures::{StreamExt, future, stream::FuturesUnordered};
+use kairn_coordinator::rejoin::{Blocker, Floors, LogId, PollOutcome, Report};
+use kairn_protocol::ReplicaId;
+use tokio::time::sleep;
+use tonic::Status;
+
+use crate::{
+    FatalError, Role,
+    entry::Entry,
+    log::get_next_index,
+    node::{Node, wait_for_raft_error},
+    raft_types::Raft,
+    transport::{Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT},
+    wire::{self, CopyContents, CopyPage, Envelope, PAGE_BYTES},
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const NOTHING_TO_WRITE: PollOutcome = PollOutcome { must_write_genesis: false, copy_source: None };
+
+/// Returns the running Raft once this replica may vote and campaign.
+pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
+    let mut outcome = acquire_floors(node).await;
+    loop {
+        let floors = node.rejoin.lock().get_floors().expect("floors were acquired");
+        node.log.raise_vote(floors.vote).await?;
+        if outcome.must_write_genesis && node.log.lock_view().get_last().is_none() {
+            let entry = Entry::from_genesis(node.config.genesis_voters.clone());
+            node.log.append_durably(vec![entry]).await?;
+        }
+        if let Some(source) = outcome.copy_source {
+            set_blocker(node, Some(format!("copying the log from replica {source}")));
+            if let Err(error) = copy_log(node, source).await? {
+                tracing::warn!(%source, %error, "cannot copy the log");
+            }
+        }
+        set_blocker(node, Some("catching up with the leader".to_owned()));
+        let raft = node.start_raft().await?;
+        tokio::select! {
+            biased;
+            result = wait_until_rejoined(node) => return result.map(|()| raft),
+            error = wait_for_raft_error(&raft) => return Err(error),
+            next_outcome = wait_until_write_is_needed(node) => outcome = next_outcome,
+        }
+        node.stop_raft().await;
+        node.log.flush().await?;
+    }
+}
+
+fn set_blocker(node: &Node, blocker: Option<String>) {
+    node.status.send_if_modified(|status| {
+        let is_changed = status.rejoin_blocker != blocker;
+        if is_changed {
+            tracing::info!(blocker, "rejoining");
+        }
+        status.rejoin_blocker = blocker;
+        is_changed
+    });
+}
+
+/// Tries both sources of floors at once, unless the resume file has given them.
+async fn acquire_floors(node: &Node) -> PollOutcome {
+    if node.rejoin.lock().get_floors().is_some() {
+        return NOTHING_TO_WRITE;
+    }
+    let poller = Poller::new(node);
+    tokio::select! {
+        biased;
+        floors = poller.request_leader_floors() => {
+            node.rejoin.lock().handle_floors(floors);
+            NOTHING_TO_WRITE
+        }
+        outcome = poller.poll_until_floors() => outcome,
+    }
+}
+
+/// Keeps polling, and returns when no leader will bring the log to its floor.
+async fn wait_until_write_is_needed(node: &Node) -> PollOutcome {
+    let poller = Poller::new(node);
+    loop {
+        sleep(RETRY_INTERVAL * 2).await;
+        let outcome = poller.poll_until_floors().await;
+        if outcome != NOTHING_TO_WRITE {
+            return outcome;
+        }
+    }
+}
+
+async fn wait_until_rejoined(node: &Node) -> Result<(), FatalError> {
+    let mut durable_log_id = node.log.watch_durable_log_id();
+    loop {
+        let log_id = *durable_log_id.borrow_and_update();
+        if node.rejoin.lock().reaches_log_floor(log_id) {
+            // The record must exist before the first vote that it has to show.
+            node.log.mark_rejoined().await?;
+            node.rejoin.lock().handle_flush(log_id);
+            return Ok(());
+        }
+        // A poll can also lower the floor.
+        if let Ok(result) = tokio::time::timeout(RETRY_INTERVAL, durable_log_id.changed()).await {
+            result.map_err(io::Error::other)?;
+        }
+    }
+}
+
+pub(crate) fn build_report(node: &Node) -> Report {
+    let snapshot = node.delivery.get_published();
+    let (last_log_id, membership) = {
+        let view = node.log.lock_view();
+        (view.get_last(), view.get_last_membership().cloned())
+    };
+    let membership = membership.or(snapshot.map(|snapshot| snapshot.point.membership));
+    let status = node.status.borrow();
+    Report {
+        incarnation: node.incarnation,
+        vote: node.log.get_vote(),
+        last_log_id,
+        voter_sets: membership.map(|membership| membership.voter_sets.clone()).unwrap_or_default(),
+        has_lost_disk: node.log.has_lost_disk(),
+        is_active_leader: status.role == Role::Leader && status.has_majority,
+    }
+}
+
+/// Calls every replica that the configuration, the own log or any report names. gRPC binds each
+/// response to its request, so an answer is always fresh and needs no nonce.
+struct Poller<'a> {
+    node: &'a Node,
+    known_replicas: parking_lot::Mutex<BTreeSet<ReplicaId>>,
+}
+
+impl<'a> Poller<'a> {
+    fn new(node: &'a Node) -> Self {
+        let mut known_replicas = &node.config.genesis_voters | &node.config.seed_replicas;
+        known_replicas.extend(build_report(node).voter_sets.into_iter().flatten());
+        Self { node, known_replicas: known_replicas.into() }
+    }
+
+    fn list_peers(&self) -> Vec<ReplicaId> {
+        let own_id = self.node.config.replica_id;
+        self.known_replicas.lock().iter().copied().filter(|&id| id != own_id).collect()
+    }
+
+    async fn request_leader_floors(&self) -> Floors {
+        let request_floors = |peer, delay| async move {
+            sleep(delay).await;
+            (peer, self.node.transport.call_control(peer, ControlMethod::GetFloors, &()).await)
+        };
+        // Each peer is retried on its own, so that a silent one does not delay the others.
+        let mut requests = FuturesUnordered::new();
+        let mut requested_peers = BTreeSet::new();
+        loop {
+            let new_peers = self.list_peers().into_iter().filter(|&id| requested_peers.insert(id));
+            requests.extend(new_peers.map(|peer| request_floors(peer, Duration::ZERO)));
+            match requests.next().await {
+                Some((_, Ok(floors))) => return floors,
+                Some((peer, Err(_))) => requests.push(request_floors(peer, RETRY_INTERVAL)),
+                None => sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn poll_until_floors(&self) -> PollOutcome {
+        let mut was_unconfirmed = false;
+        loop {
+            let reports = self.poll_peers().await;
+            let own_report = build_report(self.node);
+            let result = self.node.rejoin.lock().handle_poll(&own_report, &reports);
+            match result {
+                Ok(outcome) => return outcome,
+                Err(Blocker::Unconfirmed) if !was_unconfirmed => was_unconfirmed = true,
+                Err(blocker) => {
+                    was_unconfirmed = false;
+                    if self.node.rejoin.lock().get_floors().is_none() {
+                        set_blocker(self.node, Some(blocker.to_string()));
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn poll_peers(&self) -> BTreeMap<ReplicaId, Report> {
+        let polls = self.list_peers().into_iter().map(|peer| async move {
+            let report = self.node.transport.call_control(peer, ControlMethod::Poll, &()).await;
+            let report: Report = report.ok()?;
+            self.known_replicas.lock().extend(report.voter_sets.iter().flatten());
+            Some((peer, report))
+        });
+        future::join_all(polls).await.into_iter().flatten().collect()
+    }
+}
+
+/// Copies from `source` until the log reaches its floor. Raft must be stopped. The inner error is
+/// the source's failure, after which the log is still valid.
+async fn copy_log(node: &Node, source: ReplicaId) -> Result<Result<(), Status>, FatalError> {
+    loop {
+        let own_report = build_report(node);
+        if node.rejoin.lock().reaches_log_floor(own_report.last_log_id) {
+            return Ok(Ok(()));
+        }
+        match fetch_copy_step(node, source, &own_report).await {
+            Ok(CopyStep::Append { previous, entries }) => {
+                node.log.truncate_after(previous).await?;
+                node.log.append_durably(entries).await?;
+            }
+            Ok(CopyStep::SkipTo(log_id)) => node.log.reconcile_with_snapshot(log_id).await?,
+            Err(status) => return Ok(Err(status)),
+        }
+    }
+}
+
+enum CopyStep {
+    Append {
+        previous: Option<LogId>,
+        entries: Vec<Entry>,
+    },
+    /// The owner has installed a snapshot at this entry.
+    SkipTo(LogId),
+}
+
+async fn fetch_copy_step(
+    node: &Node,
+    source: ReplicaId,
+    own_report: &Report,
+) -> Result<CopyStep, Status> {
+    let request = Envelope::from_header(&node.log.lock_view().list_ballot_ends());
+    let send_request = |mut client: Client| async move { client.copy_log(request).await };
+    let reply =
+        node.transport.call(source, ConnectionKind::Bulk, PAGE_TIMEOUT, send_request).await?;
+    let CopyPage { source_log_id, contents } = reply.decode_header()?;
+    let create_error = || Status::aborted(format!("cannot copy from a log at {source_log_id:?}"));
+    if !source_log_id.is_some_and(|log_id| node.rejoin.lock().may_copy(own_report, log_id)) {
+        return Err(create_error());
+    }
+    match contents {
+        CopyContents::Entries { previous, entries } => {
+            let entries = wire::join_entries(previous, own_report.vote, entries, reply.payloads)?;
+            let delivered = node.delivery.get_delivered().await.map(|point| point.log_id);
+            let is_shared = previous.is_none_or(|log_id| node.log.lock_view().contains(log_id));
+            let is_valid = is_shared && previous >= delivered && !entries.is_empty();
+            is_valid.then_some(CopyStep::Append { previous, entries }).ok_or_else(create_error)
+        }
+        CopyContents::Snapshot(snapshot) => {
+            let log_id = snapshot.point.log_id;
+            if node.log.lock_view().contains(log_id) {
+                return Err(create_error());
+            }
+            let result = node.install_snapshot(snapshot, source).await;
+            result
+                .map(|()| CopyStep::SkipTo(log_id))
+                .map_err(|error| Status::aborted(error.to_string()))
+        }
+    }
+}
+
+/// Returns the next [`CopyPage`] for a log whose ballots end at `ballot_ends`.
+pub(crate) async fn read_copy_page(node: &Node, ballot_ends: &[LogId]) -> io::Result<Envelope> {
+    let (source_log_id, previous, range) = {
+        let view = node.log.lock_view();
+        (view.get_last(), view.find_common_log_id(ballot_ends), view.get_range())
+    };
+    let start_index = get_next_index(previous);
+    let (contents, payloads) = match node.delivery.get_published() {
+        Some(snapshot) if start_index < range.start => {
+            (CopyContents::Snapshot(snapshot), Vec::new())
+        }
+        _ => {
+            let entries = node.log.read_page(start_index..range.end, PAGE_BYTES).await?;
+            if !source_log_id.is_some_and(|log_id| node.log.lock_view().contains(log_id)) {
+                return Err(io::Error::other("the log was truncated during the read"));
+            }
+            let (entries, payloads) = wire::split_entries(entries);
+            (CopyContents::Entries { previous, entries }, payloads)
+        }
+    };
+    Ok(Envelope::from_parts(&CopyPage { source_log_id, contents }, payloads))
+}

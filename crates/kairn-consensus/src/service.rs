@@ -1,0 +1,216 @@
+//! The answering side of the messages between replicas. It holds Rejoin's gates: nothing reaches
+//! Raft before the vote floor is durable, and no vote or transfer before the log floor is reached.
+
+use std::{
+    fmt::Display,
+    sync::{Arc, Weak},
+};
+
+use futures::{StreamExt, future, stream::BoxStream};
+use kairn_api::Caller;
+use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
+use kairn_protocol::{PublicKey, ReplicaId};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use serde::Serialize;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::{
+    SnapshotPoint,
+    failover::StreamWatch,
+    node::Node,
+    raft_types::*,
+    reads::ReadScope,
+    rejoin,
+    wire::{self, Envelope, proto::raft_server},
+};
+
+type Reply = Result<Response<Envelope>, Status>;
+
+pub(crate) struct Service(pub Weak<Node>);
+
+/// An authorised call.
+struct Call<T> {
+    node: Arc<Node>,
+    key: PublicKey,
+    caller: ReplicaId,
+    message: T,
+}
+
+fn to_refusal(cause: impl Display) -> Status {
+    Status::failed_precondition(cause.to_string())
+}
+
+impl Service {
+    fn get_node(&self) -> Result<Arc<Node>, Status> {
+        let node = self.0.upgrade().filter(|node| !node.lifecycle.is_stopped());
+        node.ok_or_else(|| Status::aborted("consensus has stopped"))
+    }
+
+    fn authorize<T>(&self, request: Request<T>) -> Result<Call<T>, Status> {
+        let node = self.get_node()?;
+        let Caller(key) = Caller::from_request(&request)?;
+        let caller = node.transport.authorize_caller(&key)?;
+        Ok(Call { node, key, caller, message: request.into_inner() })
+    }
+}
+
+impl Call<Envelope> {
+    fn get_raft(&self) -> Result<Raft, Status> {
+        self.node.get_raft().map_err(to_refusal)
+    }
+
+    /// Returns the vote request if Rejoin lets Raft see it.
+    fn decode_vote_request(&self) -> Result<VoteRequest<Types>, Status> {
+        let request: VoteRequest<Types> = self.message.decode_header()?;
+        let ballot = get_ballot(&request.vote);
+        wire::check_ballot_owner(ballot, self.caller)?;
+        if !self.node.rejoin.lock().may_grant_vote(ballot) {
+            return Err(to_refusal(format!("Rejoin forbids a vote for {ballot:?}")));
+        }
+        Ok(request)
+    }
+
+    fn reply(&self, envelope: Envelope) -> Reply {
+        self.node.transport.authorize_caller(&self.key)?;
+        Ok(Response::new(envelope))
+    }
+
+    fn reply_with(&self, result: Result<impl Serialize, impl Display>) -> Reply {
+        self.reply(Envelope::from_header(&result.map_err(to_refusal)?))
+    }
+}
+
+fn accept_append(
+    node: &Node,
+    key: &PublicKey,
+    envelope: Envelope,
+) -> Result<AppendEntriesRequest<Types>, Status> {
+    let caller = node.transport.authorize_caller(key)?;
+    let (request, has_majority) = wire::decode_append(envelope, caller)?;
+    if has_majority {
+        node.majority_contact.record(tokio::time::Instant::now());
+    }
+    Ok(request)
+}
+
+#[tonic::async_trait]
+impl raft_server::Raft for Service {
+    type AppendStream = BoxStream<'static, Result<Envelope, Status>>;
+
+    async fn append(
+        &self,
+        request: Request<Streaming<Envelope>>,
+    ) -> Result<Response<Self::AppendStream>, Status> {
+        let Call { node, key, caller, message: envelopes } = self.authorize(request)?;
+        let raft = node.get_raft().map_err(to_refusal)?;
+        let service = Self(self.0.clone());
+        // The stream ends at the first invalid message, which the caller sees as a missing reply.
+        let requests = envelopes.scan((), move |(), envelope| {
+            let request = envelope.and_then(|envelope| {
+                let node = service.get_node()?;
+                accept_append(&node, &key, envelope)
+            });
+            future::ready(request.inspect_err(|error| tracing::debug!(%caller, %error)).ok())
+        });
+        let transport = node.transport.clone();
+        let stream_watch = StreamWatch::new(&node, caller);
+        let replies = raft.stream_append(requests).map(move |result| {
+            let _ = &stream_watch;
+            transport.authorize_caller(&key)?;
+            result.map(wire::encode_append_result).map_err(to_refusal)
+        });
+        Ok(Response::new(replies.take_until(node.lifecycle.wait_until_stopped()).boxed()))
+    }
+
+    async fn heartbeat(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        let raft = call.get_raft()?;
+        let request = accept_append(&call.node, &call.key, call.message.clone())?;
+        let result = raft.append_entries(request).await.map_err(to_refusal)?;
+        call.reply(wire::encode_append_result(result))
+    }
+
+    async fn vote(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        call.reply_with(call.get_raft()?.vote(call.decode_vote_request()?).await)
+    }
+
+    async fn pre_vote(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        call.reply_with(call.get_raft()?.pre_vote(call.decode_vote_request()?).await)
+    }
+
+    async fn transfer_leader(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        let request: TransferLeaderRequest<Types> = call.message.decode_header()?;
+        wire::check_ballot_owner(get_ballot(request.from_leader()), call.caller)?;
+        let raft = call.node.get_rejoined_raft().map_err(to_refusal)?;
+        call.reply_with(raft.handle_transfer_leader(request).await)
+    }
+
+    async fn install_snapshot(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        let (ballot, snapshot): (Ballot, SnapshotPoint) = call.message.decode_header()?;
+        let log_id = snapshot.point.log_id;
+        wire::check_ballot_owner(ballot, call.caller)?;
+        wire::join_entries(Some(log_id), ballot, Vec::new(), Vec::new())?;
+        let raft = call.get_raft()?;
+        let vote = to_raft_vote(ballot, true);
+        if let Some(higher_vote) = prepare_installation(&call.node, &raft, vote, log_id).await? {
+            return call.reply(Envelope::from_header(&higher_vote));
+        }
+        call.node.install_snapshot(snapshot.clone(), call.caller).await.map_err(to_refusal)?;
+        let response = raft.install_full_snapshot(vote, to_raft_snapshot(snapshot)).await;
+        let response = response.map_err(to_refusal)?;
+        // The reply acknowledges the snapshot's entries, so the resume file must show them first.
+        raft.with_raft_state(|_| ()).await.map_err(to_refusal)?;
+        call.reply_with(call.node.log.flush().await.map(|()| response.vote))
+    }
+
+    async fn get_read_index(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        call.reply_with(call.node.get_read_index(ReadScope::LeaderOnly).await)
+    }
+
+    async fn poll(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        call.reply(Envelope::from_header(&rejoin::build_report(&call.node)))
+    }
+
+    async fn get_floors(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        let result = call.get_raft()?.write_blank().await;
+        let log_id = result.map(|response| from_raft_log_id(response.log_id));
+        call.reply_with(log_id.map(|log| Floors { vote: log.ballot, log }))
+    }
+
+    async fn copy_log(&self, request: Request<Envelope>) -> Reply {
+        let call = self.authorize(request)?;
+        let ballot_ends: Vec<LogId> = call.message.decode_header()?;
+        call.reply(rejoin::read_copy_page(&call.node, &ballot_ends).await.map_err(to_refusal)?)
+    }
+}
+
+/// Makes the leader's `vote` durable before a snapshot at `log_id` is installed, or returns the
+/// higher vote that refuses it.
+///
+/// It also removes entries that are before the snapshot but have a higher ballot. They cannot be
+/// committed, and openraft 0.10.2 violates its log order when it installs over them.
+async fn prepare_installation(
+    node: &Node,
+    raft: &Raft,
+    vote: Vote,
+    log_id: LogId,
+) -> Result<Option<Vote>, Status> {
+    let index = node.log.lock_view().find_first_index_above(log_id.ballot);
+    // An append whose previous entry conflicts makes Raft truncate from that index.
+    let conflict =
+        index.filter(|&index| index <= log_id.index).map(|index| LogId { index, ..log_id });
+    let prev_log_id = conflict.map(to_raft_log_id);
+    let request =
+        AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+    match raft.append_entries(request).await.map_err(to_refusal)? {
+        Err(openraft::raft::AppendError::HigherVote(higher_vote)) => Ok(Some(higher_vote)),
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,137 @@
+//! Connections to the other replicas.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kairn_api::{Channel, Connector};
+use kairn_protocol::{PublicKey, ReplicaId};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tonic::{Response, Status};
+
+use crate::wire::{Envelope, MAX_MESSAGE_BYTES, proto::raft_client::RaftClient};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerEndpoint {
+    /// `host:port`.
+    pub address: String,
+    pub key: PublicKey,
+}
+
+/// The directory of replicas. It is consulted for every message, in both directions, so a removal
+/// also cuts open streams.
+pub trait Peers: Send + Sync + 'static {
+    /// Returns `None` if the replica is unknown, removed or blocked.
+    fn get_endpoint(&self, id: ReplicaId) -> Option<PeerEndpoint>;
+    /// Returns `None` unless `key` belongs to a replica that may call this one.
+    fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId>;
+}
+
+/// Each peer has one connection per kind, so that votes and heartbeats never wait behind entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ConnectionKind {
+    Control,
+    Bulk,
+}
+
+pub(crate) type Client = RaftClient<Channel>;
+
+/// The timeout of a call that involves at most a commit.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout of a reply to a page of entries.
+pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Transport {
+    connector: Arc<dyn Connector>,
+    peers: Arc<dyn Peers>,
+    lost_replicas: BTreeSet<ReplicaId>,
+    clients: Mutex<BTreeMap<(ReplicaId, ConnectionKind), (PeerEndpoint, Client)>>,
+}
+
+impl Transport {
+    pub fn new(
+        connector: Arc<dyn Connector>,
+        peers: Arc<dyn Peers>,
+        lost_replicas: BTreeSet<ReplicaId>,
+    ) -> Self {
+        Self { connector, peers, lost_replicas, clients: Mutex::default() }
+    }
+
+    pub fn authorize_caller(&self, key: &PublicKey) -> Result<ReplicaId, Status> {
+        let caller = self.peers.authorize_caller(key).filter(|id| !self.lost_replicas.contains(id));
+        caller.ok_or_else(|| Status::permission_denied(format!("key {key} is not a replica's")))
+    }
+
+    pub fn get_endpoint(&self, peer: ReplicaId) -> Result<PeerEndpoint, Status> {
+        let endpoint =
+            self.peers.get_endpoint(peer).filter(|_| !self.lost_replicas.contains(&peer));
+        endpoint.ok_or_else(|| Status::not_found(format!("replica {peer} has no endpoint")))
+    }
+
+    pub fn get_client(&self, peer: ReplicaId, kind: ConnectionKind) -> Result<Client, Status> {
+        let endpoint = self.get_endpoint(peer)?;
+        let mut clients = self.clients.lock();
+        if let Some((_, client)) = clients.get(&(peer, kind)).filter(|(old, _)| *old == endpoint) {
+            return Ok(client.clone());
+        }
+        let channel = self.connector.create_channel(&endpoint.address, endpoint.key);
+        let client = RaftClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        clients.insert((peer, kind), (endpoint, client.clone()));
+        Ok(client)
+    }
+
+    /// Returns the error for a timeout, and makes the next call use a new connection: after a
+    /// partition, TCP can take far longer to retransmit on the old one.
+    pub fn handle_timeout(&self, peer: ReplicaId, kind: ConnectionKind) -> Status {
+        self.clients.lock().remove(&(peer, kind));
+        Status::deadline_exceeded(format!("replica {peer} did not answer in time"))
+    }
+
+    /// Makes one call, which `send_request` starts, and returns its response.
+    pub async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        peer: ReplicaId,
+        kind: ConnectionKind,
+        timeout: Duration,
+        send_request: impl FnOnce(Client) -> F,
+    ) -> Result<T, Status> {
+        let response = tokio::time::timeout(timeout, send_request(self.get_client(peer, kind)?));
+        let response = response.await.map_err(|_| self.handle_timeout(peer, kind))??;
+        self.get_endpoint(peer)?;
+        Ok(response.into_inner())
+    }
+
+    /// Makes one call on the control connection, with a value as request and as response.
+    pub async fn call_control<T: DeserializeOwned>(
+        &self,
+        peer: ReplicaId,
+        method: ControlMethod,
+        request: &impl Serialize,
+    ) -> Result<T, Status> {
+        let envelope = Envelope::from_header(request);
+        let send_request = |mut client: Client| async move {
+            match method {
+                ControlMethod::Vote => client.vote(envelope).await,
+                ControlMethod::PreVote => client.pre_vote(envelope).await,
+                ControlMethod::TransferLeader => client.transfer_leader(envelope).await,
+                ControlMethod::GetReadIndex => client.get_read_index(envelope).await,
+                ControlMethod::Poll => client.poll(envelope).await,
+                ControlMethod::GetFloors => client.get_floors(envelope).await,
+            }
+        };
+        self.call(peer, ConnectionKind::Control, CALL_TIMEOUT, send_request).await?.decode_header()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ControlMethod {
+    Vote,
+    PreVote,
+    TransferLeader,
+    GetReadIndex,
+    Poll,
+    GetFloors,
+}
