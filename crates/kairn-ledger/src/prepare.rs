@@ -1,6 +1,8 @@
 //! The stateless work on a log entry, which can run on any thread ahead of `Admission`.
 
-use hashbrown::HashMap;
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
     BatchId, Command, Digest, Entry, PublicKey, Rejection, SettleEntry, SignedCommand, TradeDate,
     TradeGroup, TradeId, TradeKey, TradeTerms,
@@ -190,18 +192,32 @@ fn decode_group(group: &TradeGroup, table: &mut LookupTable) -> Result<PreparedG
 /// without a hash table of its own.
 struct LookupTable {
     lookups: Vec<(TradeDate, TradeKey)>,
-    indexes: HashMap<(TradeDate, TradeKey), u32>,
+    /// Indexes into `lookups`: four bytes each, so that the table stays in the cache.
+    indexes: HashTable<u32>,
+    hasher: DefaultHashBuilder,
 }
 
 impl LookupTable {
     fn with_capacity(capacity: usize) -> Self {
-        Self { lookups: Vec::with_capacity(capacity), indexes: HashMap::with_capacity(capacity) }
+        Self {
+            lookups: Vec::with_capacity(capacity),
+            indexes: HashTable::with_capacity(capacity),
+            hasher: DefaultHashBuilder::default(),
+        }
     }
 
     fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
-        *self.indexes.entry((trade_date, key)).or_insert_with(|| {
-            self.lookups.push((trade_date, key));
-            self.lookups.len() as u32 - 1
-        })
+        let Self { lookups, indexes, hasher } = self;
+        let lookup = (trade_date, key);
+        let entry = indexes.entry(
+            hasher.hash_one(lookup),
+            |index| lookups[*index as usize] == lookup,
+            |index| hasher.hash_one(lookups[*index as usize]),
+        );
+        let entry = entry.or_insert_with(|| {
+            lookups.push(lookup);
+            lookups.len() as u32 - 1
+        });
+        *entry.get()
     }
 }

@@ -22,8 +22,8 @@ impl<T> Default for SequenceWindow<T> {
 
 impl<T> SequenceWindow<T> {
     pub fn get(&self, sequence: u64) -> Option<&T> {
-        let index = self.entries.binary_search_by_key(&sequence, |entry| entry.0).ok()?;
-        Some(&self.entries[index].1)
+        let (found_sequence, value) = self.entries.get(self.find_index(sequence))?;
+        (*found_sequence == sequence).then_some(value)
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -37,13 +37,21 @@ impl<T> SequenceWindow<T> {
 
     /// Stores `value` under a `sequence` that has none yet.
     pub fn insert(&mut self, sequence: u64, value: T) {
-        let index = self.entries.partition_point(|entry| entry.0 < sequence);
-        self.entries.insert(index, (sequence, value));
+        self.entries.insert(self.find_index(sequence), (sequence, value));
         if self.entries.len() > SEQUENCE_WINDOW
             && let Some((evicted_sequence, _)) = self.entries.pop_front()
         {
             self.floor = evicted_sequence;
         }
+    }
+
+    /// Returns the index of the first entry at or above `sequence`.
+    fn find_index(&self, sequence: u64) -> usize {
+        // Most sequences are new. A binary search would cost each of them eight cache misses.
+        if sequence > self.get_highest_sequence() {
+            return self.entries.len();
+        }
+        self.entries.partition_point(|entry| entry.0 < sequence)
     }
 
     fn get_highest_sequence(&self) -> u64 {

@@ -150,8 +150,9 @@ impl TradeId {
     /// Returns the key under which the trade is de-duplicated within its trade date.
     #[inline]
     pub fn compute_key(&self) -> TradeKey {
-        let digest = blake3::hash(self.as_bytes());
-        TradeKey(u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes")))
+        // A trade id fits one block, which SHA instructions compress faster than BLAKE3 can.
+        let digest = <sha2::Sha256 as sha2::Digest>::digest(self.as_bytes());
+        TradeKey(u128::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
     }
 }
 
@@ -190,7 +191,7 @@ impl<'de> Deserialize<'de> for TradeId {
     }
 }
 
-/// 128 bits of the BLAKE3 digest of a trade id.
+/// 128 bits of the SHA-256 digest of a trade id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TradeKey(pub u128);
 

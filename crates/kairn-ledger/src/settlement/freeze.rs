@@ -93,6 +93,8 @@ impl Settlement {
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let mut list = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         list.prepend(self.backlog.begin_retry(max_retry_trades));
+        // The next batch is likely to be as large, and growth would copy it several times.
+        self.collecting = Arc::new(TradeList::with_capacity(list.trades.len() * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
         let frozen = Frozen::new(batch_id, close_time_ms, list, member_count, parallelism);

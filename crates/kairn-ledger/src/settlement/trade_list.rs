@@ -10,6 +10,10 @@ pub(super) struct TradeList {
 }
 
 impl TradeList {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { trades: Vec::with_capacity(capacity), submitters: Vec::with_capacity(capacity) }
+    }
+
     #[inline]
     pub fn push(&mut self, trade: Trade, submitter: MemberId) {
         self.trades.push(trade);
