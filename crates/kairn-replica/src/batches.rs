@@ -1,0 +1,36 @@
+//! What this process computed for its most recent batches.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{BatchId, BatchTimings, BatchView, Digest};
+use parking_lot::Mutex;
+
+const RETAINED_BATCH_COUNT: usize = 512;
+
+/// Older batches are read from history, without their timings.
+#[derive(Default)]
+pub(crate) struct RecentBatches(Mutex<BTreeMap<BatchId, BatchView>>);
+
+impl RecentBatches {
+    pub fn insert_frozen(&self, batch_id: BatchId, positions_digest: Digest, freeze_us: u64) {
+        let timings = Some(BatchTimings { freeze_us, ..BatchTimings::default() });
+        let view = BatchView { batch_id, positions_digest, settlement_digest: None, certificate: None, report: None, timings };
+        let mut batches = self.0.lock();
+        batches.insert(batch_id, view);
+        if batches.len() > RETAINED_BATCH_COUNT {
+            batches.pop_first();
+        }
+    }
+
+    pub fn update(&self, batch_id: BatchId, change: impl FnOnce(&mut BatchView)) {
+        self.0.lock().get_mut(&batch_id).map(change);
+    }
+
+    pub fn get(&self, batch_id: BatchId) -> Option<BatchView> {
+        self.0.lock().get(&batch_id).cloned()
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}

@@ -1,0 +1,124 @@
+//! `replica.toml`.
+
+use std::path::{Path, PathBuf};
+
+use kairn_api::{ConfigError, Validate, load_toml, resolve_path, validate_address};
+use kairn_consensus::ConsensusTuning;
+use serde::{Deserialize, Serialize};
+
+/// One replica's configuration. Relative paths in the file are relative to the file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaConfig {
+    pub id: u64,
+    pub network_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub listen_address: String,
+    /// Where history older than `tuning.local_history_batches` moves. Without it, none is moved.
+    pub archive_directory: Option<PathBuf>,
+    pub console_address: Option<String>,
+    #[serde(default)]
+    pub tuning: Tuning,
+    #[serde(default)]
+    pub consensus: ConsensusTuning,
+    pub fault_injection: Option<FaultInjection>,
+}
+
+/// Local settings. They affect speed and resource use, never a result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The least time between two messages with commands from a follower to the leader.
+    pub forward_interval_ms: u64,
+    /// The least time between two log entries with commands, unless an entry is full.
+    pub proposal_interval_ms: u64,
+    /// One member's quota of command bytes per second, for each core of the replica.
+    pub member_bytes_per_second_per_core: u64,
+    /// A snapshot is due after this many log bytes, or the last snapshot's size if that is larger.
+    pub snapshot_interval_bytes: u64,
+    /// A snapshot is also due after this many batches.
+    pub snapshot_interval_batches: u64,
+    /// Below this much free disk space, new trades are refused.
+    pub min_free_disk_bytes: u64,
+    /// The number of recent batches whose history stays out of the archive.
+    pub local_history_batches: u64,
+    /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
+    pub index_run_bits: u32,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            forward_interval_ms: 2,
+            proposal_interval_ms: 4,
+            member_bytes_per_second_per_core: 4 << 20,
+            snapshot_interval_bytes: 64 << 20,
+            snapshot_interval_batches: 60,
+            min_free_disk_bytes: 1 << 30,
+            local_history_batches: 8_640,
+            index_run_bits: 20,
+        }
+    }
+}
+
+/// For rehearsals only: the replica obeys the [`crate::Faults`] in `control_file`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultInjection {
+    pub control_file: PathBuf,
+}
+
+impl ReplicaConfig {
+    pub fn new(
+        id: u64,
+        network_file: impl Into<PathBuf>,
+        key_file: impl Into<PathBuf>,
+        data_directory: impl Into<PathBuf>,
+        listen_address: impl Into<String>,
+    ) -> Self {
+        Self {
+            id,
+            network_file: network_file.into(),
+            key_file: key_file.into(),
+            data_directory: data_directory.into(),
+            listen_address: listen_address.into(),
+            archive_directory: None,
+            console_address: None,
+            tuning: Tuning::default(),
+            consensus: ConsensusTuning::default(),
+            fault_injection: None,
+        }
+    }
+
+    pub fn load(config_file: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(config_file)?;
+        let paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory]
+            .into_iter()
+            .chain(&mut config.archive_directory)
+            .chain(config.fault_injection.as_mut().map(|faults| &mut faults.control_file));
+        for path in paths {
+            *path = resolve_path(config_file, path);
+        }
+        Ok(config)
+    }
+}
+
+impl Validate for ReplicaConfig {
+    fn validate(&self) -> Result<(), String> {
+        validate_address(&self.listen_address)?;
+        self.console_address.as_deref().map_or(Ok(()), validate_address)?;
+        let tuning = &self.tuning;
+        let ranges = [
+            ("id", self.id, 1..=u64::MAX),
+            ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
+            ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
+            ("tuning.member_bytes_per_second_per_core", tuning.member_bytes_per_second_per_core, 1 << 10..=1 << 40),
+            ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
+        ];
+        match ranges.iter().find(|(_, value, range)| !range.contains(value)) {
+            Some((name, value, range)) => Err(format!("{name} is {value}, expected {} to {}", range.start(), range.end())),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Why a replica stops.
+
+use std::io;
+
+use kairn_consensus::FatalError;
+use kairn_storage::StorageError;
+
+/// A local failure. It never becomes the result of a command: the replica stops instead.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("invalid configuration: {0}")]
+    Config(String),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Consensus(#[from] FatalError),
+    #[error("this replica's state differs from the majority's: {0}")]
+    Diverged(String),
+    #[error("stopped by the fault injection control file")]
+    InjectedCrash,
+}
+
+impl ReplicaError {
+    /// Returns whether starting again repairs the failure.
+    ///
+    /// A start loads the last snapshot, which a majority certified, and recomputes the rest from the
+    /// log. If the snapshot is corrupt, it is fetched from another replica.
+    pub fn is_repaired_by_restart(&self) -> bool {
+        matches!(self, Self::Diverged(_) | Self::Storage(StorageError::Corrupt { .. }))
+    }
+}

@@ -1,0 +1,89 @@
+//! Sends waiting commands to the current leader.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_consensus::Peers;
+use kairn_protocol::{ReplicaId, SignedCommand, encode};
+use tokio::{sync::mpsc, time::sleep};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::get_cost_bytes;
+use crate::{ReplicaError, node::Node, peer::proto::Encoded};
+
+/// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows
+/// or this replica skips its entry by installing a snapshot.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub(crate) async fn forward_commands(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut status = node.consensus.watch_status();
+    loop {
+        let (term, leader) = {
+            let status = status.borrow_and_update();
+            (status.term, status.leader)
+        };
+        node.intake.resend_commands(Duration::ZERO);
+        let forward = async {
+            match leader {
+                Some(leader) if leader == node.id => loop {
+                    node.proposals.push_commands(node.intake.take_unsent().await);
+                },
+                Some(leader) => stream_to_leader(&node, leader).await,
+                None => {}
+            }
+            sleep(RECONNECT_INTERVAL).await;
+        };
+        tokio::select! {
+            biased;
+            result = status.wait_for(|status| (status.term, status.leader) != (term, leader)) => {
+                if result.is_err() {
+                    return Ok(());
+                }
+            }
+            () = forward => {}
+            () = resend_periodically(&node) => {}
+        }
+    }
+}
+
+async fn resend_periodically(node: &Node) {
+    loop {
+        sleep(RESEND_TIMEOUT / 3).await;
+        node.intake.resend_commands(RESEND_TIMEOUT);
+    }
+}
+
+/// Returns when the stream breaks or stalls.
+async fn stream_to_leader(node: &Node, leader: ReplicaId) {
+    let Ok(mut client) = node.peers.get_client(leader, false) else { return };
+    let (sender, receiver) = mpsc::channel(4);
+    let send = async {
+        while node.peers.get_endpoint(leader).is_some() {
+            for commands in split_commands(&node.intake.take_unsent().await) {
+                if sender.send_timeout(Encoded { postcard: encode(commands).into() }, RESEND_TIMEOUT).await.is_err() {
+                    return;
+                }
+            }
+            sleep(Duration::from_millis(node.config.tuning.forward_interval_ms)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = client.forward(ReceiverStream::new(receiver)) => tracing::debug!(%leader, ?result, "the stream to the leader ended"),
+        () = send => {}
+    }
+}
+
+/// Splits `commands` into messages of about `MESSAGE_BYTES`.
+fn split_commands(commands: &[SignedCommand]) -> impl Iterator<Item = &[SignedCommand]> {
+    let mut message_bytes = 0;
+    commands.split_inclusive(move |command| {
+        message_bytes += get_cost_bytes(command);
+        let is_full = message_bytes >= MESSAGE_BYTES;
+        if is_full {
+            message_bytes = 0;
+        }
+        is_full
+    })
+}

@@ -1,0 +1,176 @@
+//! What only the leader does: it proposes commands and control entries, and changes membership.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use kairn_consensus::{Proposal, Role, Status};
+use kairn_coordinator::schedule::{Action, Now, PipelineView, Scheduler};
+use kairn_protocol::{Certificate, Entry, SettleEntry, encode, limits::MAX_BATCHES_IN_FLIGHT};
+use tokio::{sync::watch, time::Instant};
+
+use crate::{
+    CrashPoint, ReplicaError, faults, intake,
+    node::{Node, wait_until},
+    peer::{Subject, gather_attestations},
+};
+
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Followers can learn of a new leader before it does, so forwarded commands are kept this long.
+const QUEUE_EXPIRY: Duration = Duration::from_millis(500);
+
+fn get_leader_term(status: &Status) -> Option<u64> {
+    (status.role == Role::Leader).then_some(status.term)
+}
+
+pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut status = node.consensus.watch_status();
+    loop {
+        let elected = async { status.wait_for(|status| status.role == Role::Leader).await.map(|status| status.term) };
+        let term = match tokio::time::timeout(QUEUE_EXPIRY, elected).await {
+            Ok(Ok(term)) => term,
+            Ok(Err(_)) => return Ok(()),
+            Err(_) => {
+                node.proposals.expire_commands(QUEUE_EXPIRY);
+                continue;
+            }
+        };
+        tracing::info!(term, "leading");
+        let certified = watch::Sender::new(None);
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| get_leader_term(status) != Some(term)) => {}
+            result = certify_batches(&node, &certified) => result?,
+            result = schedule_batches(&node, &certified) => result?,
+            () = intake::propose_commands(&node) => {}
+            () = reconcile_membership(&node) => {}
+        }
+    }
+}
+
+/// Passes leadership on, if this replica has it, and waits briefly for the successor.
+pub(crate) async fn hand_over(node: &Node) {
+    let mut status = node.consensus.watch_status();
+    let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, async {
+        if node.consensus.transfer_leadership().await.is_ok() {
+            let _ = status.wait_for(|status| status.leader.is_some_and(|leader| leader != node.id)).await;
+        }
+    })
+    .await;
+}
+
+/// Gathers a certificate for each result that this replica computes.
+async fn certify_batches(node: &Arc<Node>, certified: &watch::Sender<Option<SettleEntry>>) -> Result<(), ReplicaError> {
+    loop {
+        wait_until(&node.pipeline, |view| view.last_computed > view.pipeline.last_settled).await;
+        let (proposal, signers) = node
+            .run_blocking(|node| {
+                let settlement = node.settlement.lock();
+                (settlement.proposal().cloned(), settlement.chain().signers.clone())
+            })
+            .await;
+        let Some(proposal) = proposal else { continue };
+        let batch_id = proposal.result.batch_id;
+        let gather = async {
+            let attestations = gather_attestations(node, Subject::Batch(batch_id), proposal.digest, signers).await?;
+            let certificate = Certificate { result: proposal.result.clone(), attestations };
+            let is_snapshot_due = node.snapshots.is_due(&node.config.tuning, batch_id);
+            certified.send_replace(Some(SettleEntry { certificate, backlog: proposal.backlog.clone(), is_snapshot_due }));
+            std::future::pending::<Result<(), ReplicaError>>().await
+        };
+        tokio::select! {
+            biased;
+            () = wait_until(&node.pipeline, |view| view.pipeline.last_settled >= batch_id) => {}
+            result = gather => result?,
+        }
+    }
+}
+
+async fn schedule_batches(node: &Arc<Node>, certified: &watch::Sender<Option<SettleEntry>>) -> Result<(), ReplicaError> {
+    let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
+    let (mut scheduler, start) = (Scheduler::default(), Instant::now());
+    loop {
+        let settle_entry = certificates.borrow_and_update().clone();
+        let last_certified = settle_entry.as_ref().map(|entry| entry.certificate.result.batch_id).unwrap_or_default();
+        let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
+        let now = Now { monotonic_ms: start.elapsed().as_millis() as u64, unix_time_ms: node.environment.get_time_ms() };
+        let plan = scheduler.poll(&view, now);
+        for action in plan.actions {
+            match action {
+                Action::Freeze { batch_id, time_ms } => {
+                    let proposal = propose_entry(node, &Entry::Freeze { batch_id, time_ms });
+                    if faults::get_crash_point(node) == Some(CrashPoint::AfterCommit)
+                        && view.pipeline.count_batches_in_flight() + 1 == MAX_BATCHES_IN_FLIGHT
+                        && proposal.await.is_ok()
+                    {
+                        return Err(faults::crash(node));
+                    }
+                }
+                Action::CloseFunding { batch_id } => drop(propose_entry(node, &Entry::CloseFunding { batch_id })),
+                Action::Settle { .. } => {
+                    let entry = settle_entry.clone().expect("the scheduler settles only a certified batch");
+                    propose_settlement(node, entry, &view, now).await?;
+                }
+                Action::StepDown => {
+                    tracing::warn!("cannot gather a certificate; handing over leadership");
+                    hand_over(node).await;
+                }
+            }
+        }
+        tokio::select! {
+            biased;
+            _ = pipeline.changed() => {}
+            _ = certificates.changed() => {}
+            () = tokio::time::sleep(Duration::from_millis(plan.wake_after_ms)) => {}
+        }
+    }
+}
+
+fn propose_entry(node: &Node, entry: &Entry) -> Proposal {
+    node.consensus.propose(encode(entry).into())
+}
+
+/// Proposes `entry`, unless an injected fault delays it or ends the replica.
+async fn propose_settlement(node: &Node, entry: SettleEntry, view: &PipelineView, now: Now) -> Result<(), ReplicaError> {
+    let is_freeze_blocked = view.pipeline.count_batches_in_flight() == MAX_BATCHES_IN_FLIGHT
+        && view.pipeline.next_close_ms.is_some_and(|close_ms| now.unix_time_ms >= close_ms);
+    if is_freeze_blocked || !node.faults.borrow().delay_settle {
+        drop(propose_entry(node, &Entry::Settle(Box::new(entry))));
+    }
+    if is_freeze_blocked && faults::get_crash_point(node) == Some(CrashPoint::BeforeCommit) {
+        drop(propose_entry(node, &Entry::Freeze { batch_id: view.pipeline.collecting_batch(), time_ms: now.unix_time_ms }));
+        // Consensus starts to write and send both entries, so any of the logs may have them.
+        tokio::task::yield_now().await;
+        return Err(faults::crash(node));
+    }
+    Ok(())
+}
+
+/// Makes Raft's voters equal to the ledger's replicas.
+async fn reconcile_membership(node: &Node) {
+    let list_replicas = || node.get_directory().list_replica_keys().iter().map(|replica| replica.id).collect::<BTreeSet<_>>();
+    loop {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        // A new leader's directory may lag the log, and must not undo a newer change.
+        let status = node.consensus.watch_status().borrow().clone();
+        if status.voters == list_replicas() && !status.is_joint && status.learners.is_empty() {
+            continue;
+        }
+        let Ok(read_index) = node.consensus.get_read_index().await else { continue };
+        node.wait_for_admission(read_index).await;
+        let replicas = list_replicas();
+        if !replicas.contains(&node.id) && replicas.is_subset(&status.voters) {
+            hand_over(node).await;
+            continue;
+        }
+        let superseded = async {
+            while list_replicas() == replicas {
+                tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = node.consensus.set_membership(replicas.clone()) => tracing::info!(?replicas, ?result, "membership change ended"),
+            () = superseded => {}
+        }
+    }
+}

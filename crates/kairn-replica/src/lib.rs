@@ -1,0 +1,29 @@
+//! A replica: consensus, storage, threads and servers around the ledger.
+//!
+//! A command takes one path. `service` reads it from a member, `intake` holds it and passes it to
+//! the leader, consensus commits it, and `pipeline` applies it on every replica: `Admission` answers
+//! the member, and `Settlement` writes the events that `service` streams back. `leader` proposes
+//! the control entries, and `snapshot` and `maintenance` look after the disk.
+
+mod batches;
+mod config;
+mod error;
+mod faults;
+mod intake;
+mod leader;
+mod maintenance;
+mod node;
+mod peer;
+mod pipeline;
+mod process;
+mod readiness;
+mod service;
+mod snapshot;
+mod startup;
+pub mod testing;
+
+pub use config::{FaultInjection, ReplicaConfig, Tuning};
+pub use error::ReplicaError;
+pub use faults::{CrashPoint, Faults};
+pub use process::run_process;
+pub use startup::{ReplicaSetup, run_replica};

@@ -1,0 +1,109 @@
+//! Care of the data directory: ownership, free space, and backfill, scrubbing and archiving of history.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use kairn_platform::Environment;
+use kairn_protocol::{BatchId, NetworkId, ReplicaId};
+use kairn_storage::{Format, read_value, write_value};
+
+use crate::{
+    ReplicaConfig, ReplicaError,
+    node::Node,
+    peer::{PeerHealth, PeerRequest},
+};
+
+const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 1 };
+const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
+const HISTORY_INTERVAL: Duration = Duration::from_millis(250);
+/// One chunk is scrubbed after this many rounds of `HISTORY_INTERVAL`.
+const SCRUB_PERIOD_ROUNDS: u64 = 1200;
+
+/// Records which replica of which network owns the data directory, and refuses another's.
+pub(crate) fn check_directory_owner(environment: &Environment, config: &ReplicaConfig, network_id: NetworkId) -> Result<(), ReplicaError> {
+    let path = config.data_directory.join("owner");
+    match read_value::<(NetworkId, u64)>(environment, &path, OWNER_FORMAT) {
+        Ok(Some(owner)) if owner == (network_id, config.id) => Ok(()),
+        Ok(Some((network_id, id))) => Err(ReplicaError::Config(format!(
+            "{} belongs to replica {id} of network {network_id}",
+            config.data_directory.display()
+        ))),
+        Err(error) if !error.is_corrupt() => Err(error.into()),
+        _ => Ok(write_value(environment, &path, OWNER_FORMAT, &(network_id, config.id))?),
+    }
+}
+
+/// Refuses new trades while this disk is nearly full, or while no majority has free space.
+pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {
+    loop {
+        let space = node.run_blocking(|node| node.environment.file_system.get_disk_space(&node.config.data_directory)).await?;
+        let is_disk_low = space.available_bytes < node.config.tuning.min_free_disk_bytes;
+        if node.is_disk_low.swap(is_disk_low, Ordering::Relaxed) != is_disk_low {
+            tracing::warn!(space.available_bytes, is_disk_low, "free disk space crossed min_free_disk_bytes");
+        }
+        let peer_ids = node.peers.list_peers();
+        let polls = peer_ids.iter().map(|id| tokio::time::timeout(HEALTH_INTERVAL, node.peers.call::<PeerHealth>(*id, &PeerRequest::Health)));
+        let reports: Vec<PeerHealth> = join_all(polls).await.into_iter().flatten().flatten().collect();
+        let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
+        node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
+        node.peers.record_health(reports);
+        tokio::time::sleep(HEALTH_INTERVAL).await;
+    }
+}
+
+/// Runs on a worker: it reads and writes whole chunks.
+pub(crate) async fn maintain_history(node: Arc<Node>) -> Result<(), ReplicaError> {
+    for round in 1.. {
+        tokio::time::sleep(HISTORY_INTERVAL).await;
+        for batch_id in node.history.list_missing_chunks(usize::MAX) {
+            if !backfill_chunk(&node, batch_id).await {
+                break;
+            }
+        }
+        let sealed_batch = node.history.get_sealed_batch();
+        if round % SCRUB_PERIOD_ROUNDS == 0 && sealed_batch >= BatchId::FIRST {
+            let batch_id = BatchId(1 + node.environment.generate_u64() % sealed_batch.0);
+            if let Err(error) = node.history.verify_chunk(batch_id) {
+                tracing::warn!(%batch_id, %error, "a history chunk is damaged, and will be fetched again");
+            }
+        }
+        // Only what a snapshot covers is final here: a restart rewrites the chunks after it.
+        let archivable = sealed_batch.0.saturating_sub(node.config.tuning.local_history_batches);
+        if let Err(error) = node.history.archive_chunks(BatchId(archivable).min(node.snapshots.get_published_batch())) {
+            tracing::warn!(%error, "cannot archive history; it stays in the data directory");
+        }
+    }
+    Ok(())
+}
+
+/// Returns false if no peer is reachable, so that trying further chunks is pointless for now.
+async fn backfill_chunk(node: &Node, batch_id: BatchId) -> bool {
+    let leader = node.consensus.watch_status().borrow().leader;
+    let mut peer_ids: Vec<_> = node.peers.list_health().iter().map(|health| health.status.replica).collect();
+    // The leader's network is the scarcest.
+    peer_ids.sort_by_key(|id| Some(*id) == leader);
+    for peer in &peer_ids {
+        match copy_chunk(node, *peer, batch_id).await {
+            Ok(()) => break,
+            Err(error) => tracing::debug!(%batch_id, %peer, %error, "cannot copy a history chunk"),
+        }
+    }
+    !peer_ids.is_empty()
+}
+
+async fn copy_chunk(node: &Node, peer: ReplicaId, batch_id: BatchId) -> anyhow::Result<()> {
+    let mut import = node.history.begin_import(batch_id)?;
+    let mut offset = 0;
+    loop {
+        let bytes: Bytes = node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?;
+        if bytes.is_empty() {
+            return Ok(import.finish()?);
+        }
+        import.write(&bytes)?;
+        offset += bytes.len() as u64;
+    }
+}

@@ -1,0 +1,112 @@
+//! The state that a replica's tasks share.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use kairn_consensus::Consensus;
+use kairn_coordinator::schedule::PipelineView;
+use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
+use kairn_platform::Environment;
+use kairn_protocol::{Digest, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey};
+use kairn_storage::{HistoryHandle, TradeIndexReader};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::{
+    Faults, ReplicaConfig,
+    batches::RecentBatches,
+    intake::{Intake, ProposalQueue},
+    peer::{Attestations, PeerTable},
+    snapshot::Snapshots,
+};
+
+pub(crate) struct Node {
+    pub id: ReplicaId,
+    pub key: SecretKey,
+    pub network_id: NetworkId,
+    pub config: ReplicaConfig,
+    pub environment: Environment,
+    pub core_count: usize,
+    pub consensus: Consensus,
+    pub peers: Arc<PeerTable>,
+
+    /// Each stage is locked while it applies an entry, so other tasks lock it only off the runtime.
+    pub admission: Mutex<Admission>,
+    pub settlement: Mutex<Settlement>,
+    pub directory: RwLock<Arc<Directory>>,
+    pub trade_index: RwLock<TradeIndexReader>,
+    pub history: HistoryHandle,
+    pub snapshots: Snapshots,
+    pub batches: RecentBatches,
+    pub attestations: Attestations,
+    pub intake: Intake,
+    pub proposals: ProposalQueue,
+
+    pub admission_progress: watch::Sender<AdmissionProgress>,
+    pub settlement_progress: watch::Sender<SettlementProgress>,
+    /// Changes only when a batch changes phase.
+    pub pipeline: watch::Sender<PipelineView>,
+    /// Signals that history has funding calls or statements, which subscribers get without delay.
+    pub urgent_events: watch::Sender<()>,
+    /// Whether the replica is in contact with a majority and has caught up.
+    pub is_serving: watch::Sender<bool>,
+    pub is_disk_low: AtomicBool,
+    pub faults: watch::Sender<Faults>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct AdmissionProgress {
+    pub index: LogIndex,
+    pub accepted_trade_count: u64,
+    pub max_batches_in_flight: u64,
+    pub pipeline: PipelineState,
+    /// The digest of the result of `pipeline.last_settled`.
+    pub settled_digest: Digest,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SettlementProgress {
+    pub index: LogIndex,
+    pub settled_trade_count: u64,
+}
+
+impl Node {
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.directory.read().clone()
+    }
+
+    /// Runs `job`, which may lock a stage or read the disk, off the runtime.
+    pub async fn run_blocking<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let node = self.clone();
+        self.environment.run_blocking(move || job(&node)).await
+    }
+
+    /// Applies `change` to the pipeline view, and wakes its watchers if that altered it.
+    pub fn update_pipeline(&self, change: impl FnOnce(&mut PipelineView)) {
+        self.pipeline.send_if_modified(|view| {
+            let previous = *view;
+            change(view);
+            *view != previous
+        });
+    }
+
+    pub async fn wait_for_admission(&self, index: LogIndex) {
+        wait_until(&self.admission_progress, |progress| progress.index >= index).await;
+    }
+
+    pub async fn wait_for_settlement(&self, index: LogIndex) {
+        wait_until(&self.settlement_progress, |progress| progress.index >= index).await;
+    }
+
+    pub fn get_settlement_options(&self) -> SettlementOptions {
+        SettlementOptions {
+            is_parallel: self.core_count > 1,
+            has_wrong_result_fault: self.faults.borrow().wrong_result,
+            ..SettlementOptions::default()
+        }
+    }
+}
+
+/// Waits until the value of `sender` satisfies `condition`.
+pub(crate) async fn wait_until<T>(sender: &watch::Sender<T>, condition: impl FnMut(&T) -> bool) {
+    sender.subscribe().wait_for(condition).await.expect("the borrowed sender is alive");
+}

@@ -1,0 +1,83 @@
+//! This replica's signatures of what it computed, and the gathering of a majority's.
+
+use std::{collections::VecDeque, time::Duration};
+
+use futures::{StreamExt, stream};
+use kairn_coordinator::attestation::{AttestationTally, Verdict};
+use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, ReplicaId, ReplicaKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::PeerRequest;
+use crate::{ReplicaError, node::Node};
+
+const RETAINED_COUNT: usize = 256;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Batch(BatchId),
+    Snapshot(LogIndex),
+}
+
+/// The most recent attestations, newest first.
+#[derive(Default)]
+pub(crate) struct Attestations(watch::Sender<VecDeque<(Subject, Digest, Signature)>>);
+
+impl Attestations {
+    pub fn sign(&self, key: &SecretKey, subject: Subject, digest: Digest) {
+        let signature = key.sign(&digest);
+        self.0.send_modify(|attestations| {
+            attestations.push_front((subject, digest, signature));
+            attestations.truncate(RETAINED_COUNT);
+        });
+    }
+
+    pub async fn wait_for(&self, subject: Subject) -> (Digest, Signature) {
+        let mut found = None;
+        crate::node::wait_until(&self.0, |attestations| {
+            found = attestations.iter().find(|(signed, ..)| *signed == subject).copied();
+            found.is_some()
+        })
+        .await;
+        found.map(|(_, digest, signature)| (digest, signature)).expect("the condition found one")
+    }
+}
+
+/// Asks `signers` until a majority has signed one digest, and fails unless it is `own_digest`.
+pub(crate) async fn gather_attestations(
+    node: &Node,
+    subject: Subject,
+    own_digest: Digest,
+    signers: Vec<ReplicaKey>,
+) -> Result<Vec<Attestation>, ReplicaError> {
+    let mut answers = stream::select_all(signers.iter().map(|signer| {
+        let replica = signer.id;
+        // A signer that disagreed is asked again, because it may be rebuilt.
+        let delays = stream::iter(std::iter::once(Duration::ZERO).chain(std::iter::repeat(RETRY_INTERVAL)));
+        delays.filter_map(move |delay| request_attestation(node, replica, subject, delay)).boxed()
+    }));
+    let mut tally = AttestationTally::new(own_digest, signers);
+    loop {
+        let (digest, attestation) = answers.next().await.expect("a network has a signer, and its stream is endless");
+        match tally.add_attestation(digest, attestation) {
+            Verdict::Pending => {}
+            Verdict::Certified(attestations) => return Ok(attestations),
+            Verdict::Outvoted(digest) => {
+                return Err(ReplicaError::Diverged(format!("for {subject:?} a majority computed {digest}, not {own_digest}")));
+            }
+        }
+    }
+}
+
+async fn request_attestation(node: &Node, replica: ReplicaId, subject: Subject, delay: Duration) -> Option<(Digest, Attestation)> {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
+    let (digest, signature) = if replica == node.id {
+        node.attestations.wait_for(subject).await
+    } else {
+        node.peers.call(replica, &PeerRequest::Attest(subject)).await.ok()?
+    };
+    Some((digest, Attestation { replica, signature }))
+}

@@ -1,0 +1,40 @@
+//! Replica-to-replica traffic apart from consensus: forwarding, attestations, files and health.
+
+mod attestation;
+mod server;
+mod table;
+
+use kairn_protocol::{BatchId, Digest, LogIndex, ReplicaInfo, ReplicaStatus};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{
+    attestation::{Attestations, Subject, gather_attestations},
+    server::create_server,
+    table::PeerTable,
+};
+
+pub(crate) mod proto {
+    tonic::include_proto!("kairn.peer.v1");
+}
+
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// Answered with a [`PeerHealth`].
+    Health,
+    /// Answered with the peer's own `(Digest, Signature)`, as soon as it has computed the subject.
+    Attest(Subject),
+    /// Answered with the next bytes of a file of the snapshot at `index`.
+    ReadSnapshotFile { index: LogIndex, digest: Digest, offset: u64 },
+    /// Answered with the next bytes of a history chunk, which are empty at its end.
+    ReadChunk { batch_id: BatchId, offset: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PeerHealth {
+    pub status: ReplicaStatus,
+    pub is_disk_low: bool,
+    /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
+    pub replicas: Vec<ReplicaInfo>,
+}

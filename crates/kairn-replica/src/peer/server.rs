@@ -1,0 +1,81 @@
+//! Answers other replicas.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use bytes::Bytes;
+use kairn_api::Caller;
+use kairn_consensus::Peers;
+use kairn_protocol::{decode, encode};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::{
+    MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
+    proto::{
+        Encoded,
+        peer_server::{Peer, PeerServer},
+    },
+};
+use crate::{
+    node::Node,
+    readiness,
+    service::{to_invalid_argument, to_unavailable},
+};
+
+const FILE_READ_BYTES: usize = 2 << 20;
+
+pub(crate) struct PeerService(Arc<Node>);
+
+pub(crate) fn create_server(node: Arc<Node>) -> PeerServer<PeerService> {
+    PeerServer::new(PeerService(node)).max_decoding_message_size(MAX_MESSAGE_BYTES)
+}
+
+impl PeerService {
+    fn authorize(&self, caller: &Caller) -> Result<(), Status> {
+        let replica = self.0.peers.authorize_caller(&caller.0);
+        replica.map(drop).ok_or_else(|| Status::permission_denied("the caller is not a replica"))
+    }
+
+    async fn answer(&self, request: PeerRequest) -> Result<Vec<u8>, Status> {
+        let node = &self.0;
+        let file_bytes = match request {
+            PeerRequest::Health => {
+                return Ok(encode(&PeerHealth {
+                    status: readiness::get_status(node),
+                    is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
+                    replicas: node.get_directory().list_replicas(),
+                }));
+            }
+            PeerRequest::Attest(subject) => return Ok(encode(&node.attestations.wait_for(subject).await)),
+            PeerRequest::ReadSnapshotFile { index, digest, offset } => {
+                node.snapshots.extend_retention(index);
+                node.run_blocking(move |node| node.snapshots.store.read_bytes(digest, offset, FILE_READ_BYTES)).await
+            }
+            PeerRequest::ReadChunk { batch_id, offset } => {
+                node.run_blocking(move |node| node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)).await
+            }
+        };
+        Ok(encode(&Bytes::from(file_bytes.map_err(to_unavailable)?)))
+    }
+}
+
+#[tonic::async_trait]
+impl Peer for PeerService {
+    async fn forward(&self, request: Request<Streaming<Encoded>>) -> Result<Response<Encoded>, Status> {
+        let caller = Caller::from_request(&request)?;
+        self.authorize(&caller)?;
+        let mut messages = request.into_inner();
+        while let Some(message) = messages.message().await? {
+            self.authorize(&caller)?;
+            self.0.proposals.push_commands(decode(&message.postcard).map_err(to_invalid_argument)?);
+        }
+        Ok(Response::new(Encoded::default()))
+    }
+
+    async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
+        let caller = Caller::from_request(&request)?;
+        self.authorize(&caller)?;
+        let answer = self.answer(decode(&request.get_ref().postcard).map_err(to_invalid_argument)?).await?;
+        self.authorize(&caller)?;
+        Ok(Response::new(Encoded { postcard: answer.into() }))
+    }
+}

@@ -1,0 +1,127 @@
+//! The thread that runs `Admission` and the trade-id index, and acknowledges trades.
+
+use std::sync::Arc;
+
+use kairn_consensus::ApplyPoint;
+use kairn_ledger::{Admission, PreparedEntry};
+use kairn_protocol::{LogIndex, TradeRecord};
+use kairn_storage::TradeIndex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::{Prepared, settlement::Admitted};
+use crate::{
+    ReplicaError,
+    node::Node,
+    snapshot::{self, AdmissionSnapshot, LedgerState},
+};
+
+/// The trades per core that may wait for `Settlement` while it nets a batch.
+const BACKLOG_TRADES_PER_CORE: usize = 1 << 20;
+/// The memory of one waiting entry's commands, counted in trades.
+const ENTRY_COST_TRADES: usize = 128;
+
+pub(super) struct AdmissionStage {
+    node: Arc<Node>,
+    trade_index: TradeIndex,
+    settlement: mpsc::UnboundedSender<Admitted>,
+    backlog: Arc<Semaphore>,
+    matches: Vec<Option<TradeRecord>>,
+}
+
+impl AdmissionStage {
+    pub fn new(node: Arc<Node>, trade_index: TradeIndex, settlement: mpsc::UnboundedSender<Admitted>, index: LogIndex) -> Self {
+        publish_progress(&node, &node.admission.lock(), index);
+        let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
+        Self { node, trade_index, settlement, backlog, matches: Vec::new() }
+    }
+
+    pub async fn run(mut self, mut input: mpsc::Receiver<Prepared>) -> Result<(), ReplicaError> {
+        while let Some(prepared) = input.recv().await {
+            match prepared {
+                Prepared::Entries(entries) => {
+                    for (point, entry) in entries {
+                        self.apply_entry(point, entry).await?;
+                    }
+                }
+                Prepared::InstallSnapshot { snapshot, sender, done } => {
+                    let state = snapshot::download_snapshot(&self.node, &snapshot, sender).await;
+                    let result = state.as_ref().map(drop).map_err(|error| format!("{error:#}"));
+                    tracing::info!(index = snapshot.point.get_index(), %sender, ?result, "snapshot download ended");
+                    if let Ok(state) = state {
+                        self.node.peers.set_voters(snapshot.point.get_voters());
+                        self.replace_state(state).await;
+                    }
+                    let _ = done.send(result);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_entry(&mut self, point: ApplyPoint, entry: Option<PreparedEntry>) -> Result<(), ReplicaError> {
+        let (node, index) = (&self.node, point.get_index());
+        let Some(entry) = entry else {
+            node.peers.set_voters(point.get_voters());
+            node.admission_progress.send_modify(|progress| progress.index = index);
+            let _ = self.settlement.send(Admitted::Blank { index });
+            return Ok(());
+        };
+        let cost_trades = (entry.lookups().len() + ENTRY_COST_TRADES).min(BACKLOG_TRADES_PER_CORE);
+        let permit = self.backlog.clone().acquire_many_owned(cost_trades as u32).await.expect("the semaphore is never closed");
+
+        self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
+        let mut admission = node.admission.lock();
+        let output = admission.apply(entry, &self.matches);
+        // The directory is published first, so that a member admitted by this entry can connect at once.
+        publish_directory(node, &admission);
+        node.intake.deliver_replies(output.replies);
+        self.trade_index.insert(&output.new_records)?;
+        self.trade_index.drop_dates_before(admission.retention_floor());
+        let snapshot = output
+            .admitted
+            .is_snapshot_due()
+            .then(|| Box::new(AdmissionSnapshot { point, admission: admission.clone(), trade_index: self.trade_index.checkpoint() }));
+        publish_progress(node, &admission, index);
+        let _ = self.settlement.send(Admitted::Entry { index, entry: output.admitted, snapshot, _permit: permit });
+        Ok(())
+    }
+
+    async fn replace_state(&mut self, state: LedgerState) {
+        let LedgerState { index, admission, settlement, trade_index } = state;
+        let (done, replaced) = oneshot::channel();
+        let _ = self.settlement.send(Admitted::Snapshot { index, settlement: Box::new(settlement), done });
+        // The other stage ends only when the whole replica does.
+        let _ = replaced.await;
+        *self.node.trade_index.write() = trade_index.get_reader();
+        self.trade_index = trade_index;
+        let mut current = self.node.admission.lock();
+        *current = admission;
+        publish_directory(&self.node, &current);
+        publish_progress(&self.node, &current, index);
+    }
+}
+
+fn publish_directory(node: &Node, admission: &Admission) {
+    let directory = admission.directory();
+    if !Arc::ptr_eq(directory, &node.directory.read()) {
+        *node.directory.write() = directory.clone();
+        node.peers.update_directory(directory);
+    }
+}
+
+fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
+    let (pipeline, parameters) = (admission.pipeline(), admission.directory().parameters());
+    node.update_pipeline(|view| {
+        view.pipeline = pipeline;
+        view.ledger_time_ms = admission.time_ms();
+        view.batch_interval_ms = parameters.batch_interval_ms;
+        view.funding_timeout_ms = parameters.funding_timeout_ms;
+    });
+    node.admission_progress.send_modify(|progress| {
+        progress.index = index;
+        progress.accepted_trade_count = admission.accepted_trade_count();
+        progress.max_batches_in_flight = progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
+        progress.pipeline = pipeline;
+        progress.settled_digest = admission.chain().digest;
+    });
+}

@@ -1,0 +1,70 @@
+//! Applies committed entries in three steps, each on its own threads, so that netting never delays
+//! an acknowledgement: preparation (stateless, in parallel), `Admission` and `Settlement`.
+
+mod admission;
+mod settlement;
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
+use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
+use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
+use kairn_storage::{History, TradeIndex};
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::ReceiverStream;
+
+use self::{admission::AdmissionStage, settlement::SettlementStage};
+use crate::{ReplicaError, node::Node, startup::Supervisor};
+
+/// What preparation hands to `Admission`, in log order.
+enum Prepared {
+    /// Entries of consensus itself have no `PreparedEntry`.
+    Entries(Vec<(ApplyPoint, Option<PreparedEntry>)>),
+    InstallSnapshot { snapshot: SnapshotPoint, sender: ReplicaId, done: oneshot::Sender<Result<(), String>> },
+}
+
+/// Starts the stages on the state in `node`, which has applied the log through `index`.
+pub(crate) fn start_stages(
+    node: &Arc<Node>,
+    supervisor: &Supervisor,
+    output: mpsc::Receiver<Output>,
+    trade_index: TradeIndex,
+    history: History,
+    index: LogIndex,
+) {
+    let (prepared_sender, prepared) = mpsc::channel(2);
+    let (admitted_sender, admitted) = mpsc::unbounded_channel();
+    let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
+    let settlement = SettlementStage::new(node.clone(), history, index);
+    supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
+    node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
+    node.environment.spawn_background_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+}
+
+async fn prepare_output(node: Arc<Node>, output: mpsc::Receiver<Output>, sender: mpsc::Sender<Prepared>) -> Result<(), ReplicaError> {
+    let jobs = ReceiverStream::new(output).map(|output| async {
+        match output {
+            Output::Entries(entries) => node.run_blocking(|node| prepare_committed(node, entries)).await,
+            Output::InstallSnapshot { snapshot, sender, done } => Ok(Prepared::InstallSnapshot { snapshot, sender, done }),
+        }
+    });
+    let mut jobs = jobs.buffered((node.core_count / 2).clamp(1, 4));
+    while let Some(prepared) = jobs.next().await {
+        if sender.send(prepared?).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared, ReplicaError> {
+    let payloads = committed.iter().filter_map(|entry| entry.payload.as_ref());
+    node.snapshots.add_log_bytes(payloads.clone().map(|payload| payload.len() as u64).sum());
+    let entries = payloads.map(|payload| decode::<Entry>(payload)).collect::<Result<_, _>>().map_err(|error| {
+        ReplicaError::Config(format!("the log holds an entry that this version cannot read: {error}"))
+    })?;
+    let mut prepared = prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify).into_iter();
+    let entries = committed.into_iter().map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));
+    Ok(Prepared::Entries(entries.collect()))
+}

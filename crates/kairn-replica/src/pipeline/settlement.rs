@@ -1,0 +1,151 @@
+//! The thread that runs `Settlement`, attests its results and writes history.
+
+use std::sync::Arc;
+
+use kairn_ledger::{AdmittedEntry, Progress, Settlement, Step};
+use kairn_protocol::{BatchTimings, EventBuffer, LogIndex};
+use kairn_storage::History;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    time::Instant,
+};
+
+use crate::{
+    ReplicaError,
+    node::{Node, SettlementProgress},
+    peer::Subject,
+    snapshot::AdmissionSnapshot,
+};
+
+/// What `Admission` hands to `Settlement`, in log order.
+pub(super) enum Admitted {
+    Blank { index: LogIndex },
+    Entry { index: LogIndex, entry: AdmittedEntry, snapshot: Option<Box<AdmissionSnapshot>>, _permit: OwnedSemaphorePermit },
+    Snapshot { index: LogIndex, settlement: Box<Settlement>, done: oneshot::Sender<()> },
+}
+
+pub(super) struct SettlementStage {
+    node: Arc<Node>,
+    history: History,
+    events: EventBuffer,
+}
+
+/// How long an entry and its steps took.
+#[derive(Default)]
+struct EntryTimes {
+    total_us: u64,
+    exclusion_us: u64,
+    readmission_us: u64,
+}
+
+impl SettlementStage {
+    pub fn new(node: Arc<Node>, history: History, index: LogIndex) -> Self {
+        publish_restored(&node, &mut node.settlement.lock(), index);
+        Self { node, history, events: EventBuffer::default() }
+    }
+
+    pub async fn run(mut self, mut input: mpsc::UnboundedReceiver<Admitted>) -> Result<(), ReplicaError> {
+        while let Some(admitted) = input.recv().await {
+            match admitted {
+                Admitted::Blank { index } => self.node.settlement_progress.send_modify(|progress| progress.index = index),
+                Admitted::Entry { index, entry, snapshot, _permit } => self.apply_entry(index, entry, snapshot)?,
+                Admitted::Snapshot { index, settlement, done } => {
+                    let mut current = self.node.settlement.lock();
+                    self.history.reset(settlement.chain().batch_id, index)?;
+                    *current = *settlement;
+                    publish_restored(&self.node, &mut current, index);
+                    let _ = done.send(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_entry(&mut self, index: LogIndex, entry: AdmittedEntry, snapshot: Option<Box<AdmissionSnapshot>>) -> Result<(), ReplicaError> {
+        let node = &self.node;
+        let mut settlement = node.settlement.lock();
+        settlement.set_options(node.get_settlement_options());
+        let (start, mut times, mut current_step) = (Instant::now(), EntryTimes::default(), None::<(Step, Instant)>);
+        let mut time_step = |next_step: Option<Step>| match std::mem::replace(&mut current_step, next_step.map(|step| (step, Instant::now()))) {
+            Some((Step::Exclusion, start)) => times.exclusion_us += get_elapsed_us(start),
+            Some((Step::Readmission, start)) => times.readmission_us += get_elapsed_us(start),
+            None => {}
+        };
+        self.events.clear();
+        let output = settlement.apply(entry, &mut self.events, &mut time_step).map_err(|error| ReplicaError::Diverged(error.to_string()))?;
+        times.total_us = get_elapsed_us(start);
+
+        self.history.append(index, &self.events)?;
+        if let Some(progress) = output.progress {
+            if let Progress::Settled { report, .. } = &progress {
+                self.history.seal(report.certificate.result.batch_id, index)?;
+            }
+            record_progress(node, progress, &times);
+        }
+        node.intake.deliver_replies(output.replies);
+        if let Some(admission) = snapshot {
+            let settlement = settlement.take_snapshot().expect("no batch is closed just after a Settle");
+            node.snapshots.request_build(*admission, settlement);
+        }
+        publish_progress(node, &mut settlement, index);
+        Ok(())
+    }
+}
+
+fn get_elapsed_us(start: Instant) -> u64 {
+    start.elapsed().as_micros() as u64
+}
+
+fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
+    match progress {
+        Progress::Frozen { batch_id, positions_digest, .. } => {
+            node.batches.insert_frozen(batch_id, positions_digest, times.total_us);
+            node.update_pipeline(|view| view.last_called = batch_id);
+            node.urgent_events.send_replace(());
+        }
+        Progress::FundingClosed(proposal) => {
+            let batch_id = proposal.result.batch_id;
+            node.attestations.sign(&node.key, Subject::Batch(batch_id), proposal.digest);
+            node.batches.update(batch_id, |batch| {
+                batch.settlement_digest = Some(proposal.digest);
+                let EntryTimes { total_us, exclusion_us, readmission_us } = *times;
+                batch.timings = Some(BatchTimings { close_funding_us: total_us, exclusion_us, readmission_us, ..batch.timings.unwrap_or_default() });
+            });
+            node.update_pipeline(|view| view.last_computed = batch_id);
+        }
+        Progress::Settled { report, .. } => {
+            node.urgent_events.send_replace(());
+            let batch_id = report.certificate.result.batch_id;
+            let finality_ms = node.environment.get_time_ms().saturating_sub(report.certificate.result.close_time_ms);
+            node.batches.update(batch_id, |batch| {
+                let timings = BatchTimings { settle_us: times.total_us, finality_ms, ..batch.timings.unwrap_or_default() };
+                let counts = &report.counts;
+                tracing::info!(%batch_id, counts.settled_count, counts.rolled_count, counts.excluded_count, ?timings, "settled");
+                batch.timings = Some(timings);
+                batch.certificate = Some(report.certificate.clone());
+                batch.report = Some(*report);
+            });
+        }
+    }
+}
+
+/// Publishes a state that came from a snapshot, in which one batch may be frozen.
+fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
+    node.batches.clear();
+    let batch_id = settlement.chain().batch_id.next();
+    if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
+        node.batches.insert_frozen(batch_id, positions_digest, 0);
+        node.update_pipeline(|view| view.last_called = batch_id);
+    }
+    node.snapshots.note_restored(node, settlement.chain().batch_id);
+    publish_progress(node, settlement, index);
+}
+
+fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
+    if let Some(batch_id) = settlement.get_funding_batch()
+        && settlement.is_funding_ready()
+    {
+        node.update_pipeline(|view| view.last_funded = batch_id);
+    }
+    node.settlement_progress.send_replace(SettlementProgress { index, settled_trade_count: settlement.settled_trade_count() });
+}

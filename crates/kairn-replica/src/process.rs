@@ -1,0 +1,94 @@
+//! A replica as an operating-system process: threads, signals and restarts.
+
+use std::{
+    num::NonZero,
+    os::unix::process::CommandExt,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
+use kairn_platform::{Environment, Threading};
+use kairn_protocol::Digest;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::{ReplicaConfig, ReplicaSetup, run_replica};
+
+/// Counts the repairs in a row across `exec`.
+const REPAIR_COUNT_VARIABLE: &str = "KAIRN_REPAIR_COUNT";
+const MAX_REPAIR_COUNT: u32 = 8;
+/// A process that ran this long was repaired, so the count starts again.
+const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
+const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
+
+/// Runs a replica until SIGTERM or SIGINT.
+///
+/// After a failure that a restart repairs, it executes the same command line again, in this process.
+pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let network = NetworkConfig::load(&config.network_file)?;
+    let key = load_key(&config.key_file)?;
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(core_count.min(16))
+        .thread_name(|index| format!("netting-{index}"))
+        .start_handler(|_| Environment::lower_thread_priority())
+        .build_global()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads((core_count / 2).clamp(1, 4)).enable_all().build()?;
+
+    let result = runtime.block_on(async {
+        let shutdown = CancellationToken::new();
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+            tokio::spawn(async move { signals.recv().await.map(|()| shutdown.cancel()) });
+        }
+        let listener = Listener::bind(&config.listen_address).await.with_context(|| format!("cannot listen on {}", config.listen_address))?;
+        let network_id = network.compute_network_id();
+        let resume_name = format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, config.id)));
+        let memory_directory = Path::new(MEMORY_FILE_DIRECTORY);
+        let setup = ReplicaSetup {
+            connector: Arc::new(TlsConnector::new(network_id, &key)),
+            resume_file: memory_directory.is_dir().then(|| memory_directory.join(resume_name)),
+            environment: Environment::from_system(),
+            config,
+            network,
+            key,
+            listener,
+            core_count,
+        };
+        anyhow::Ok(run_replica(setup, shutdown).await)
+    });
+    // Worker threads may still use the runtime, which the end of the process frees.
+    std::mem::forget(runtime);
+
+    let Err(error) = result? else { return Ok(()) };
+    let repair_count = std::env::var(REPAIR_COUNT_VARIABLE).ok().and_then(|count| count.parse().ok());
+    let repair_count: u32 = repair_count.filter(|_| start.elapsed() < STABLE_RUN_TIME).unwrap_or(0);
+    if !error.is_repaired_by_restart() || repair_count >= MAX_REPAIR_COUNT {
+        return Err(error.into());
+    }
+    tracing::error!(%error, repair_count, "restarting to rebuild this replica's state");
+    std::thread::sleep(Duration::from_millis(250 << repair_count));
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1)).env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());
+    Err(command.exec()).context("cannot restart the replica")
+}
+
+/// Returns the process's CPU time in milliseconds and its peak resident bytes; 0 in a simulation.
+pub(crate) fn measure_resource_usage(environment: &Environment) -> (u64, u64) {
+    use nix::sys::{
+        resource::{UsageWho, getrusage},
+        time::TimeValLike,
+    };
+    const RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
+    match (environment.threading, getrusage(UsageWho::RUSAGE_SELF)) {
+        (Threading::Threads, Ok(usage)) => (
+            (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
+            usage.max_rss() as u64 * RSS_UNIT_BYTES,
+        ),
+        _ => (0, 0),
+    }
+}

@@ -1,0 +1,90 @@
+//! When a replica serves members, and what it reports about itself.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_consensus::{Role, Status};
+use kairn_protocol::{Command, Principal, RULES_VERSION, ReplicaRole, ReplicaStatus, SignedCommand};
+
+use crate::{ReplicaError, node::Node};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const RULES_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+fn is_in_majority(status: &Status) -> bool {
+    status.is_rejoined && status.has_majority
+}
+
+/// Serves while in contact with a majority, from the moment that both stages have caught up.
+pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut status = node.consensus.watch_status();
+    while status.wait_for(is_in_majority).await.is_ok() {
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !is_in_majority(status)) => {}
+            () = serve_once_caught_up(&node) => {}
+        }
+        if node.is_serving.send_replace(false) {
+            tracing::warn!("not in contact with a majority; refusing commands and reads");
+        }
+    }
+    Ok(())
+}
+
+async fn serve_once_caught_up(node: &Arc<Node>) {
+    // The second pass covers what was committed during the first.
+    for _ in 0..2 {
+        let read_index = loop {
+            match node.consensus.get_read_index().await {
+                Ok(index) => break index,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        };
+        node.wait_for_settlement(read_index).await;
+    }
+    node.is_serving.send_replace(true);
+    tracing::info!("serving");
+    loop {
+        report_rules(node).await;
+        tokio::time::sleep(RULES_REPORT_INTERVAL).await;
+    }
+}
+
+/// Tells the ledger which rules this build implements, unless it knows.
+async fn report_rules(node: &Arc<Node>) {
+    if node.get_directory().get_reported_rules(node.id).is_some_and(|version| version != RULES_VERSION) {
+        let signer = Principal::Replica(node.id);
+        let sequence = node.run_blocking(move |node| node.admission.lock().get_next_sequence(signer)).await;
+        let command = Command::ReportRules { version: RULES_VERSION };
+        node.intake.send_unanswered(SignedCommand::sign(node.network_id, signer, sequence, &command, &node.key));
+    }
+}
+
+pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
+    let status = node.consensus.watch_status().borrow().clone();
+    let admission = *node.admission_progress.borrow();
+    let (cpu_time_ms, peak_rss_bytes) = crate::process::measure_resource_usage(&node.environment);
+    ReplicaStatus {
+        replica: node.id,
+        role: match status.role {
+            Role::Rejoining => ReplicaRole::Rejoining,
+            Role::Learner => ReplicaRole::Learner,
+            Role::Follower => ReplicaRole::Follower,
+            Role::Candidate => ReplicaRole::Candidate,
+            Role::Leader => ReplicaRole::Leader,
+        },
+        term: status.term,
+        leader: status.leader,
+        voters: status.voters.into_iter().collect(),
+        is_serving: *node.is_serving.borrow(),
+        applied_index: admission.index,
+        snapshot_index: node.snapshots.store.get_latest().map_or(0, |snapshot| snapshot.index),
+        pipeline: admission.pipeline,
+        settled_digest: admission.settled_digest,
+        max_batches_in_flight: admission.max_batches_in_flight,
+        accepted_trade_count: admission.accepted_trade_count,
+        settled_trade_count: node.settlement_progress.borrow().settled_trade_count,
+        cpu_time_ms,
+        peak_rss_bytes,
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+    }
+}

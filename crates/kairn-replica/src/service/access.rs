@@ -1,0 +1,125 @@
+//! Who a caller is, what it may read, and how much of the replica it may occupy.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kairn_protocol::{LogIndex, Principal, PublicKey, StreamId};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::Status;
+
+use super::to_unavailable;
+use crate::node::Node;
+
+/// An auditor may follow every member's stream; a member needs a few.
+const MAX_AUDITOR_CALLS: usize = 4096;
+const MAX_CALLS: usize = 256;
+/// The reads of the disk or of a stage that one principal, and all together, may run at a time.
+const MAX_READS_PER_PRINCIPAL: usize = 2;
+const MAX_READS: usize = 32;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct CallLimits {
+    /// Each principal's permits for open calls and for reads.
+    principals: Mutex<BTreeMap<Principal, (Arc<Semaphore>, Arc<Semaphore>)>>,
+    reads: Arc<Semaphore>,
+}
+
+impl Default for CallLimits {
+    fn default() -> Self {
+        Self { principals: Mutex::default(), reads: Arc::new(Semaphore::new(MAX_READS)) }
+    }
+}
+
+/// One authenticated call.
+pub(super) struct Access {
+    pub node: Arc<Node>,
+    pub principal: Principal,
+    key: PublicKey,
+    read_limits: [Arc<Semaphore>; 2],
+    _call_permit: OwnedSemaphorePermit,
+}
+
+fn check_serving(node: &Node) -> Result<(), Status> {
+    if *node.is_serving.borrow() {
+        Ok(())
+    } else {
+        Err(to_unavailable(format!("replica {} is not in contact with a majority, or is catching up", node.id)))
+    }
+}
+
+fn reject_key(key: PublicKey) -> Status {
+    Status::unauthenticated(format!("key {key} is not registered in this network"))
+}
+
+/// Waits for `catch_up`, unless this replica lags so far that another should answer.
+async fn limit_catch_up(catch_up: impl Future<Output = ()>) -> Result<(), Status> {
+    tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await.map_err(|_| to_unavailable("the replica is catching up"))
+}
+
+/// Waits until `Admission` has applied everything committed before the call, and returns that index.
+async fn pass_read_barrier(node: &Node) -> Result<LogIndex, Status> {
+    check_serving(node)?;
+    let read_index = node.consensus.get_read_index().await.map_err(to_unavailable)?;
+    limit_catch_up(node.wait_for_admission(read_index)).await?;
+    Ok(read_index)
+}
+
+impl Access {
+    pub async fn authenticate(node: &Arc<Node>, limits: &CallLimits, key: PublicKey) -> Result<Self, Status> {
+        let find_principal = || node.get_directory().find_principal(&key);
+        if find_principal().is_none() {
+            // The key may have been admitted by an entry that this replica has yet to apply.
+            pass_read_barrier(node).await?;
+        }
+        let principal = find_principal().ok_or_else(|| reject_key(key))?;
+        let max_calls = if matches!(principal, Principal::Auditor(_)) { MAX_AUDITOR_CALLS } else { MAX_CALLS };
+        let create_limits = || (Arc::new(Semaphore::new(max_calls)), Arc::new(Semaphore::new(MAX_READS_PER_PRINCIPAL)));
+        let (calls, reads) = limits.principals.lock().entry(principal).or_insert_with(create_limits).clone();
+        let call_permit = calls.try_acquire_owned().map_err(|_| to_unavailable(format!("{principal} has {max_calls} calls open")))?;
+        Ok(Self { node: node.clone(), principal, key, read_limits: [reads, limits.reads.clone()], _call_permit: call_permit })
+    }
+
+    /// Fails if the replica has stopped serving, or the caller's key has been replaced.
+    pub fn check_current(&self) -> Result<(), Status> {
+        check_serving(&self.node)?;
+        let is_key_current = self.node.directory.read().get_key(self.principal) == Some(self.key);
+        if is_key_current { Ok(()) } else { Err(reject_key(self.key)) }
+    }
+
+    pub fn is_auditor(&self) -> bool {
+        matches!(self.principal, Principal::Auditor(_))
+    }
+
+    /// A member may read its own stream and account, and an auditor any.
+    pub fn may_read(&self, stream: StreamId) -> bool {
+        self.is_auditor() || matches!(self.principal, Principal::Member(member) if StreamId::from(member) == stream)
+    }
+
+    pub fn check_readable(&self, stream: StreamId) -> Result<(), Status> {
+        if self.may_read(stream) { Ok(()) } else { Err(Status::permission_denied(format!("{} may read only its own data", self.principal))) }
+    }
+
+    /// Makes a following read of `Admission` linearizable, and returns the index that it reflects.
+    pub async fn synchronize_admission(&self) -> Result<LogIndex, Status> {
+        let read_index = pass_read_barrier(&self.node).await?;
+        self.check_current().map(|()| read_index)
+    }
+
+    /// Makes a following read of either stage, or of history, linearizable.
+    pub async fn synchronize_settlement(&self) -> Result<(), Status> {
+        let read_index = self.synchronize_admission().await?;
+        limit_catch_up(self.node.wait_for_settlement(read_index)).await
+    }
+
+    /// Runs `read` off the runtime, within the limits on concurrent reads.
+    pub async fn run_read<T: Send + 'static>(&self, read: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+        let [own_limit, shared_limit] = self.read_limits.clone();
+        let permits = (own_limit.acquire_owned().await, shared_limit.acquire_owned().await);
+        self.node
+            .run_blocking(move |node| {
+                let _permits = permits;
+                read(node)
+            })
+            .await
+    }
+}

@@ -1,0 +1,72 @@
+//! The gRPC service for members, issuers, the operator and auditors.
+
+mod access;
+mod history;
+mod query;
+mod submit;
+mod subscribe;
+
+use std::{fmt::Display, sync::Arc};
+
+use futures::stream::BoxStream;
+use kairn_api::{Caller, proto};
+use kairn_protocol::{BatchId, StreamId, decode, encode};
+use tonic::{Request, Response, Status, Streaming};
+
+use self::access::{Access, CallLimits};
+use crate::node::Node;
+
+pub(crate) struct SettlementService {
+    node: Arc<Node>,
+    limits: Arc<CallLimits>,
+}
+
+type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
+
+pub(crate) fn to_invalid_argument(error: impl Display) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+/// Tells the caller to try another replica.
+pub(crate) fn to_unavailable(error: impl Display) -> Status {
+    Status::unavailable(error.to_string())
+}
+
+impl SettlementService {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, limits: Arc::default() }
+    }
+
+    async fn authenticate(&self, caller: Caller) -> Result<Access, Status> {
+        Access::authenticate(&self.node, &self.limits, caller.0).await
+    }
+}
+
+#[tonic::async_trait]
+impl proto::settlement_server::Settlement for SettlementService {
+    type SubmitStream = ResponseStream<proto::SubmitResponse>;
+    type SubscribeStream = ResponseStream<proto::EventPage>;
+    type ReadHistoryStream = ResponseStream<proto::HistoryPage>;
+
+    async fn submit(&self, request: Request<Streaming<proto::SubmitRequest>>) -> Result<Response<Self::SubmitStream>, Status> {
+        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        submit::open_stream(access, request.into_inner()).map(Response::new)
+    }
+
+    async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Result<Response<Self::SubscribeStream>, Status> {
+        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let request = request.into_inner();
+        subscribe::open_stream(access, StreamId(request.stream), request.after_index).map(Response::new)
+    }
+
+    async fn query(&self, request: Request<proto::QueryRequest>) -> Result<Response<proto::QueryResponse>, Status> {
+        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let answer = query::answer_query(&access, decode(&request.get_ref().query).map_err(to_invalid_argument)?).await?;
+        Ok(Response::new(proto::QueryResponse { answer: encode(&answer).into() }))
+    }
+
+    async fn read_history(&self, request: Request<proto::ReadHistoryRequest>) -> Result<Response<Self::ReadHistoryStream>, Status> {
+        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        history::stream_chunk(access, BatchId(request.get_ref().batch_id)).await.map(Response::new)
+    }
+}

@@ -1,0 +1,114 @@
+//! Answers each [`Query`].
+
+use kairn_protocol::{
+    Answer, BatchId, BatchView, Identity, MemberId, Principal, Query, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
+};
+use tonic::Status;
+
+use super::{access::Access, history, to_invalid_argument, to_unavailable};
+use crate::{node::Node, readiness};
+
+pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer, Status> {
+    Ok(match query {
+        Query::Status => Answer::Status(readiness::get_status(&access.node)),
+        Query::Identity => Answer::Identity(get_identity(access).await?),
+        Query::Directory { first_member, first_instrument } => {
+            access.synchronize_admission().await?;
+            Answer::Directory(access.run_read(move |node| node.get_directory().to_view(first_member, first_instrument)).await)
+        }
+        Query::Account { member } => {
+            access.check_readable(member.into())?;
+            access.synchronize_settlement().await?;
+            if member.to_index() >= access.node.get_directory().member_count() {
+                return Err(to_invalid_argument(format!("member {member} does not exist")));
+            }
+            let read_account = move |node: &Node| {
+                let agreements = node.admission.lock().list_agreements(member);
+                node.settlement.lock().get_account(member, agreements)
+            };
+            Answer::Account(access.run_read(read_account).await)
+        }
+        Query::Trade { trade_date, trade_id } => Answer::Trade(find_trade(access, trade_date, trade_id).await?),
+        Query::Batch { batch_id } => Answer::Batch(find_batch(access, batch_id).await?.map(Box::new)),
+        Query::Statement { batch_id, member } => {
+            access.check_readable(member.into())?;
+            synchronize_unless_settled(access, batch_id).await?;
+            let read_statement = move |node: &Node| {
+                let Some(call) = history::find_funding_call(&node.history, member, batch_id)? else { return Ok(None) };
+                let statement = history::find_statement(&node.history, member, batch_id)?;
+                Ok::<_, Status>(Some(Box::new(StatementView { call, statement })))
+            };
+            Answer::Statement(access.run_read(read_statement).await?)
+        }
+    })
+}
+
+/// A settled batch never changes, so any replica that has it may answer without a majority.
+async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Result<(), Status> {
+    if batch_id <= access.node.history.get_sealed_batch() { Ok(()) } else { access.synchronize_settlement().await }
+}
+
+async fn get_identity(access: &Access) -> Result<Identity, Status> {
+    let (log_index, principal) = (access.synchronize_admission().await?, access.principal);
+    let read_identity = move |node: &Node| {
+        let admission = node.admission.lock();
+        let (next_sequence, chain) = (admission.get_next_sequence(principal), admission.chain());
+        // `Admission` publishes its index before it unlocks, so this one covers `next_sequence`.
+        let log_index = log_index.max(node.admission_progress.borrow().index);
+        Identity { principal, next_sequence, settled_batch: chain.batch_id, settled_digest: chain.digest, log_index }
+    };
+    Ok(access.run_read(read_identity).await)
+}
+
+async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchView>, Status> {
+    synchronize_unless_settled(access, batch_id).await?;
+    let mut view = access.node.batches.get(batch_id);
+    if view.as_ref().is_none_or(|view| view.certificate.is_none())
+        && let Some(report) = access.run_read(move |node| history::find_report(&node.history, batch_id)).await?
+    {
+        let result = &report.certificate.result;
+        view = Some(BatchView {
+            batch_id,
+            positions_digest: result.positions_digest,
+            settlement_digest: Some(result.compute_digest()),
+            certificate: Some(report.certificate.clone()),
+            report: Some(report),
+            timings: None,
+        });
+    }
+    // A report names the excluded members and their shortfalls.
+    let may_read_report = access.is_auditor() || access.principal == Principal::Operator;
+    Ok(view.map(|view| BatchView { report: view.report.filter(|_| may_read_report), ..view }))
+}
+
+async fn find_trade(access: &Access, trade_date: TradeDate, trade_id: TradeId) -> Result<Option<TradeView>, Status> {
+    access.synchronize_admission().await?;
+    let reader = access.node.trade_index.read().clone();
+    let record = access.run_read(move |_| reader.get(trade_date, trade_id.compute_key())).await.map_err(to_unavailable)?;
+    let Some(record) = record else { return Ok(None) };
+    let Some(party) = [record.buyer, record.seller].into_iter().find(|party| access.may_read((*party).into())) else { return Ok(None) };
+    // After the lookup, so that `Settlement` has seen the trade that it found.
+    access.synchronize_settlement().await?;
+    let status = access.run_read(move |node| find_trade_status(node, party, record.number)).await?;
+    Ok(Some(TradeView { number: record.number, buyer: record.buyer, seller: record.seller, status }))
+}
+
+/// Follows a trade through `party`'s statements, from the batch that acknowledged it.
+fn find_trade_status(node: &Node, party: MemberId, number: TradeNumber) -> Result<TradeStatus, Status> {
+    if node.settlement.lock().is_trade_pending(number) {
+        return Ok(TradeStatus::Pending);
+    }
+    let mut batch_id = number.batch_id();
+    while let Some(certified) = history::find_statement(&node.history, party, batch_id)? {
+        let statement = certified.open_statement(party).map_err(to_unavailable)?;
+        if statement.cancelled.contains(number) {
+            return Ok(TradeStatus::Cancelled(batch_id));
+        }
+        let is_in_batch = batch_id == number.batch_id() || statement.retried.contains(number);
+        if is_in_batch && !statement.rolled.iter().any(|(_, numbers)| numbers.contains(number)) {
+            return Ok(TradeStatus::Settled(batch_id));
+        }
+        batch_id = batch_id.next();
+    }
+    Err(to_unavailable(format!("this replica's history has no outcome of trade {number}")))
+}

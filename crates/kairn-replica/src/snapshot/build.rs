@@ -1,0 +1,66 @@
+//! The worker that writes snapshots and has them certified.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_ledger::SettlementSnapshot;
+use kairn_protocol::encode;
+use kairn_storage::Snapshot;
+
+use super::{AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot};
+use crate::{
+    ReplicaError,
+    node::Node,
+    peer::{Subject, gather_attestations},
+};
+
+/// How long a snapshot waits for attestations even though a newer one has been requested.
+const MIN_CERTIFICATION_TIME: Duration = Duration::from_secs(1);
+
+pub(crate) async fn build_snapshots(node: Arc<Node>) -> Result<(), ReplicaError> {
+    loop {
+        wait_for_request(&node).await;
+        let request = {
+            let mut state = node.snapshots.state.lock();
+            state.is_building = true;
+            state.request.take()
+        };
+        let (admission, settlement) = request.expect("only this worker takes requests");
+        build_snapshot(&node, admission, settlement).await?;
+    }
+}
+
+async fn wait_for_request(node: &Node) {
+    while node.snapshots.state.lock().request.is_none() {
+        node.snapshots.has_request.notified().await;
+    }
+}
+
+async fn build_snapshot(node: &Node, first_stage: AdmissionSnapshot, settlement: SettlementSnapshot) -> Result<(), ReplicaError> {
+    let AdmissionSnapshot { point, admission, trade_index } = first_stage;
+    let (index, chain) = (point.get_index(), admission.chain().clone());
+    let mut writer = node.snapshots.store.create_state_file()?;
+    admission.write_snapshot(&mut writer)?;
+    settlement.write(&mut writer)?;
+    // While these copies live, the stages copy whatever they change.
+    drop((admission, settlement));
+    let state = writer.finish()?;
+    let digest = compute_snapshot_digest(index, state.get_info().digest);
+    node.attestations.sign(&node.key, Subject::Snapshot(index), digest);
+    let index_files = trade_index.persist()?;
+    node.history.sync()?;
+    node.snapshots.state.lock().is_building = false;
+
+    let attestations = tokio::select! {
+        biased;
+        attestations = gather_attestations(node, Subject::Snapshot(index), digest, chain.signers) => attestations?,
+        // Too many replicas skipped this snapshot.
+        () = async { tokio::time::sleep(MIN_CERTIFICATION_TIME).await; wait_for_request(node).await } => return Ok(()),
+    };
+    let snapshot = Snapshot { index, metadata: encode(&Metadata { point, attestations }), state, index_files };
+    let description = describe_snapshot(&snapshot)?;
+    if node.snapshots.publish(snapshot, chain.batch_id)? {
+        node.consensus.publish_snapshot(description);
+        tracing::info!(index, batch_id = %chain.batch_id, "published a snapshot");
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Snapshots of both stages and the trade-id index.
+//!
+//! Every replica builds one after the same `Settle`, and publishes it only once a majority has signed
+//! the same digest. A published snapshot is therefore correct even if this replica later is not.
+
+mod build;
+mod restore;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kairn_consensus::{ApplyPoint, SnapshotPoint};
+use kairn_ledger::{Admission, SettlementSnapshot};
+use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, decode, encode};
+use kairn_storage::{IndexCheckpoint, Snapshot, SnapshotStore};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Notify, time::Instant};
+
+pub(crate) use self::{
+    build::build_snapshots,
+    restore::{LedgerState, download_snapshot, mark_snapshot_corrupt, restore_state},
+};
+use crate::{ReplicaError, Tuning, node::Node, peer::Subject};
+
+/// How long a replaced snapshot is kept after a peer last read it.
+const RETENTION_TIME: Duration = Duration::from_secs(15);
+
+/// A snapshot's manifest holds this.
+#[derive(Serialize, Deserialize)]
+struct Metadata {
+    point: ApplyPoint,
+    /// A majority's signatures of [`compute_snapshot_digest`].
+    attestations: Vec<Attestation>,
+}
+
+/// The state file includes the index's checksums, so its digest covers the index too.
+fn compute_snapshot_digest(index: LogIndex, state_digest: Digest) -> Digest {
+    Digest::hash_value("kairn snapshot", &(index, state_digest))
+}
+
+fn decode_metadata(snapshot: &Snapshot) -> Result<Metadata, ReplicaError> {
+    decode(&snapshot.metadata).map_err(|error| ReplicaError::Config(format!("this version cannot read the snapshot: {error}")))
+}
+
+/// Returns what consensus needs to offer `snapshot` to other replicas.
+pub(crate) fn describe_snapshot(snapshot: &Snapshot) -> Result<SnapshotPoint, ReplicaError> {
+    Ok(SnapshotPoint { point: decode_metadata(snapshot)?.point, descriptor: encode(&snapshot.to_manifest()).into() })
+}
+
+/// The first stage's part of a snapshot, taken copy-on-write.
+pub(crate) struct AdmissionSnapshot {
+    pub point: ApplyPoint,
+    pub admission: Admission,
+    pub trade_index: IndexCheckpoint,
+}
+
+pub(crate) struct Snapshots {
+    pub store: SnapshotStore,
+    state: Mutex<State>,
+    has_request: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Only the newest request is built.
+    request: Option<(AdmissionSnapshot, SettlementSnapshot)>,
+    is_building: bool,
+    requested_batch: BatchId,
+    published_batch: BatchId,
+    log_bytes_since_request: u64,
+    /// Replaced snapshots that peers may be downloading, each with the time of its last use.
+    retained: BTreeMap<LogIndex, (Snapshot, Instant)>,
+}
+
+impl Snapshots {
+    pub fn new(store: SnapshotStore) -> Self {
+        Self { store, state: Mutex::default(), has_request: Notify::new() }
+    }
+
+    /// Records that the stages were loaded from the latest snapshot, taken after `batch_id`.
+    pub fn note_restored(&self, node: &Node, batch_id: BatchId) {
+        let mut state = self.state.lock();
+        (state.requested_batch, state.published_batch) = (batch_id, batch_id);
+        if let Some(snapshot) = self.store.get_latest() {
+            // A majority signed this digest already, and a slower replica may still be asking.
+            let digest = compute_snapshot_digest(snapshot.index, snapshot.state.get_info().digest);
+            node.attestations.sign(&node.key, Subject::Snapshot(snapshot.index), digest);
+        }
+    }
+
+    pub fn add_log_bytes(&self, byte_count: u64) {
+        self.state.lock().log_bytes_since_request += byte_count;
+    }
+
+    /// Returns whether the leader should ask for a snapshot after `batch_id`.
+    pub fn is_due(&self, tuning: &Tuning, batch_id: BatchId) -> bool {
+        let state_bytes = self.store.get_latest().map_or(0, |snapshot| snapshot.state.get_info().length);
+        let state = self.state.lock();
+        let is_log_long = state.log_bytes_since_request >= tuning.snapshot_interval_bytes.max(state_bytes);
+        let is_old = batch_id.0.saturating_sub(state.requested_batch.0) >= tuning.snapshot_interval_batches;
+        !state.is_building && (is_log_long || is_old)
+    }
+
+    pub fn request_build(&self, admission: AdmissionSnapshot, settlement: SettlementSnapshot) {
+        let mut state = self.state.lock();
+        state.requested_batch = admission.admission.chain().batch_id;
+        state.log_bytes_since_request = 0;
+        state.request = Some((admission, settlement));
+        self.has_request.notify_one();
+    }
+
+    pub fn get_published_batch(&self) -> BatchId {
+        self.state.lock().published_batch
+    }
+
+    pub fn extend_retention(&self, index: LogIndex) {
+        if let Some((_, last_use)) = self.state.lock().retained.get_mut(&index) {
+            *last_use = Instant::now();
+        }
+    }
+
+    /// Makes `snapshot` the latest, durably, unless a newer one is. It blocks.
+    fn publish(&self, snapshot: Snapshot, batch_id: BatchId) -> Result<bool, ReplicaError> {
+        {
+            let retained = &mut self.state.lock().retained;
+            retained.retain(|_, (_, last_use)| last_use.elapsed() < RETENTION_TIME);
+            retained.extend(self.store.get_latest().map(|latest| (latest.index, (latest, Instant::now()))));
+        }
+        let is_published = self.store.publish(snapshot)?;
+        let mut state = self.state.lock();
+        state.published_batch = state.published_batch.max(batch_id);
+        Ok(is_published)
+    }
+}

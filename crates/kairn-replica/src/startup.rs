@@ -1,0 +1,161 @@
+//! Opens a replica's disk, starts its tasks, and stops them together.
+
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+
+use kairn_api::{Connector, Listener, NetworkConfig, create_settlement_server, serve};
+use kairn_consensus::{Consensus, ConsensusConfig};
+use kairn_platform::Environment;
+use kairn_protocol::{ReplicaId, SecretKey};
+use kairn_storage::{History, HistoryOptions};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+use crate::{
+    ReplicaConfig, ReplicaError, faults, intake,
+    intake::Intake,
+    leader, maintenance,
+    node::Node,
+    peer::{self, PeerTable},
+    pipeline, readiness,
+    service::SettlementService,
+    snapshot::{self, Snapshots},
+};
+
+/// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
+pub struct ReplicaSetup {
+    /// Its `network_file`, `key_file` and `listen_address` are not read.
+    pub config: ReplicaConfig,
+    pub network: NetworkConfig,
+    pub key: SecretKey,
+    pub environment: Environment,
+    pub connector: Arc<dyn Connector>,
+    pub listener: Listener,
+    /// A file that survives a process restart and not a power loss; see `ConsensusConfig`.
+    pub resume_file: Option<PathBuf>,
+    /// Sizes quotas and queues. With 1, no thread pool is used.
+    pub core_count: usize,
+}
+
+/// Ends every task that it supervises when the first one fails, or when it is dropped.
+pub(crate) struct Supervisor {
+    cancellation: CancellationToken,
+    failures: mpsc::UnboundedSender<ReplicaError>,
+}
+
+impl Supervisor {
+    pub fn supervise<F>(&self, task: F) -> impl Future<Output = ()> + Send + use<F>
+    where
+        F: Future<Output = Result<(), ReplicaError>> + Send,
+    {
+        let (cancellation, failures) = (self.cancellation.clone(), self.failures.clone());
+        async move {
+            if let Some(Err(error)) = cancellation.run_until_cancelled(task).await {
+                let _ = failures.send(error);
+            }
+        }
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = Result<(), ReplicaError>> + Send + 'static) {
+        tokio::spawn(self.supervise(task));
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.cancellation.cancel();
+    }
+}
+
+/// Runs a replica until `shutdown` is cancelled or it fails. Dropping the future is a crash.
+pub async fn run_replica(setup: ReplicaSetup, shutdown: CancellationToken) -> Result<(), ReplicaError> {
+    let ReplicaSetup { config, network, key, environment, connector, listener, resume_file, core_count } = setup;
+    let id = ReplicaId(config.id);
+    if !network.replicas.iter().any(|replica| replica.id == id && replica.key == key.public_key()) {
+        let key = key.public_key();
+        return Err(ReplicaError::Config(format!("the network file lists no replica {id} with key {key}")));
+    }
+    let network_id = network.compute_network_id();
+    environment.file_system.create_directory(&config.data_directory)?;
+    let _lock = environment.file_system.lock_directory(&config.data_directory)?;
+    maintenance::check_directory_owner(&environment, &config, network_id)?;
+
+    let (store, state) = snapshot::restore_state(&environment, &config, &network.genesis)?;
+    let history_options = HistoryOptions { archive_directory: config.archive_directory.clone(), ..HistoryOptions::default() };
+    let history_directory = config.data_directory.join("history");
+    let history = History::open(&environment, &history_directory, history_options, state.admission.chain().batch_id, state.index)?;
+
+    let peers = Arc::new(PeerTable::new(id, &network, connector.clone()));
+    peers.update_directory(state.admission.directory());
+    let genesis_voters: BTreeSet<_> = network.genesis.replicas.iter().map(|replica| replica.id).collect();
+    let mut consensus_config = ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
+    consensus_config.resume_file = resume_file;
+    consensus_config.tuning = config.consensus.clone();
+    consensus_config.seed_replicas = network.replicas.iter().map(|replica| replica.id).collect();
+    let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;
+    if let Some(restored) = &restored {
+        peers.set_voters(restored.point.get_voters());
+    }
+    let (output_sender, output) = mpsc::channel(4);
+    let consensus = Consensus::start(consensus_config, environment.clone(), connector, peers.clone(), restored, output_sender).await?;
+
+    let node = Arc::new(Node {
+        id,
+        key: key.clone(),
+        network_id,
+        environment,
+        core_count,
+        consensus,
+        peers,
+        directory: RwLock::new(state.admission.directory().clone()),
+        trade_index: RwLock::new(state.trade_index.get_reader()),
+        admission: Mutex::new(state.admission),
+        settlement: Mutex::new(state.settlement),
+        history: history.get_handle(),
+        snapshots: Snapshots::new(store),
+        batches: Default::default(),
+        attestations: Default::default(),
+        intake: Intake::new(config.tuning.member_bytes_per_second_per_core * core_count as u64),
+        proposals: Default::default(),
+        admission_progress: watch::Sender::default(),
+        settlement_progress: watch::Sender::default(),
+        pipeline: watch::Sender::default(),
+        urgent_events: watch::Sender::default(),
+        is_serving: watch::Sender::default(),
+        is_disk_low: Default::default(),
+        faults: watch::Sender::default(),
+        config,
+    });
+
+    let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    let supervisor = Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
+    pipeline::start_stages(&node, &supervisor, output, state.trade_index, history, state.index);
+    supervisor.spawn(faults::poll_control_file(node.clone()));
+    supervisor.spawn(readiness::track_readiness(node.clone()));
+    supervisor.spawn(intake::forward_commands(node.clone()));
+    supervisor.spawn(leader::lead_when_elected(node.clone()));
+    supervisor.spawn(maintenance::monitor_health(node.clone()));
+    node.environment.spawn_background_worker("snapshot", supervisor.supervise(snapshot::build_snapshots(node.clone())));
+    node.environment.spawn_background_worker("maintenance", supervisor.supervise(maintenance::maintain_history(node.clone())));
+
+    let routes = Routes::new(create_settlement_server(SettlementService::new(node.clone()))).add_service(peer::create_server(node.clone()));
+    let server = serve(listener, network_id, key, node.consensus.add_service(routes), CancellationToken::new());
+    tracing::info!(replica = %id, %network_id, snapshot_index = state.index, "started");
+    let result = tokio::select! {
+        biased;
+        Some(error) = failures.recv() => Err(error),
+        error = node.consensus.wait_for_fatal_error() => Err(error.into()),
+        () = async { shutdown.cancelled().await; leader::hand_over(&node).await } => Ok(()),
+        () = server => Ok(()),
+    };
+    drop(supervisor);
+    node.is_serving.send_replace(false);
+    node.consensus.shutdown().await;
+    if let Err(ReplicaError::Storage(error)) = &result
+        && error.is_corrupt()
+    {
+        snapshot::mark_snapshot_corrupt(&node.environment, &node.config)?;
+    }
+    result
+}
