@@ -14,7 +14,14 @@ pub(crate) struct RecentBatches(Mutex<BTreeMap<BatchId, BatchView>>);
 impl RecentBatches {
     pub fn insert_frozen(&self, batch_id: BatchId, positions_digest: Digest, freeze_us: u64) {
         let timings = Some(BatchTimings { freeze_us, ..BatchTimings::default() });
-        let view = BatchView { batch_id, positions_digest, settlement_digest: None, certificate: None, report: None, timings };
+        let view = BatchView {
+            batch_id,
+            positions_digest,
+            settlement_digest: None,
+            certificate: None,
+            report: None,
+            timings,
+        };
         let mut batches = self.0.lock();
         batches.insert(batch_id, view);
         if batches.len() > RETAINED_BATCH_COUNT {

@@ -113,11 +113,17 @@ impl Validate for ReplicaConfig {
             ("id", self.id, 1..=u64::MAX),
             ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
             ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
-            ("tuning.member_bytes_per_second_per_core", tuning.member_bytes_per_second_per_core, 1 << 10..=1 << 40),
+            (
+                "tuning.member_bytes_per_second_per_core",
+                tuning.member_bytes_per_second_per_core,
+                1 << 10..=1 << 40,
+            ),
             ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
         ];
         match ranges.iter().find(|(_, value, range)| !range.contains(value)) {
-            Some((name, value, range)) => Err(format!("{name} is {value}, expected {} to {}", range.start(), range.end())),
+            Some((name, value, range)) => {
+                Err(format!("{name} is {value}, expected {} to {}", range.start(), range.end()))
+            }
             None => Ok(()),
         }
     }

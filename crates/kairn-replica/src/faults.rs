@@ -42,7 +42,8 @@ pub(crate) async fn poll_control_file(node: Arc<Node>) -> Result<(), ReplicaErro
             && let Ok(faults) = toml::from_slice::<Faults>(&contents.unwrap_or_default())
         {
             node.peers.set_blocked(&faults.blocked_peers);
-            node.faults.send_if_modified(|current| std::mem::replace(current, faults.clone()) != faults);
+            node.faults
+                .send_if_modified(|current| std::mem::replace(current, faults.clone()) != faults);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -60,11 +61,14 @@ pub(crate) fn get_crash_point(node: &Node) -> Option<CrashPoint> {
 
 /// Creates the marker file and kills the process. In a simulation, the caller returns the error.
 pub(crate) fn crash(node: &Node) -> ReplicaError {
-    if let Some(Err(error)) = get_marker_path(node).map(|path| node.environment.file_system.create_file(&path)) {
+    if let Some(Err(error)) =
+        get_marker_path(node).map(|path| node.environment.file_system.create_file(&path))
+    {
         return error.into();
     }
     if node.environment.threading == Threading::Threads {
-        let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        let _ =
+            rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
     }
     ReplicaError::InjectedCrash
 }

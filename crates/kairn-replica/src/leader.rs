@@ -25,7 +25,9 @@ fn get_leader_term(status: &Status) -> Option<u64> {
 pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaError> {
     let mut status = node.consensus.watch_status();
     loop {
-        let elected = async { status.wait_for(|status| status.role == Role::Leader).await.map(|status| status.term) };
+        let elected = async {
+            status.wait_for(|status| status.role == Role::Leader).await.map(|status| status.term)
+        };
         let term = match tokio::time::timeout(QUEUE_EXPIRY, elected).await {
             Ok(Ok(term)) => term,
             Ok(Err(_)) => return Ok(()),
@@ -52,14 +54,19 @@ pub(crate) async fn hand_over(node: &Node) {
     let mut status = node.consensus.watch_status();
     let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, async {
         if node.consensus.transfer_leadership().await.is_ok() {
-            let _ = status.wait_for(|status| status.leader.is_some_and(|leader| leader != node.id)).await;
+            let _ = status
+                .wait_for(|status| status.leader.is_some_and(|leader| leader != node.id))
+                .await;
         }
     })
     .await;
 }
 
 /// Gathers a certificate for each result that this replica computes.
-async fn certify_batches(node: &Arc<Node>, certified: &watch::Sender<Option<SettleEntry>>) -> Result<(), ReplicaError> {
+async fn certify_batches(
+    node: &Arc<Node>,
+    certified: &watch::Sender<Option<SettleEntry>>,
+) -> Result<(), ReplicaError> {
     loop {
         wait_until(&node.pipeline, |view| view.last_computed > view.pipeline.last_settled).await;
         let (proposal, signers) = node
@@ -71,10 +78,16 @@ async fn certify_batches(node: &Arc<Node>, certified: &watch::Sender<Option<Sett
         let Some(proposal) = proposal else { continue };
         let batch_id = proposal.result.batch_id;
         let gather = async {
-            let attestations = gather_attestations(node, Subject::Batch(batch_id), proposal.digest, signers).await?;
+            let attestations =
+                gather_attestations(node, Subject::Batch(batch_id), proposal.digest, signers)
+                    .await?;
             let certificate = Certificate { result: proposal.result.clone(), attestations };
             let is_snapshot_due = node.snapshots.is_due(&node.config.tuning, batch_id);
-            certified.send_replace(Some(SettleEntry { certificate, backlog: proposal.backlog.clone(), is_snapshot_due }));
+            certified.send_replace(Some(SettleEntry {
+                certificate,
+                backlog: proposal.backlog.clone(),
+                is_snapshot_due,
+            }));
             std::future::pending::<Result<(), ReplicaError>>().await
         };
         tokio::select! {
@@ -85,14 +98,23 @@ async fn certify_batches(node: &Arc<Node>, certified: &watch::Sender<Option<Sett
     }
 }
 
-async fn schedule_batches(node: &Arc<Node>, certified: &watch::Sender<Option<SettleEntry>>) -> Result<(), ReplicaError> {
+async fn schedule_batches(
+    node: &Arc<Node>,
+    certified: &watch::Sender<Option<SettleEntry>>,
+) -> Result<(), ReplicaError> {
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
     let (mut scheduler, start) = (Scheduler::default(), Instant::now());
     loop {
         let settle_entry = certificates.borrow_and_update().clone();
-        let last_certified = settle_entry.as_ref().map(|entry| entry.certificate.result.batch_id).unwrap_or_default();
+        let last_certified = settle_entry
+            .as_ref()
+            .map(|entry| entry.certificate.result.batch_id)
+            .unwrap_or_default();
         let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
-        let now = Now { monotonic_ms: start.elapsed().as_millis() as u64, unix_time_ms: node.environment.get_time_ms() };
+        let now = Now {
+            monotonic_ms: start.elapsed().as_millis() as u64,
+            unix_time_ms: node.environment.get_time_ms(),
+        };
         let plan = scheduler.poll(&view, now);
         for action in plan.actions {
             match action {
@@ -105,9 +127,12 @@ async fn schedule_batches(node: &Arc<Node>, certified: &watch::Sender<Option<Set
                         return Err(faults::crash(node));
                     }
                 }
-                Action::CloseFunding { batch_id } => drop(propose_entry(node, &Entry::CloseFunding { batch_id })),
+                Action::CloseFunding { batch_id } => {
+                    drop(propose_entry(node, &Entry::CloseFunding { batch_id }))
+                }
                 Action::Settle { .. } => {
-                    let entry = settle_entry.clone().expect("the scheduler settles only a certified batch");
+                    let entry =
+                        settle_entry.clone().expect("the scheduler settles only a certified batch");
                     propose_settlement(node, entry, &view, now).await?;
                 }
                 Action::StepDown => {
@@ -130,14 +155,25 @@ fn propose_entry(node: &Node, entry: &Entry) -> Proposal {
 }
 
 /// Proposes `entry`, unless an injected fault delays it or ends the replica.
-async fn propose_settlement(node: &Node, entry: SettleEntry, view: &PipelineView, now: Now) -> Result<(), ReplicaError> {
+async fn propose_settlement(
+    node: &Node,
+    entry: SettleEntry,
+    view: &PipelineView,
+    now: Now,
+) -> Result<(), ReplicaError> {
     let is_freeze_blocked = view.pipeline.count_batches_in_flight() == MAX_BATCHES_IN_FLIGHT
         && view.pipeline.next_close_ms.is_some_and(|close_ms| now.unix_time_ms >= close_ms);
     if is_freeze_blocked || !node.faults.borrow().delay_settle {
         drop(propose_entry(node, &Entry::Settle(Box::new(entry))));
     }
     if is_freeze_blocked && faults::get_crash_point(node) == Some(CrashPoint::BeforeCommit) {
-        drop(propose_entry(node, &Entry::Freeze { batch_id: view.pipeline.collecting_batch(), time_ms: now.unix_time_ms }));
+        drop(propose_entry(
+            node,
+            &Entry::Freeze {
+                batch_id: view.pipeline.collecting_batch(),
+                time_ms: now.unix_time_ms,
+            },
+        ));
         // Consensus starts to write and send both entries, so any of the logs may have them.
         tokio::task::yield_now().await;
         return Err(faults::crash(node));
@@ -147,7 +183,13 @@ async fn propose_settlement(node: &Node, entry: SettleEntry, view: &PipelineView
 
 /// Makes Raft's voters equal to the ledger's replicas.
 async fn reconcile_membership(node: &Node) {
-    let list_replicas = || node.get_directory().list_replica_keys().iter().map(|replica| replica.id).collect::<BTreeSet<_>>();
+    let list_replicas = || {
+        node.get_directory()
+            .list_replica_keys()
+            .iter()
+            .map(|replica| replica.id)
+            .collect::<BTreeSet<_>>()
+    };
     loop {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         // A new leader's directory may lag the log, and must not undo a newer change.

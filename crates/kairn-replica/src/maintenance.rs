@@ -24,7 +24,11 @@ const HISTORY_INTERVAL: Duration = Duration::from_millis(250);
 const SCRUB_PERIOD_ROUNDS: u64 = 1200;
 
 /// Records which replica of which network owns the data directory, and refuses another's.
-pub(crate) fn check_directory_owner(environment: &Environment, config: &ReplicaConfig, network_id: NetworkId) -> Result<(), ReplicaError> {
+pub(crate) fn check_directory_owner(
+    environment: &Environment,
+    config: &ReplicaConfig,
+    network_id: NetworkId,
+) -> Result<(), ReplicaError> {
     let path = config.data_directory.join("owner");
     match read_value::<(NetworkId, u64)>(environment, &path, OWNER_FORMAT) {
         Ok(Some(owner)) if owner == (network_id, config.id) => Ok(()),
@@ -40,14 +44,28 @@ pub(crate) fn check_directory_owner(environment: &Environment, config: &ReplicaC
 /// Refuses new trades while this disk is nearly full, or while no majority has free space.
 pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
-        let space = node.run_blocking(|node| node.environment.file_system.get_disk_space(&node.config.data_directory)).await?;
+        let space = node
+            .run_blocking(|node| {
+                node.environment.file_system.get_disk_space(&node.config.data_directory)
+            })
+            .await?;
         let is_disk_low = space.available_bytes < node.config.tuning.min_free_disk_bytes;
         if node.is_disk_low.swap(is_disk_low, Ordering::Relaxed) != is_disk_low {
-            tracing::warn!(space.available_bytes, is_disk_low, "free disk space crossed min_free_disk_bytes");
+            tracing::warn!(
+                space.available_bytes,
+                is_disk_low,
+                "free disk space crossed min_free_disk_bytes"
+            );
         }
         let peer_ids = node.peers.list_peers();
-        let polls = peer_ids.iter().map(|id| tokio::time::timeout(HEALTH_INTERVAL, node.peers.call::<PeerHealth>(*id, &PeerRequest::Health)));
-        let reports: Vec<PeerHealth> = join_all(polls).await.into_iter().flatten().flatten().collect();
+        let polls = peer_ids.iter().map(|id| {
+            tokio::time::timeout(
+                HEALTH_INTERVAL,
+                node.peers.call::<PeerHealth>(*id, &PeerRequest::Health),
+            )
+        });
+        let reports: Vec<PeerHealth> =
+            join_all(polls).await.into_iter().flatten().flatten().collect();
         let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
         node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
         node.peers.record_health(reports);
@@ -73,7 +91,10 @@ pub(crate) async fn maintain_history(node: Arc<Node>) -> Result<(), ReplicaError
         }
         // Only what a snapshot covers is final here: a restart rewrites the chunks after it.
         let archivable = sealed_batch.0.saturating_sub(node.config.tuning.local_history_batches);
-        if let Err(error) = node.history.archive_chunks(BatchId(archivable).min(node.snapshots.get_published_batch())) {
+        if let Err(error) = node
+            .history
+            .archive_chunks(BatchId(archivable).min(node.snapshots.get_published_batch()))
+        {
             tracing::warn!(%error, "cannot archive history; it stays in the data directory");
         }
     }
@@ -83,7 +104,8 @@ pub(crate) async fn maintain_history(node: Arc<Node>) -> Result<(), ReplicaError
 /// Returns false if no peer is reachable, so that trying further chunks is pointless for now.
 async fn backfill_chunk(node: &Node, batch_id: BatchId) -> bool {
     let leader = node.consensus.watch_status().borrow().leader;
-    let mut peer_ids: Vec<_> = node.peers.list_health().iter().map(|health| health.status.replica).collect();
+    let mut peer_ids: Vec<_> =
+        node.peers.list_health().iter().map(|health| health.status.replica).collect();
     // The leader's network is the scarcest.
     peer_ids.sort_by_key(|id| Some(*id) == leader);
     for peer in &peer_ids {
@@ -99,7 +121,8 @@ async fn copy_chunk(node: &Node, peer: ReplicaId, batch_id: BatchId) -> anyhow::
     let mut import = node.history.begin_import(batch_id)?;
     let mut offset = 0;
     loop {
-        let bytes: Bytes = node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?;
+        let bytes: Bytes =
+            node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?;
         if bytes.is_empty() {
             return Ok(import.finish()?);
         }

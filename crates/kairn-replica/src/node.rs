@@ -75,7 +75,10 @@ impl Node {
     }
 
     /// Runs `job`, which may lock a stage or read the disk, off the runtime.
-    pub async fn run_blocking<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let node = self.clone();
         self.environment.run_blocking(move || job(&node)).await
     }

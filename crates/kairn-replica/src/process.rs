@@ -37,7 +37,10 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .thread_name(|index| format!("netting-{index}"))
         .start_handler(|_| Environment::lower_thread_priority())
         .build_global()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads((core_count / 2).clamp(1, 4)).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((core_count / 2).clamp(1, 4))
+        .enable_all()
+        .build()?;
 
     let result = runtime.block_on(async {
         let shutdown = CancellationToken::new();
@@ -45,9 +48,12 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
             let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
             tokio::spawn(async move { signals.recv().await.map(|()| shutdown.cancel()) });
         }
-        let listener = Listener::bind(&config.listen_address).await.with_context(|| format!("cannot listen on {}", config.listen_address))?;
+        let listener = Listener::bind(&config.listen_address)
+            .await
+            .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let network_id = network.compute_network_id();
-        let resume_name = format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, config.id)));
+        let resume_name =
+            format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, config.id)));
         let memory_directory = Path::new(MEMORY_FILE_DIRECTORY);
         let setup = ReplicaSetup {
             connector: Arc::new(TlsConnector::new(network_id, &key)),
@@ -65,7 +71,8 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     std::mem::forget(runtime);
 
     let Err(error) = result? else { return Ok(()) };
-    let repair_count = std::env::var(REPAIR_COUNT_VARIABLE).ok().and_then(|count| count.parse().ok());
+    let repair_count =
+        std::env::var(REPAIR_COUNT_VARIABLE).ok().and_then(|count| count.parse().ok());
     let repair_count: u32 = repair_count.filter(|_| start.elapsed() < STABLE_RUN_TIME).unwrap_or(0);
     if !error.is_repaired_by_restart() || repair_count >= MAX_REPAIR_COUNT {
         return Err(error.into());
@@ -73,7 +80,9 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     tracing::error!(%error, repair_count, "restarting to rebuild this replica's state");
     std::thread::sleep(Duration::from_millis(250 << repair_count));
     let mut command = std::process::Command::new(std::env::current_exe()?);
-    command.args(std::env::args_os().skip(1)).env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());
+    command
+        .args(std::env::args_os().skip(1))
+        .env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());
     Err(command.exec()).context("cannot restart the replica")
 }
 

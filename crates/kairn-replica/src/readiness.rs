@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_consensus::{Role, Status};
-use kairn_protocol::{Command, Principal, RULES_VERSION, ReplicaRole, ReplicaStatus, SignedCommand};
+use kairn_protocol::{
+    Command, Principal, RULES_VERSION, ReplicaRole, ReplicaStatus, SignedCommand,
+};
 
 use crate::{ReplicaError, node::Node};
 
@@ -51,11 +53,22 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
 
 /// Tells the ledger which rules this build implements, unless it knows.
 async fn report_rules(node: &Arc<Node>) {
-    if node.get_directory().get_reported_rules(node.id).is_some_and(|version| version != RULES_VERSION) {
+    if node
+        .get_directory()
+        .get_reported_rules(node.id)
+        .is_some_and(|version| version != RULES_VERSION)
+    {
         let signer = Principal::Replica(node.id);
-        let sequence = node.run_blocking(move |node| node.admission.lock().get_next_sequence(signer)).await;
+        let sequence =
+            node.run_blocking(move |node| node.admission.lock().get_next_sequence(signer)).await;
         let command = Command::ReportRules { version: RULES_VERSION };
-        node.intake.send_unanswered(SignedCommand::sign(node.network_id, signer, sequence, &command, &node.key));
+        node.intake.send_unanswered(SignedCommand::sign(
+            node.network_id,
+            signer,
+            sequence,
+            &command,
+            &node.key,
+        ));
     }
 }
 

@@ -69,12 +69,26 @@ impl Drop for Supervisor {
 }
 
 /// Runs a replica until `shutdown` is cancelled or it fails. Dropping the future is a crash.
-pub async fn run_replica(setup: ReplicaSetup, shutdown: CancellationToken) -> Result<(), ReplicaError> {
-    let ReplicaSetup { config, network, key, environment, connector, listener, resume_file, core_count } = setup;
+pub async fn run_replica(
+    setup: ReplicaSetup,
+    shutdown: CancellationToken,
+) -> Result<(), ReplicaError> {
+    let ReplicaSetup {
+        config,
+        network,
+        key,
+        environment,
+        connector,
+        listener,
+        resume_file,
+        core_count,
+    } = setup;
     let id = ReplicaId(config.id);
     if !network.replicas.iter().any(|replica| replica.id == id && replica.key == key.public_key()) {
         let key = key.public_key();
-        return Err(ReplicaError::Config(format!("the network file lists no replica {id} with key {key}")));
+        return Err(ReplicaError::Config(format!(
+            "the network file lists no replica {id} with key {key}"
+        )));
     }
     let network_id = network.compute_network_id();
     environment.file_system.create_directory(&config.data_directory)?;
@@ -82,14 +96,25 @@ pub async fn run_replica(setup: ReplicaSetup, shutdown: CancellationToken) -> Re
     maintenance::check_directory_owner(&environment, &config, network_id)?;
 
     let (store, state) = snapshot::restore_state(&environment, &config, &network.genesis)?;
-    let history_options = HistoryOptions { archive_directory: config.archive_directory.clone(), ..HistoryOptions::default() };
+    let history_options = HistoryOptions {
+        archive_directory: config.archive_directory.clone(),
+        ..HistoryOptions::default()
+    };
     let history_directory = config.data_directory.join("history");
-    let history = History::open(&environment, &history_directory, history_options, state.admission.chain().batch_id, state.index)?;
+    let history = History::open(
+        &environment,
+        &history_directory,
+        history_options,
+        state.admission.chain().batch_id,
+        state.index,
+    )?;
 
     let peers = Arc::new(PeerTable::new(id, &network, connector.clone()));
     peers.update_directory(state.admission.directory());
-    let genesis_voters: BTreeSet<_> = network.genesis.replicas.iter().map(|replica| replica.id).collect();
-    let mut consensus_config = ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
+    let genesis_voters: BTreeSet<_> =
+        network.genesis.replicas.iter().map(|replica| replica.id).collect();
+    let mut consensus_config =
+        ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
     consensus_config.resume_file = resume_file;
     consensus_config.tuning = config.consensus.clone();
     consensus_config.seed_replicas = network.replicas.iter().map(|replica| replica.id).collect();
@@ -98,7 +123,15 @@ pub async fn run_replica(setup: ReplicaSetup, shutdown: CancellationToken) -> Re
         peers.set_voters(restored.point.get_voters());
     }
     let (output_sender, output) = mpsc::channel(4);
-    let consensus = Consensus::start(consensus_config, environment.clone(), connector, peers.clone(), restored, output_sender).await?;
+    let consensus = Consensus::start(
+        consensus_config,
+        environment.clone(),
+        connector,
+        peers.clone(),
+        restored,
+        output_sender,
+    )
+    .await?;
 
     let node = Arc::new(Node {
         id,
@@ -129,18 +162,32 @@ pub async fn run_replica(setup: ReplicaSetup, shutdown: CancellationToken) -> Re
     });
 
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
-    let supervisor = Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
+    let supervisor =
+        Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
     pipeline::start_stages(&node, &supervisor, output, state.trade_index, history, state.index);
     supervisor.spawn(faults::poll_control_file(node.clone()));
     supervisor.spawn(readiness::track_readiness(node.clone()));
     supervisor.spawn(intake::forward_commands(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
-    node.environment.spawn_background_worker("snapshot", supervisor.supervise(snapshot::build_snapshots(node.clone())));
-    node.environment.spawn_background_worker("maintenance", supervisor.supervise(maintenance::maintain_history(node.clone())));
+    node.environment.spawn_background_worker(
+        "snapshot",
+        supervisor.supervise(snapshot::build_snapshots(node.clone())),
+    );
+    node.environment.spawn_background_worker(
+        "maintenance",
+        supervisor.supervise(maintenance::maintain_history(node.clone())),
+    );
 
-    let routes = Routes::new(create_settlement_server(SettlementService::new(node.clone()))).add_service(peer::create_server(node.clone()));
-    let server = serve(listener, network_id, key, node.consensus.add_service(routes), CancellationToken::new());
+    let routes = Routes::new(create_settlement_server(SettlementService::new(node.clone())))
+        .add_service(peer::create_server(node.clone()));
+    let server = serve(
+        listener,
+        network_id,
+        key,
+        node.consensus.add_service(routes),
+        CancellationToken::new(),
+    );
     tracing::info!(replica = %id, %network_id, snapshot_index = state.index, "started");
     let result = tokio::select! {
         biased;

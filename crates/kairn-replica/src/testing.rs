@@ -10,7 +10,9 @@ use kairn_protocol::{Digest, Genesis, Parameters, ReplicaId, ReplicaInfo, Replic
 use tokio::time::Instant;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{FaultInjection, Faults, ReplicaConfig, ReplicaError, ReplicaSetup, Tuning, run_replica};
+use crate::{
+    FaultInjection, Faults, ReplicaConfig, ReplicaError, ReplicaSetup, Tuning, run_replica,
+};
 
 /// The Unix time at which a [`MemoryCluster`] is created: noon on 2027-01-08.
 pub const START_TIME_MS: u64 = 1_799_409_600_000;
@@ -59,7 +61,10 @@ impl MemoryCluster {
             time_ms: START_TIME_MS,
             operator_key: derive_key("operator").public_key(),
             central_bank_key: derive_key("central-bank").public_key(),
-            replicas: replicas.iter().map(|replica| ReplicaKey { id: replica.id, key: replica.key }).collect(),
+            replicas: replicas
+                .iter()
+                .map(|replica| ReplicaKey { id: replica.id, key: replica.key })
+                .collect(),
             parameters,
         };
         let start = Instant::now();
@@ -83,9 +88,17 @@ impl MemoryCluster {
     pub fn add_machine(&mut self, id: ReplicaId) {
         let replica = describe_replica(id);
         let mut config = ReplicaConfig::new(id.0, "", "", DATA_DIRECTORY, &replica.address);
-        config.tuning = Tuning { snapshot_interval_batches: 3, index_run_bits: 6, min_free_disk_bytes: 1 << 20, ..Tuning::default() };
+        config.tuning = Tuning {
+            snapshot_interval_batches: 3,
+            index_run_bits: 6,
+            min_free_disk_bytes: 1 << 20,
+            ..Tuning::default()
+        };
         let disk = MemoryFileSystem::new(self.generate_seed());
-        self.machines.insert(id, Machine { disk, wall_clock: self.wall_clock.clone(), config, process: None });
+        self.machines.insert(
+            id,
+            Machine { disk, wall_clock: self.wall_clock.clone(), config, process: None },
+        );
         self.config.replicas.push(replica);
     }
 
@@ -105,7 +118,12 @@ impl MemoryCluster {
     }
 
     pub fn start_all(&mut self) {
-        self.machines.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.start_replica(id));
+        self.machines
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|id| self.start_replica(id));
     }
 
     /// Starts replica `id`, unless it has been started and not killed since.
@@ -114,7 +132,8 @@ impl MemoryCluster {
         if machine.process.is_some() {
             return;
         }
-        let (disk, wall_clock, config) = (machine.disk.clone(), machine.wall_clock.clone(), machine.config.clone());
+        let (disk, wall_clock, config) =
+            (machine.disk.clone(), machine.wall_clock.clone(), machine.config.clone());
         let mut environment = self.create_environment(&disk);
         environment.wall_clock = wall_clock;
         let host = get_replica_host(id);
@@ -153,7 +172,8 @@ impl MemoryCluster {
     /// Replaces the disk of replica `id`, after a power loss, with `disk` or an empty one.
     pub fn replace_disk(&mut self, id: ReplicaId, disk: Option<MemoryFileSystem>) {
         self.kill_replica(id);
-        self.get_machine(id).disk = disk.unwrap_or_else(|| MemoryFileSystem::new(self.generate_seed()));
+        self.get_machine(id).disk =
+            disk.unwrap_or_else(|| MemoryFileSystem::new(self.generate_seed()));
         self.cut_power(id);
     }
 
@@ -169,6 +189,9 @@ impl MemoryCluster {
         let machine = self.get_machine(id);
         machine.config.fault_injection = Some(FaultInjection { control_file: CONTROL_FILE.into() });
         let contents = toml::to_string(faults).expect("faults have a TOML form");
-        machine.disk.replace_file(CONTROL_FILE.as_ref(), contents.as_bytes()).expect("the disk has space");
+        machine
+            .disk
+            .replace_file(CONTROL_FILE.as_ref(), contents.as_bytes())
+            .expect("the disk has space");
     }
 }

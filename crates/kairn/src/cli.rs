@@ -19,6 +19,8 @@ pub struct Cli {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Run a replica until SIGTERM or SIGINT
+    Replica(node::NodeArgs),
     /// Run a member node until SIGTERM or SIGINT
     Member(node::NodeArgs),
     /// Show each replica's role and progress, and the batches in flight
@@ -46,6 +48,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Replica(args) => node::run_replica(args),
             Self::Member(args) => node::run_member(args),
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),

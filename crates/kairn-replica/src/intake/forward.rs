@@ -61,7 +61,11 @@ async fn stream_to_leader(node: &Node, leader: ReplicaId) {
     let send = async {
         while node.peers.get_endpoint(leader).is_some() {
             for commands in split_commands(&node.intake.take_unsent().await) {
-                if sender.send_timeout(Encoded { postcard: encode(commands).into() }, RESEND_TIMEOUT).await.is_err() {
+                if sender
+                    .send_timeout(Encoded { postcard: encode(commands).into() }, RESEND_TIMEOUT)
+                    .await
+                    .is_err()
+                {
                     return;
                 }
             }

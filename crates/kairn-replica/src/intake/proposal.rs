@@ -120,18 +120,22 @@ pub(crate) async fn propose_commands(node: &Arc<Node>) {
     loop {
         let (commands, has_more) = node.proposals.take_entry().await;
         let payload = encode(&Entry::Commands(commands));
-        let permit = window.clone().acquire_many_owned(payload.len().min(window_bytes) as u32).await;
+        let permit =
+            window.clone().acquire_many_owned(payload.len().min(window_bytes) as u32).await;
         let (proposal, applier) = (node.consensus.propose(payload.into()), node.clone());
         in_flight.spawn(async move {
             match proposal.await {
                 Ok(index) => applier.wait_for_admission(index).await,
-                Err(error) => tracing::debug!(%error, "a proposal failed; its commands will be sent again"),
+                Err(error) => {
+                    tracing::debug!(%error, "a proposal failed; its commands will be sent again")
+                }
             }
             drop(permit);
         });
         while in_flight.try_join_next().is_some() {}
         if !has_more {
-            tokio::time::sleep(Duration::from_millis(node.config.tuning.proposal_interval_ms)).await;
+            tokio::time::sleep(Duration::from_millis(node.config.tuning.proposal_interval_ms))
+                .await;
         }
     }
 }
@@ -144,13 +148,19 @@ mod tests {
 
     fn make_command(member: u16, first_byte: u8, length: usize) -> SignedCommand {
         let payload = vec![first_byte; length].into();
-        SignedCommand { signer: Principal::Member(MemberId(member)), sequence: 1, payload, signature: Signature([0; 64]) }
+        SignedCommand {
+            signer: Principal::Member(MemberId(member)),
+            sequence: 1,
+            payload,
+            signature: Signature([0; 64]),
+        }
     }
 
     #[tokio::test]
     async fn flooding_member_delays_neither_others_nor_its_own_funding() {
         let queue = ProposalQueue::default();
-        let (flood, other, funding) = (make_command(0, 0, 100_000), make_command(1, 0, 50), make_command(0, 4, 50));
+        let (flood, other, funding) =
+            (make_command(0, 0, 100_000), make_command(1, 0, 50), make_command(0, 4, 50));
         queue.push_commands(vec![flood.clone(); 100]);
         queue.push_commands(vec![other.clone(), funding.clone()]);
         assert_eq!(queue.take_entry().await, (vec![funding, flood, other], true));

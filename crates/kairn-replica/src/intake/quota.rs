@@ -26,7 +26,8 @@ impl Quota {
     /// Charges `bytes` and returns true, unless a limit has been reached.
     pub fn try_acquire(&mut self, bytes: usize, now: Instant) -> bool {
         let rate_bytes = self.bytes_per_second.unwrap_or(0) as f64 * IN_FLIGHT_TIME.as_secs_f64();
-        let is_within_limits = self.in_flight_bytes < MIN_IN_FLIGHT_BYTES.max(rate_bytes as usize) && self.paid_at <= now + BURST_TIME;
+        let is_within_limits = self.in_flight_bytes < MIN_IN_FLIGHT_BYTES.max(rate_bytes as usize)
+            && self.paid_at <= now + BURST_TIME;
         if is_within_limits {
             self.in_flight_bytes += bytes;
             self.charge(bytes, now);
@@ -40,7 +41,8 @@ impl Quota {
 
     pub fn charge(&mut self, bytes: usize, now: Instant) {
         if let Some(bytes_per_second) = self.bytes_per_second {
-            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+            self.paid_at = self.paid_at.max(now)
+                + Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
         }
     }
 }

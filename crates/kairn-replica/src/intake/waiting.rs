@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kairn_ledger::Reply;
-use kairn_protocol::{Digest, Outcome, Principal, Receipt, Refusal, SignedCommand, TradeAck, TradeRejection};
+use kairn_protocol::{
+    Digest, Outcome, Principal, Receipt, Refusal, SignedCommand, TradeAck, TradeRejection,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc},
@@ -54,7 +56,9 @@ impl State {
 
 fn count_repeated_trades(outcome: &Outcome) -> usize {
     let Outcome::Applied(Receipt::Trades(acks)) = outcome else { return 0 };
-    let is_repeated = |ack: &TradeAck| matches!(ack, TradeAck::Duplicate(_) | TradeAck::Rejected(TradeRejection::ConflictingTerms));
+    let is_repeated = |ack: &TradeAck| {
+        matches!(ack, TradeAck::Duplicate(_) | TradeAck::Rejected(TradeRejection::ConflictingTerms))
+    };
     acks.exceptions.iter().filter(|(_, ack)| is_repeated(ack)).count()
 }
 
@@ -64,8 +68,14 @@ impl Intake {
     }
 
     /// Takes `command`, whose digest is `digest`, and later sends its outcome to `stream`.
-    pub fn take_command(&self, command: SignedCommand, digest: Digest, stream: &ReplySender) -> Result<(), Refusal> {
-        let (lane, cost_bytes, now) = (Lane::from_command(&command), get_cost_bytes(&command), Instant::now());
+    pub fn take_command(
+        &self,
+        command: SignedCommand,
+        digest: Digest,
+        stream: &ReplySender,
+    ) -> Result<(), Refusal> {
+        let (lane, cost_bytes, now) =
+            (Lane::from_command(&command), get_cost_bytes(&command), Instant::now());
         let key = (command.signer, command.sequence, digest);
         let state = &mut *self.state.lock();
         if let Some(waiter) = state.waiters.get_mut(&key) {
@@ -103,8 +113,12 @@ impl Intake {
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
         for reply in replies {
-            if let Some(waiter) = state.waiters.remove(&(reply.signer, reply.sequence, reply.command_digest)) {
-                state.release(&waiter.command).charge(count_repeated_trades(&reply.outcome) * REPEATED_TRADE_COST_BYTES, now);
+            if let Some(waiter) =
+                state.waiters.remove(&(reply.signer, reply.sequence, reply.command_digest))
+            {
+                state
+                    .release(&waiter.command)
+                    .charge(count_repeated_trades(&reply.outcome) * REPEATED_TRADE_COST_BYTES, now);
                 for stream in waiter.streams {
                     let _ = stream.send((reply.sequence, reply.outcome.clone()));
                 }
@@ -131,7 +145,10 @@ impl Intake {
     /// for which no stream waits.
     pub(super) fn resend_commands(&self, min_age: Duration) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let abandoned: Vec<_> = state.waiters.extract_if(.., |_, waiter| waiter.streams.iter().all(ReplySender::is_closed)).collect();
+        let abandoned: Vec<_> = state
+            .waiters
+            .extract_if(.., |_, waiter| waiter.streams.iter().all(ReplySender::is_closed))
+            .collect();
         for (_, waiter) in abandoned {
             state.release(&waiter.command);
         }

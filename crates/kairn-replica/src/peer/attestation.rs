@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use futures::{StreamExt, stream};
 use kairn_coordinator::attestation::{AttestationTally, Verdict};
-use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, ReplicaId, ReplicaKey, SecretKey, Signature};
+use kairn_protocol::{
+    Attestation, BatchId, Digest, LogIndex, ReplicaId, ReplicaKey, SecretKey, Signature,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -54,23 +56,32 @@ pub(crate) async fn gather_attestations(
     let mut answers = stream::select_all(signers.iter().map(|signer| {
         let replica = signer.id;
         // A signer that disagreed is asked again, because it may be rebuilt.
-        let delays = stream::iter(std::iter::once(Duration::ZERO).chain(std::iter::repeat(RETRY_INTERVAL)));
+        let delays =
+            stream::iter(std::iter::once(Duration::ZERO).chain(std::iter::repeat(RETRY_INTERVAL)));
         delays.filter_map(move |delay| request_attestation(node, replica, subject, delay)).boxed()
     }));
     let mut tally = AttestationTally::new(own_digest, signers);
     loop {
-        let (digest, attestation) = answers.next().await.expect("a network has a signer, and its stream is endless");
+        let (digest, attestation) =
+            answers.next().await.expect("a network has a signer, and its stream is endless");
         match tally.add_attestation(digest, attestation) {
             Verdict::Pending => {}
             Verdict::Certified(attestations) => return Ok(attestations),
             Verdict::Outvoted(digest) => {
-                return Err(ReplicaError::Diverged(format!("for {subject:?} a majority computed {digest}, not {own_digest}")));
+                return Err(ReplicaError::Diverged(format!(
+                    "for {subject:?} a majority computed {digest}, not {own_digest}"
+                )));
             }
         }
     }
 }
 
-async fn request_attestation(node: &Node, replica: ReplicaId, subject: Subject, delay: Duration) -> Option<(Digest, Attestation)> {
+async fn request_attestation(
+    node: &Node,
+    replica: ReplicaId,
+    subject: Subject,
+    delay: Duration,
+) -> Option<(Digest, Attestation)> {
     if !delay.is_zero() {
         tokio::time::sleep(delay).await;
     }

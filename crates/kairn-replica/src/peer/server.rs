@@ -45,13 +45,21 @@ impl PeerService {
                     replicas: node.get_directory().list_replicas(),
                 }));
             }
-            PeerRequest::Attest(subject) => return Ok(encode(&node.attestations.wait_for(subject).await)),
+            PeerRequest::Attest(subject) => {
+                return Ok(encode(&node.attestations.wait_for(subject).await));
+            }
             PeerRequest::ReadSnapshotFile { index, digest, offset } => {
                 node.snapshots.extend_retention(index);
-                node.run_blocking(move |node| node.snapshots.store.read_bytes(digest, offset, FILE_READ_BYTES)).await
+                node.run_blocking(move |node| {
+                    node.snapshots.store.read_bytes(digest, offset, FILE_READ_BYTES)
+                })
+                .await
             }
             PeerRequest::ReadChunk { batch_id, offset } => {
-                node.run_blocking(move |node| node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)).await
+                node.run_blocking(move |node| {
+                    node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)
+                })
+                .await
             }
         };
         Ok(encode(&Bytes::from(file_bytes.map_err(to_unavailable)?)))
@@ -60,7 +68,10 @@ impl PeerService {
 
 #[tonic::async_trait]
 impl Peer for PeerService {
-    async fn forward(&self, request: Request<Streaming<Encoded>>) -> Result<Response<Encoded>, Status> {
+    async fn forward(
+        &self,
+        request: Request<Streaming<Encoded>>,
+    ) -> Result<Response<Encoded>, Status> {
         let caller = Caller::from_request(&request)?;
         self.authorize(&caller)?;
         let mut messages = request.into_inner();
@@ -74,7 +85,8 @@ impl Peer for PeerService {
     async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
         let caller = Caller::from_request(&request)?;
         self.authorize(&caller)?;
-        let answer = self.answer(decode(&request.get_ref().postcard).map_err(to_invalid_argument)?).await?;
+        let answer =
+            self.answer(decode(&request.get_ref().postcard).map_err(to_invalid_argument)?).await?;
         self.authorize(&caller)?;
         Ok(Response::new(Encoded { postcard: answer.into() }))
     }

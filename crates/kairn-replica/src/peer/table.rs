@@ -41,7 +41,8 @@ struct State {
 impl State {
     /// A removed replica stays reachable until Raft no longer counts its vote.
     fn is_revoked(&self, id: ReplicaId) -> bool {
-        !self.voters.contains(&id) && self.directory.as_ref().is_some_and(|directory| directory.is_replica_removed(id))
+        !self.voters.contains(&id)
+            && self.directory.as_ref().is_some_and(|directory| directory.is_replica_removed(id))
     }
 
     fn is_reachable(&self, id: ReplicaId) -> bool {
@@ -51,14 +52,16 @@ impl State {
 
 impl PeerTable {
     pub fn new(own_id: ReplicaId, network: &NetworkConfig, connector: Arc<dyn Connector>) -> Self {
-        let replicas = network.replicas.iter().map(|replica| (replica.id, replica.clone())).collect();
+        let replicas =
+            network.replicas.iter().map(|replica| (replica.id, replica.clone())).collect();
         let state = RwLock::new(State { replicas, ..State::default() });
         Self { own_id, connector, state, clients: Mutex::default(), health: Mutex::default() }
     }
 
     pub fn update_directory(&self, directory: &Arc<Directory>) {
         let mut state = self.state.write();
-        let located = directory.list_replicas().into_iter().filter(|replica| !replica.address.is_empty());
+        let located =
+            directory.list_replicas().into_iter().filter(|replica| !replica.address.is_empty());
         state.replicas.extend(located.map(|replica| (replica.id, replica)));
         state.directory = Some(directory.clone());
     }
@@ -87,13 +90,26 @@ impl PeerTable {
     /// Returns the other replicas that have not been removed.
     pub fn list_peers(&self) -> Vec<ReplicaId> {
         let state = self.state.read();
-        state.replicas.keys().copied().filter(|id| *id != self.own_id && !state.is_revoked(*id)).collect()
+        state
+            .replicas
+            .keys()
+            .copied()
+            .filter(|id| *id != self.own_id && !state.is_revoked(*id))
+            .collect()
     }
 
-    pub fn get_client(&self, id: ReplicaId, is_for_files: bool) -> Result<PeerClient<Channel>, Status> {
-        let endpoint = self.get_endpoint(id).ok_or_else(|| Status::unavailable(format!("replica {id} is not reachable")))?;
+    pub fn get_client(
+        &self,
+        id: ReplicaId,
+        is_for_files: bool,
+    ) -> Result<PeerClient<Channel>, Status> {
+        let endpoint = self
+            .get_endpoint(id)
+            .ok_or_else(|| Status::unavailable(format!("replica {id} is not reachable")))?;
         let mut clients = self.clients.lock();
-        if let Some((_, client)) = clients.get(&(id, is_for_files)).filter(|(address, _)| *address == endpoint.address) {
+        if let Some((_, client)) =
+            clients.get(&(id, is_for_files)).filter(|(address, _)| *address == endpoint.address)
+        {
             return Ok(client.clone());
         }
         let channel = self.connector.create_channel(&endpoint.address, endpoint.key);
@@ -103,13 +119,22 @@ impl PeerTable {
     }
 
     /// Sends `request` once. `T` is the type of answer that the request's variant names.
-    pub async fn call<T: DeserializeOwned>(&self, id: ReplicaId, request: &PeerRequest) -> Result<T, Status> {
-        let is_for_files = matches!(request, PeerRequest::ReadSnapshotFile { .. } | PeerRequest::ReadChunk { .. });
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        id: ReplicaId,
+        request: &PeerRequest,
+    ) -> Result<T, Status> {
+        let is_for_files =
+            matches!(request, PeerRequest::ReadSnapshotFile { .. } | PeerRequest::ReadChunk { .. });
         let mut client = self.get_client(id, is_for_files)?;
-        let response = tokio::time::timeout(CALL_TIMEOUT, client.call(Encoded { postcard: encode(request).into() }))
-            .await
-            .map_err(|_| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
-        decode(&response.into_inner().postcard).map_err(|error| Status::data_loss(error.to_string()))
+        let response = tokio::time::timeout(
+            CALL_TIMEOUT,
+            client.call(Encoded { postcard: encode(request).into() }),
+        )
+        .await
+        .map_err(|_| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
+        decode(&response.into_inner().postcard)
+            .map_err(|error| Status::data_loss(error.to_string()))
     }
 }
 
@@ -122,6 +147,10 @@ impl Peers for PeerTable {
 
     fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId> {
         let state = self.state.read();
-        state.replicas.values().find(|replica| replica.key == *key && state.is_reachable(replica.id)).map(|replica| replica.id)
+        state
+            .replicas
+            .values()
+            .find(|replica| replica.key == *key && state.is_reachable(replica.id))
+            .map(|replica| replica.id)
     }
 }

@@ -29,7 +29,12 @@ pub(super) struct AdmissionStage {
 }
 
 impl AdmissionStage {
-    pub fn new(node: Arc<Node>, trade_index: TradeIndex, settlement: mpsc::UnboundedSender<Admitted>, index: LogIndex) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        trade_index: TradeIndex,
+        settlement: mpsc::UnboundedSender<Admitted>,
+        index: LogIndex,
+    ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
         Self { node, trade_index, settlement, backlog, matches: Vec::new() }
@@ -58,7 +63,11 @@ impl AdmissionStage {
         Ok(())
     }
 
-    async fn apply_entry(&mut self, point: ApplyPoint, entry: Option<PreparedEntry>) -> Result<(), ReplicaError> {
+    async fn apply_entry(
+        &mut self,
+        point: ApplyPoint,
+        entry: Option<PreparedEntry>,
+    ) -> Result<(), ReplicaError> {
         let (node, index) = (&self.node, point.get_index());
         let Some(entry) = entry else {
             node.peers.set_voters(point.get_voters());
@@ -67,7 +76,12 @@ impl AdmissionStage {
             return Ok(());
         };
         let cost_trades = (entry.lookups().len() + ENTRY_COST_TRADES).min(BACKLOG_TRADES_PER_CORE);
-        let permit = self.backlog.clone().acquire_many_owned(cost_trades as u32).await.expect("the semaphore is never closed");
+        let permit = self
+            .backlog
+            .clone()
+            .acquire_many_owned(cost_trades as u32)
+            .await
+            .expect("the semaphore is never closed");
 
         self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
         let mut admission = node.admission.lock();
@@ -77,19 +91,31 @@ impl AdmissionStage {
         node.intake.deliver_replies(output.replies);
         self.trade_index.insert(&output.new_records)?;
         self.trade_index.drop_dates_before(admission.retention_floor());
-        let snapshot = output
-            .admitted
-            .is_snapshot_due()
-            .then(|| Box::new(AdmissionSnapshot { point, admission: admission.clone(), trade_index: self.trade_index.checkpoint() }));
+        let snapshot = output.admitted.is_snapshot_due().then(|| {
+            Box::new(AdmissionSnapshot {
+                point,
+                admission: admission.clone(),
+                trade_index: self.trade_index.checkpoint(),
+            })
+        });
         publish_progress(node, &admission, index);
-        let _ = self.settlement.send(Admitted::Entry { index, entry: output.admitted, snapshot, _permit: permit });
+        let _ = self.settlement.send(Admitted::Entry {
+            index,
+            entry: output.admitted,
+            snapshot,
+            _permit: permit,
+        });
         Ok(())
     }
 
     async fn replace_state(&mut self, state: LedgerState) {
         let LedgerState { index, admission, settlement, trade_index } = state;
         let (done, replaced) = oneshot::channel();
-        let _ = self.settlement.send(Admitted::Snapshot { index, settlement: Box::new(settlement), done });
+        let _ = self.settlement.send(Admitted::Snapshot {
+            index,
+            settlement: Box::new(settlement),
+            done,
+        });
         // The other stage ends only when the whole replica does.
         let _ = replaced.await;
         *self.node.trade_index.write() = trade_index.get_reader();
@@ -120,7 +146,8 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     node.admission_progress.send_modify(|progress| {
         progress.index = index;
         progress.accepted_trade_count = admission.accepted_trade_count();
-        progress.max_batches_in_flight = progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
+        progress.max_batches_in_flight =
+            progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
         progress.pipeline = pipeline;
         progress.settled_digest = admission.chain().digest;
     });

@@ -21,7 +21,11 @@ use crate::{ReplicaError, node::Node, startup::Supervisor};
 enum Prepared {
     /// Entries of consensus itself have no `PreparedEntry`.
     Entries(Vec<(ApplyPoint, Option<PreparedEntry>)>),
-    InstallSnapshot { snapshot: SnapshotPoint, sender: ReplicaId, done: oneshot::Sender<Result<(), String>> },
+    InstallSnapshot {
+        snapshot: SnapshotPoint,
+        sender: ReplicaId,
+        done: oneshot::Sender<Result<(), String>>,
+    },
 }
 
 /// Starts the stages on the state in `node`, which has applied the log through `index`.
@@ -39,14 +43,23 @@ pub(crate) fn start_stages(
     let settlement = SettlementStage::new(node.clone(), history, index);
     supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
     node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
-    node.environment.spawn_background_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+    node.environment
+        .spawn_background_worker("settlement", supervisor.supervise(settlement.run(admitted)));
 }
 
-async fn prepare_output(node: Arc<Node>, output: mpsc::Receiver<Output>, sender: mpsc::Sender<Prepared>) -> Result<(), ReplicaError> {
+async fn prepare_output(
+    node: Arc<Node>,
+    output: mpsc::Receiver<Output>,
+    sender: mpsc::Sender<Prepared>,
+) -> Result<(), ReplicaError> {
     let jobs = ReceiverStream::new(output).map(|output| async {
         match output {
-            Output::Entries(entries) => node.run_blocking(|node| prepare_committed(node, entries)).await,
-            Output::InstallSnapshot { snapshot, sender, done } => Ok(Prepared::InstallSnapshot { snapshot, sender, done }),
+            Output::Entries(entries) => {
+                node.run_blocking(|node| prepare_committed(node, entries)).await
+            }
+            Output::InstallSnapshot { snapshot, sender, done } => {
+                Ok(Prepared::InstallSnapshot { snapshot, sender, done })
+            }
         }
     });
     let mut jobs = jobs.buffered((node.core_count / 2).clamp(1, 4));
@@ -61,10 +74,18 @@ async fn prepare_output(node: Arc<Node>, output: mpsc::Receiver<Output>, sender:
 fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared, ReplicaError> {
     let payloads = committed.iter().filter_map(|entry| entry.payload.as_ref());
     node.snapshots.add_log_bytes(payloads.clone().map(|payload| payload.len() as u64).sum());
-    let entries = payloads.map(|payload| decode::<Entry>(payload)).collect::<Result<_, _>>().map_err(|error| {
-        ReplicaError::Config(format!("the log holds an entry that this version cannot read: {error}"))
-    })?;
-    let mut prepared = prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify).into_iter();
-    let entries = committed.into_iter().map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));
+    let entries = payloads
+        .map(|payload| decode::<Entry>(payload))
+        .collect::<Result<_, _>>()
+        .map_err(|error| {
+            ReplicaError::Config(format!(
+                "the log holds an entry that this version cannot read: {error}"
+            ))
+        })?;
+    let mut prepared =
+        prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify).into_iter();
+    let entries = committed
+        .into_iter()
+        .map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));
     Ok(Prepared::Entries(entries.collect()))
 }

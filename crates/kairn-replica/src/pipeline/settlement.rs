@@ -19,9 +19,20 @@ use crate::{
 
 /// What `Admission` hands to `Settlement`, in log order.
 pub(super) enum Admitted {
-    Blank { index: LogIndex },
-    Entry { index: LogIndex, entry: AdmittedEntry, snapshot: Option<Box<AdmissionSnapshot>>, _permit: OwnedSemaphorePermit },
-    Snapshot { index: LogIndex, settlement: Box<Settlement>, done: oneshot::Sender<()> },
+    Blank {
+        index: LogIndex,
+    },
+    Entry {
+        index: LogIndex,
+        entry: AdmittedEntry,
+        snapshot: Option<Box<AdmissionSnapshot>>,
+        _permit: OwnedSemaphorePermit,
+    },
+    Snapshot {
+        index: LogIndex,
+        settlement: Box<Settlement>,
+        done: oneshot::Sender<()>,
+    },
 }
 
 pub(super) struct SettlementStage {
@@ -44,11 +55,18 @@ impl SettlementStage {
         Self { node, history, events: EventBuffer::default() }
     }
 
-    pub async fn run(mut self, mut input: mpsc::UnboundedReceiver<Admitted>) -> Result<(), ReplicaError> {
+    pub async fn run(
+        mut self,
+        mut input: mpsc::UnboundedReceiver<Admitted>,
+    ) -> Result<(), ReplicaError> {
         while let Some(admitted) = input.recv().await {
             match admitted {
-                Admitted::Blank { index } => self.node.settlement_progress.send_modify(|progress| progress.index = index),
-                Admitted::Entry { index, entry, snapshot, _permit } => self.apply_entry(index, entry, snapshot)?,
+                Admitted::Blank { index } => {
+                    self.node.settlement_progress.send_modify(|progress| progress.index = index)
+                }
+                Admitted::Entry { index, entry, snapshot, _permit } => {
+                    self.apply_entry(index, entry, snapshot)?
+                }
                 Admitted::Snapshot { index, settlement, done } => {
                     let mut current = self.node.settlement.lock();
                     self.history.reset(settlement.chain().batch_id, index)?;
@@ -61,18 +79,29 @@ impl SettlementStage {
         Ok(())
     }
 
-    fn apply_entry(&mut self, index: LogIndex, entry: AdmittedEntry, snapshot: Option<Box<AdmissionSnapshot>>) -> Result<(), ReplicaError> {
+    fn apply_entry(
+        &mut self,
+        index: LogIndex,
+        entry: AdmittedEntry,
+        snapshot: Option<Box<AdmissionSnapshot>>,
+    ) -> Result<(), ReplicaError> {
         let node = &self.node;
         let mut settlement = node.settlement.lock();
         settlement.set_options(node.get_settlement_options());
-        let (start, mut times, mut current_step) = (Instant::now(), EntryTimes::default(), None::<(Step, Instant)>);
-        let mut time_step = |next_step: Option<Step>| match std::mem::replace(&mut current_step, next_step.map(|step| (step, Instant::now()))) {
+        let (start, mut times, mut current_step) =
+            (Instant::now(), EntryTimes::default(), None::<(Step, Instant)>);
+        let mut time_step = |next_step: Option<Step>| match std::mem::replace(
+            &mut current_step,
+            next_step.map(|step| (step, Instant::now())),
+        ) {
             Some((Step::Exclusion, start)) => times.exclusion_us += get_elapsed_us(start),
             Some((Step::Readmission, start)) => times.readmission_us += get_elapsed_us(start),
             None => {}
         };
         self.events.clear();
-        let output = settlement.apply(entry, &mut self.events, &mut time_step).map_err(|error| ReplicaError::Diverged(error.to_string()))?;
+        let output = settlement
+            .apply(entry, &mut self.events, &mut time_step)
+            .map_err(|error| ReplicaError::Diverged(error.to_string()))?;
         times.total_us = get_elapsed_us(start);
 
         self.history.append(index, &self.events)?;
@@ -84,7 +113,8 @@ impl SettlementStage {
         }
         node.intake.deliver_replies(output.replies);
         if let Some(admission) = snapshot {
-            let settlement = settlement.take_snapshot().expect("no batch is closed just after a Settle");
+            let settlement =
+                settlement.take_snapshot().expect("no batch is closed just after a Settle");
             node.snapshots.request_build(*admission, settlement);
         }
         publish_progress(node, &mut settlement, index);
@@ -109,14 +139,22 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
             node.batches.update(batch_id, |batch| {
                 batch.settlement_digest = Some(proposal.digest);
                 let EntryTimes { total_us, exclusion_us, readmission_us } = *times;
-                batch.timings = Some(BatchTimings { close_funding_us: total_us, exclusion_us, readmission_us, ..batch.timings.unwrap_or_default() });
+                batch.timings = Some(BatchTimings {
+                    close_funding_us: total_us,
+                    exclusion_us,
+                    readmission_us,
+                    ..batch.timings.unwrap_or_default()
+                });
             });
             node.update_pipeline(|view| view.last_computed = batch_id);
         }
         Progress::Settled { report, .. } => {
             node.urgent_events.send_replace(());
             let batch_id = report.certificate.result.batch_id;
-            let finality_ms = node.environment.get_time_ms().saturating_sub(report.certificate.result.close_time_ms);
+            let finality_ms = node
+                .environment
+                .get_time_ms()
+                .saturating_sub(report.certificate.result.close_time_ms);
             node.batches.update(batch_id, |batch| {
                 let timings = BatchTimings { settle_us: times.total_us, finality_ms, ..batch.timings.unwrap_or_default() };
                 let counts = &report.counts;
@@ -147,5 +185,8 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     {
         node.update_pipeline(|view| view.last_funded = batch_id);
     }
-    node.settlement_progress.send_replace(SettlementProgress { index, settled_trade_count: settlement.settled_trade_count() });
+    node.settlement_progress.send_replace(SettlementProgress {
+        index,
+        settled_trade_count: settlement.settled_trade_count(),
+    });
 }

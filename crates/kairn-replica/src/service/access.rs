@@ -43,7 +43,10 @@ fn check_serving(node: &Node) -> Result<(), Status> {
     if *node.is_serving.borrow() {
         Ok(())
     } else {
-        Err(to_unavailable(format!("replica {} is not in contact with a majority, or is catching up", node.id)))
+        Err(to_unavailable(format!(
+            "replica {} is not in contact with a majority, or is catching up",
+            node.id
+        )))
     }
 }
 
@@ -53,7 +56,9 @@ fn reject_key(key: PublicKey) -> Status {
 
 /// Waits for `catch_up`, unless this replica lags so far that another should answer.
 async fn limit_catch_up(catch_up: impl Future<Output = ()>) -> Result<(), Status> {
-    tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await.map_err(|_| to_unavailable("the replica is catching up"))
+    tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up)
+        .await
+        .map_err(|_| to_unavailable("the replica is catching up"))
 }
 
 /// Waits until `Admission` has applied everything committed before the call, and returns that index.
@@ -65,18 +70,34 @@ async fn pass_read_barrier(node: &Node) -> Result<LogIndex, Status> {
 }
 
 impl Access {
-    pub async fn authenticate(node: &Arc<Node>, limits: &CallLimits, key: PublicKey) -> Result<Self, Status> {
+    pub async fn authenticate(
+        node: &Arc<Node>,
+        limits: &CallLimits,
+        key: PublicKey,
+    ) -> Result<Self, Status> {
         let find_principal = || node.get_directory().find_principal(&key);
         if find_principal().is_none() {
             // The key may have been admitted by an entry that this replica has yet to apply.
             pass_read_barrier(node).await?;
         }
         let principal = find_principal().ok_or_else(|| reject_key(key))?;
-        let max_calls = if matches!(principal, Principal::Auditor(_)) { MAX_AUDITOR_CALLS } else { MAX_CALLS };
-        let create_limits = || (Arc::new(Semaphore::new(max_calls)), Arc::new(Semaphore::new(MAX_READS_PER_PRINCIPAL)));
-        let (calls, reads) = limits.principals.lock().entry(principal).or_insert_with(create_limits).clone();
-        let call_permit = calls.try_acquire_owned().map_err(|_| to_unavailable(format!("{principal} has {max_calls} calls open")))?;
-        Ok(Self { node: node.clone(), principal, key, read_limits: [reads, limits.reads.clone()], _call_permit: call_permit })
+        let max_calls =
+            if matches!(principal, Principal::Auditor(_)) { MAX_AUDITOR_CALLS } else { MAX_CALLS };
+        let create_limits = || {
+            (Arc::new(Semaphore::new(max_calls)), Arc::new(Semaphore::new(MAX_READS_PER_PRINCIPAL)))
+        };
+        let (calls, reads) =
+            limits.principals.lock().entry(principal).or_insert_with(create_limits).clone();
+        let call_permit = calls
+            .try_acquire_owned()
+            .map_err(|_| to_unavailable(format!("{principal} has {max_calls} calls open")))?;
+        Ok(Self {
+            node: node.clone(),
+            principal,
+            key,
+            read_limits: [reads, limits.reads.clone()],
+            _call_permit: call_permit,
+        })
     }
 
     /// Fails if the replica has stopped serving, or the caller's key has been replaced.
@@ -92,11 +113,16 @@ impl Access {
 
     /// A member may read its own stream and account, and an auditor any.
     pub fn may_read(&self, stream: StreamId) -> bool {
-        self.is_auditor() || matches!(self.principal, Principal::Member(member) if StreamId::from(member) == stream)
+        self.is_auditor()
+            || matches!(self.principal, Principal::Member(member) if StreamId::from(member) == stream)
     }
 
     pub fn check_readable(&self, stream: StreamId) -> Result<(), Status> {
-        if self.may_read(stream) { Ok(()) } else { Err(Status::permission_denied(format!("{} may read only its own data", self.principal))) }
+        if self.may_read(stream) {
+            Ok(())
+        } else {
+            Err(Status::permission_denied(format!("{} may read only its own data", self.principal)))
+        }
     }
 
     /// Makes a following read of `Admission` linearizable, and returns the index that it reflects.
@@ -112,7 +138,10 @@ impl Access {
     }
 
     /// Runs `read` off the runtime, within the limits on concurrent reads.
-    pub async fn run_read<T: Send + 'static>(&self, read: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
         let [own_limit, shared_limit] = self.read_limits.clone();
         let permits = (own_limit.acquire_owned().await, shared_limit.acquire_owned().await);
         self.node

@@ -4,34 +4,55 @@ use std::collections::VecDeque;
 
 use futures::StreamExt;
 use kairn_api::proto::HistoryPage;
-use kairn_protocol::{BatchId, BatchReport, CertifiedStatement, Event, FundingCall, LogIndex, MemberId, StreamId, decode_events};
+use kairn_protocol::{
+    BatchId, BatchReport, CertifiedStatement, Event, FundingCall, LogIndex, MemberId, StreamId,
+    decode_events,
+};
 use kairn_storage::HistoryHandle;
 use tonic::Status;
 
 use super::{ResponseStream, access::Access, subscribe::PAGE_BYTES, to_unavailable};
 
 /// Streams every stream of one settled batch's chunk.
-pub(super) async fn stream_chunk(access: Access, batch_id: BatchId) -> Result<ResponseStream<HistoryPage>, Status> {
+pub(super) async fn stream_chunk(
+    access: Access,
+    batch_id: BatchId,
+) -> Result<ResponseStream<HistoryPage>, Status> {
     access.check_readable(StreamId::NETWORK)?;
     access.check_current()?;
-    let is_settled = |access: &Access| (BatchId::FIRST..=access.node.history.get_sealed_batch()).contains(&batch_id);
+    let is_settled = |access: &Access| {
+        (BatchId::FIRST..=access.node.history.get_sealed_batch()).contains(&batch_id)
+    };
     if !is_settled(&access) {
         access.synchronize_settlement().await?;
         if !is_settled(&access) {
             return Err(Status::not_found(format!("batch {batch_id} has not settled")));
         }
     }
-    let chunk = access.run_read(move |node| node.history.open_chunk(batch_id)).await.map_err(to_unavailable)?;
-    let cursors: VecDeque<_> = chunk.list_streams().into_iter().map(|stream| (stream, chunk.get_after_index())).collect();
-    let pages = futures::stream::try_unfold((access, chunk, cursors), async |(access, chunk, mut cursors)| {
-        let Some((stream, after_index)) = cursors.pop_front() else { return Ok(None) };
-        let reader = chunk.clone();
-        let page = access.run_read(move |_| reader.read(stream, after_index, PAGE_BYTES)).await.map_err(to_unavailable)?;
-        if page.through_index < chunk.get_through_index() {
-            cursors.push_front((stream, page.through_index));
-        }
-        Ok(Some((HistoryPage { stream: stream.0, frames: page.frames.into() }, (access, chunk, cursors))))
-    });
+    let chunk = access
+        .run_read(move |node| node.history.open_chunk(batch_id))
+        .await
+        .map_err(to_unavailable)?;
+    let cursors: VecDeque<_> =
+        chunk.list_streams().into_iter().map(|stream| (stream, chunk.get_after_index())).collect();
+    let pages = futures::stream::try_unfold(
+        (access, chunk, cursors),
+        async |(access, chunk, mut cursors)| {
+            let Some((stream, after_index)) = cursors.pop_front() else { return Ok(None) };
+            let reader = chunk.clone();
+            let page = access
+                .run_read(move |_| reader.read(stream, after_index, PAGE_BYTES))
+                .await
+                .map_err(to_unavailable)?;
+            if page.through_index < chunk.get_through_index() {
+                cursors.push_front((stream, page.through_index));
+            }
+            Ok(Some((
+                HistoryPage { stream: stream.0, frames: page.frames.into() },
+                (access, chunk, cursors),
+            )))
+        },
+    );
     Ok(pages.boxed())
 }
 
@@ -58,38 +79,65 @@ fn find_event<T>(
 }
 
 /// Returns the log index of the `Settle` of `batch_id`, or `None` if it has not settled.
-fn find_settle_index(history: &HistoryHandle, batch_id: BatchId) -> Result<Option<LogIndex>, Status> {
+fn find_settle_index(
+    history: &HistoryHandle,
+    batch_id: BatchId,
+) -> Result<Option<LogIndex>, Status> {
     if !(BatchId::FIRST..=history.get_sealed_batch()).contains(&batch_id) {
         return Ok(None);
     }
     Ok(Some(history.open_chunk(batch_id).map_err(to_unavailable)?.get_through_index()))
 }
 
-fn find_settle_event(history: &HistoryHandle, stream: StreamId, batch_id: BatchId) -> Result<Option<Event>, Status> {
+fn find_settle_event(
+    history: &HistoryHandle,
+    stream: StreamId,
+    batch_id: BatchId,
+) -> Result<Option<Event>, Status> {
     let Some(index) = find_settle_index(history, batch_id)? else { return Ok(None) };
     find_event(history, stream, index - 1, index, |_, event| Some(event))
 }
 
-pub(super) fn find_report(history: &HistoryHandle, batch_id: BatchId) -> Result<Option<BatchReport>, Status> {
-    let Some(Event::BatchSettled(report)) = find_settle_event(history, StreamId::NETWORK, batch_id)? else { return Ok(None) };
+pub(super) fn find_report(
+    history: &HistoryHandle,
+    batch_id: BatchId,
+) -> Result<Option<BatchReport>, Status> {
+    let Some(Event::BatchSettled(report)) =
+        find_settle_event(history, StreamId::NETWORK, batch_id)?
+    else {
+        return Ok(None);
+    };
     Ok(Some(*report))
 }
 
-pub(super) fn find_statement(history: &HistoryHandle, member: MemberId, batch_id: BatchId) -> Result<Option<CertifiedStatement>, Status> {
-    let Some(Event::Settled(statement)) = find_settle_event(history, member.into(), batch_id)? else { return Ok(None) };
+pub(super) fn find_statement(
+    history: &HistoryHandle,
+    member: MemberId,
+    batch_id: BatchId,
+) -> Result<Option<CertifiedStatement>, Status> {
+    let Some(Event::Settled(statement)) = find_settle_event(history, member.into(), batch_id)?
+    else {
+        return Ok(None);
+    };
     Ok(Some(*statement))
 }
 
-pub(super) fn find_funding_call(history: &HistoryHandle, member: MemberId, batch_id: BatchId) -> Result<Option<FundingCall>, Status> {
+pub(super) fn find_funding_call(
+    history: &HistoryHandle,
+    member: MemberId,
+    batch_id: BatchId,
+) -> Result<Option<FundingCall>, Status> {
     // Batch N freezes after batch N - 2 has settled, and before it settles itself.
     let earlier_batch = BatchId(batch_id.0.saturating_sub(2));
     if batch_id < BatchId::FIRST || earlier_batch > history.get_sealed_batch() {
         return Ok(None);
     }
     let after_index = find_settle_index(history, earlier_batch)?.unwrap_or(0);
-    let freeze_index = find_event(history, StreamId::NETWORK, after_index, LogIndex::MAX, |index, event| {
-        matches!(event, Event::BatchFrozen { batch_id: frozen, .. } if frozen == batch_id).then_some(index)
-    })?;
+    let freeze_index =
+        find_event(history, StreamId::NETWORK, after_index, LogIndex::MAX, |index, event| {
+            matches!(event, Event::BatchFrozen { batch_id: frozen, .. } if frozen == batch_id)
+                .then_some(index)
+        })?;
     let Some(index) = freeze_index else { return Ok(None) };
     find_event(history, member.into(), index - 1, index, |_, event| match event {
         Event::FundingCalled(call) => Some(*call),

@@ -48,24 +48,41 @@ impl proto::settlement_server::Settlement for SettlementService {
     type SubscribeStream = ResponseStream<proto::EventPage>;
     type ReadHistoryStream = ResponseStream<proto::HistoryPage>;
 
-    async fn submit(&self, request: Request<Streaming<proto::SubmitRequest>>) -> Result<Response<Self::SubmitStream>, Status> {
+    async fn submit(
+        &self,
+        request: Request<Streaming<proto::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>, Status> {
         let access = self.authenticate(Caller::from_request(&request)?).await?;
         submit::open_stream(access, request.into_inner()).map(Response::new)
     }
 
-    async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Result<Response<Self::SubscribeStream>, Status> {
+    async fn subscribe(
+        &self,
+        request: Request<proto::SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
         let access = self.authenticate(Caller::from_request(&request)?).await?;
         let request = request.into_inner();
-        subscribe::open_stream(access, StreamId(request.stream), request.after_index).map(Response::new)
+        subscribe::open_stream(access, StreamId(request.stream), request.after_index)
+            .map(Response::new)
     }
 
-    async fn query(&self, request: Request<proto::QueryRequest>) -> Result<Response<proto::QueryResponse>, Status> {
+    async fn query(
+        &self,
+        request: Request<proto::QueryRequest>,
+    ) -> Result<Response<proto::QueryResponse>, Status> {
         let access = self.authenticate(Caller::from_request(&request)?).await?;
-        let answer = query::answer_query(&access, decode(&request.get_ref().query).map_err(to_invalid_argument)?).await?;
+        let answer = query::answer_query(
+            &access,
+            decode(&request.get_ref().query).map_err(to_invalid_argument)?,
+        )
+        .await?;
         Ok(Response::new(proto::QueryResponse { answer: encode(&answer).into() }))
     }
 
-    async fn read_history(&self, request: Request<proto::ReadHistoryRequest>) -> Result<Response<Self::ReadHistoryStream>, Status> {
+    async fn read_history(
+        &self,
+        request: Request<proto::ReadHistoryRequest>,
+    ) -> Result<Response<Self::ReadHistoryStream>, Status> {
         let access = self.authenticate(Caller::from_request(&request)?).await?;
         history::stream_chunk(access, BatchId(request.get_ref().batch_id)).await.map(Response::new)
     }

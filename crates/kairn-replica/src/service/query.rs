@@ -1,7 +1,8 @@
 //! Answers each [`Query`].
 
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Identity, MemberId, Principal, Query, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
+    Answer, BatchId, BatchView, Identity, MemberId, Principal, Query, StatementView, TradeDate,
+    TradeId, TradeNumber, TradeStatus, TradeView,
 };
 use tonic::Status;
 
@@ -14,7 +15,13 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::Identity => Answer::Identity(get_identity(access).await?),
         Query::Directory { first_member, first_instrument } => {
             access.synchronize_admission().await?;
-            Answer::Directory(access.run_read(move |node| node.get_directory().to_view(first_member, first_instrument)).await)
+            Answer::Directory(
+                access
+                    .run_read(move |node| {
+                        node.get_directory().to_view(first_member, first_instrument)
+                    })
+                    .await,
+            )
         }
         Query::Account { member } => {
             access.check_readable(member.into())?;
@@ -28,13 +35,20 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             };
             Answer::Account(access.run_read(read_account).await)
         }
-        Query::Trade { trade_date, trade_id } => Answer::Trade(find_trade(access, trade_date, trade_id).await?),
-        Query::Batch { batch_id } => Answer::Batch(find_batch(access, batch_id).await?.map(Box::new)),
+        Query::Trade { trade_date, trade_id } => {
+            Answer::Trade(find_trade(access, trade_date, trade_id).await?)
+        }
+        Query::Batch { batch_id } => {
+            Answer::Batch(find_batch(access, batch_id).await?.map(Box::new))
+        }
         Query::Statement { batch_id, member } => {
             access.check_readable(member.into())?;
             synchronize_unless_settled(access, batch_id).await?;
             let read_statement = move |node: &Node| {
-                let Some(call) = history::find_funding_call(&node.history, member, batch_id)? else { return Ok(None) };
+                let Some(call) = history::find_funding_call(&node.history, member, batch_id)?
+                else {
+                    return Ok(None);
+                };
                 let statement = history::find_statement(&node.history, member, batch_id)?;
                 Ok::<_, Status>(Some(Box::new(StatementView { call, statement })))
             };
@@ -45,7 +59,11 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
 
 /// A settled batch never changes, so any replica that has it may answer without a majority.
 async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Result<(), Status> {
-    if batch_id <= access.node.history.get_sealed_batch() { Ok(()) } else { access.synchronize_settlement().await }
+    if batch_id <= access.node.history.get_sealed_batch() {
+        Ok(())
+    } else {
+        access.synchronize_settlement().await
+    }
 }
 
 async fn get_identity(access: &Access) -> Result<Identity, Status> {
@@ -55,7 +73,13 @@ async fn get_identity(access: &Access) -> Result<Identity, Status> {
         let (next_sequence, chain) = (admission.get_next_sequence(principal), admission.chain());
         // `Admission` publishes its index before it unlocks, so this one covers `next_sequence`.
         let log_index = log_index.max(node.admission_progress.borrow().index);
-        Identity { principal, next_sequence, settled_batch: chain.batch_id, settled_digest: chain.digest, log_index }
+        Identity {
+            principal,
+            next_sequence,
+            settled_batch: chain.batch_id,
+            settled_digest: chain.digest,
+            log_index,
+        }
     };
     Ok(access.run_read(read_identity).await)
 }
@@ -64,7 +88,8 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
     synchronize_unless_settled(access, batch_id).await?;
     let mut view = access.node.batches.get(batch_id);
     if view.as_ref().is_none_or(|view| view.certificate.is_none())
-        && let Some(report) = access.run_read(move |node| history::find_report(&node.history, batch_id)).await?
+        && let Some(report) =
+            access.run_read(move |node| history::find_report(&node.history, batch_id)).await?
     {
         let result = &report.certificate.result;
         view = Some(BatchView {
@@ -81,20 +106,40 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
     Ok(view.map(|view| BatchView { report: view.report.filter(|_| may_read_report), ..view }))
 }
 
-async fn find_trade(access: &Access, trade_date: TradeDate, trade_id: TradeId) -> Result<Option<TradeView>, Status> {
+async fn find_trade(
+    access: &Access,
+    trade_date: TradeDate,
+    trade_id: TradeId,
+) -> Result<Option<TradeView>, Status> {
     access.synchronize_admission().await?;
     let reader = access.node.trade_index.read().clone();
-    let record = access.run_read(move |_| reader.get(trade_date, trade_id.compute_key())).await.map_err(to_unavailable)?;
+    let record = access
+        .run_read(move |_| reader.get(trade_date, trade_id.compute_key()))
+        .await
+        .map_err(to_unavailable)?;
     let Some(record) = record else { return Ok(None) };
-    let Some(party) = [record.buyer, record.seller].into_iter().find(|party| access.may_read((*party).into())) else { return Ok(None) };
+    let Some(party) =
+        [record.buyer, record.seller].into_iter().find(|party| access.may_read((*party).into()))
+    else {
+        return Ok(None);
+    };
     // After the lookup, so that `Settlement` has seen the trade that it found.
     access.synchronize_settlement().await?;
     let status = access.run_read(move |node| find_trade_status(node, party, record.number)).await?;
-    Ok(Some(TradeView { number: record.number, buyer: record.buyer, seller: record.seller, status }))
+    Ok(Some(TradeView {
+        number: record.number,
+        buyer: record.buyer,
+        seller: record.seller,
+        status,
+    }))
 }
 
 /// Follows a trade through `party`'s statements, from the batch that acknowledged it.
-fn find_trade_status(node: &Node, party: MemberId, number: TradeNumber) -> Result<TradeStatus, Status> {
+fn find_trade_status(
+    node: &Node,
+    party: MemberId,
+    number: TradeNumber,
+) -> Result<TradeStatus, Status> {
     if node.settlement.lock().is_trade_pending(number) {
         return Ok(TradeStatus::Pending);
     }

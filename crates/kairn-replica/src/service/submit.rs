@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::StreamExt;
 use kairn_api::proto::{Reply, SubmitRequest, SubmitResponse};
 use kairn_consensus::Role;
-use kairn_protocol::{Outcome, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{
+    Outcome, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
+};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
@@ -34,7 +36,10 @@ struct Session {
     last_progress: Instant,
 }
 
-pub(super) fn open_stream(access: Access, requests: Streaming<SubmitRequest>) -> Result<ResponseStream<SubmitResponse>, Status> {
+pub(super) fn open_stream(
+    access: Access,
+    requests: Streaming<SubmitRequest>,
+) -> Result<ResponseStream<SubmitResponse>, Status> {
     access.check_current()?;
     let (reply_sender, replies) = mpsc::unbounded_channel();
     let mut session = Session {
@@ -48,7 +53,9 @@ pub(super) fn open_stream(access: Access, requests: Streaming<SubmitRequest>) ->
         last_progress: Instant::now(),
     };
     let greeting = session.build_response(Vec::new());
-    let responses = futures::stream::try_unfold(session, async |mut session| Ok(session.wait_for_response().await?.map(|response| (response, session))));
+    let responses = futures::stream::try_unfold(session, async |mut session| {
+        Ok(session.wait_for_response().await?.map(|response| (response, session)))
+    });
     Ok(futures::stream::iter([Ok(greeting)]).chain(responses).boxed())
 }
 
@@ -58,7 +65,8 @@ impl Session {
         let mut outcomes = Vec::new();
         while self.requests.is_some() || !self.waiting_sequences.is_empty() {
             let is_waiting = !self.waiting_sequences.is_empty();
-            let heartbeat_interval = if is_waiting { WAITING_HEARTBEAT_INTERVAL } else { IDLE_HEARTBEAT_INTERVAL };
+            let heartbeat_interval =
+                if is_waiting { WAITING_HEARTBEAT_INTERVAL } else { IDLE_HEARTBEAT_INTERVAL };
             let requests = self.requests.as_mut();
             tokio::select! {
                 biased;
@@ -102,7 +110,9 @@ impl Session {
             // Replies carry stored results, so nobody may submit, or replay, another's command.
             Err(Outcome::Rejected(Rejection::NotPermitted))
         } else if length > MAX_COMMAND_BYTES {
-            Err(Outcome::Rejected(Rejection::Invalid(format!("the payload has {length} bytes, and the limit is {MAX_COMMAND_BYTES}"))))
+            Err(Outcome::Rejected(Rejection::Invalid(format!(
+                "the payload has {length} bytes, and the limit is {MAX_COMMAND_BYTES}"
+            ))))
         } else {
             let digest = command.compute_digest(node.network_id);
             node.intake.take_command(command, digest, &self.reply_sender).map_err(Outcome::Refused)
@@ -117,6 +127,9 @@ impl Session {
             Reply { sequence, outcome: encode(&outcome).into() }
         });
         let replies = replies.collect();
-        SubmitResponse { replies, is_leader: self.access.node.consensus.watch_status().borrow().role == Role::Leader }
+        SubmitResponse {
+            replies,
+            is_leader: self.access.node.consensus.watch_status().borrow().role == Role::Leader,
+        }
     }
 }

@@ -25,12 +25,26 @@ struct Subscription {
     heartbeat_at: Instant,
 }
 
-pub(super) fn open_stream(access: Access, stream: StreamId, after_index: LogIndex) -> Result<ResponseStream<EventPage>, Status> {
+pub(super) fn open_stream(
+    access: Access,
+    stream: StreamId,
+    after_index: LogIndex,
+) -> Result<ResponseStream<EventPage>, Status> {
     access.check_readable(stream)?;
     access.check_current()?;
     let urgent_events = access.node.urgent_events.subscribe();
-    let subscription = Subscription { access, stream, cursor: after_index, urgent_events, is_behind: true, heartbeat_at: Instant::now() };
-    Ok(futures::stream::try_unfold(subscription, async |mut subscription| Ok(Some((subscription.wait_for_page().await?, subscription)))).boxed())
+    let subscription = Subscription {
+        access,
+        stream,
+        cursor: after_index,
+        urgent_events,
+        is_behind: true,
+        heartbeat_at: Instant::now(),
+    };
+    Ok(futures::stream::try_unfold(subscription, async |mut subscription| {
+        Ok(Some((subscription.wait_for_page().await?, subscription)))
+    })
+    .boxed())
 }
 
 impl Subscription {
@@ -43,7 +57,11 @@ impl Subscription {
             let through_index = history.get_through_index();
             let page = match history.read_recent(stream, cursor, PAGE_BYTES) {
                 Some(page) => page,
-                None => self.access.run_read(move |node| node.history.read(stream, cursor, PAGE_BYTES)).await.map_err(to_unavailable)?,
+                None => self
+                    .access
+                    .run_read(move |node| node.history.read(stream, cursor, PAGE_BYTES))
+                    .await
+                    .map_err(to_unavailable)?,
             };
             // After the read, so that a replaced key gets no event from after its replacement.
             self.access.check_current()?;
@@ -51,7 +69,10 @@ impl Subscription {
             self.is_behind = page.through_index < through_index;
             if !page.frames.is_empty() || Instant::now() >= self.heartbeat_at {
                 self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
-                return Ok(EventPage { through_index: page.through_index, frames: page.frames.into() });
+                return Ok(EventPage {
+                    through_index: page.through_index,
+                    frames: page.frames.into(),
+                });
             }
         }
     }

@@ -35,7 +35,11 @@ async fn wait_for_request(node: &Node) {
     }
 }
 
-async fn build_snapshot(node: &Node, first_stage: AdmissionSnapshot, settlement: SettlementSnapshot) -> Result<(), ReplicaError> {
+async fn build_snapshot(
+    node: &Node,
+    first_stage: AdmissionSnapshot,
+    settlement: SettlementSnapshot,
+) -> Result<(), ReplicaError> {
     let AdmissionSnapshot { point, admission, trade_index } = first_stage;
     let (index, chain) = (point.get_index(), admission.chain().clone());
     let mut writer = node.snapshots.store.create_state_file()?;
@@ -56,7 +60,8 @@ async fn build_snapshot(node: &Node, first_stage: AdmissionSnapshot, settlement:
         // Too many replicas skipped this snapshot.
         () = async { tokio::time::sleep(MIN_CERTIFICATION_TIME).await; wait_for_request(node).await } => return Ok(()),
     };
-    let snapshot = Snapshot { index, metadata: encode(&Metadata { point, attestations }), state, index_files };
+    let snapshot =
+        Snapshot { index, metadata: encode(&Metadata { point, attestations }), state, index_files };
     let description = describe_snapshot(&snapshot)?;
     if node.snapshots.publish(snapshot, chain.batch_id)? {
         node.consensus.publish_snapshot(description);

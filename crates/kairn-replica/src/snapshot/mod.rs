@@ -39,12 +39,17 @@ fn compute_snapshot_digest(index: LogIndex, state_digest: Digest) -> Digest {
 }
 
 fn decode_metadata(snapshot: &Snapshot) -> Result<Metadata, ReplicaError> {
-    decode(&snapshot.metadata).map_err(|error| ReplicaError::Config(format!("this version cannot read the snapshot: {error}")))
+    decode(&snapshot.metadata).map_err(|error| {
+        ReplicaError::Config(format!("this version cannot read the snapshot: {error}"))
+    })
 }
 
 /// Returns what consensus needs to offer `snapshot` to other replicas.
 pub(crate) fn describe_snapshot(snapshot: &Snapshot) -> Result<SnapshotPoint, ReplicaError> {
-    Ok(SnapshotPoint { point: decode_metadata(snapshot)?.point, descriptor: encode(&snapshot.to_manifest()).into() })
+    Ok(SnapshotPoint {
+        point: decode_metadata(snapshot)?.point,
+        descriptor: encode(&snapshot.to_manifest()).into(),
+    })
 }
 
 /// The first stage's part of a snapshot, taken copy-on-write.
@@ -94,10 +99,13 @@ impl Snapshots {
 
     /// Returns whether the leader should ask for a snapshot after `batch_id`.
     pub fn is_due(&self, tuning: &Tuning, batch_id: BatchId) -> bool {
-        let state_bytes = self.store.get_latest().map_or(0, |snapshot| snapshot.state.get_info().length);
+        let state_bytes =
+            self.store.get_latest().map_or(0, |snapshot| snapshot.state.get_info().length);
         let state = self.state.lock();
-        let is_log_long = state.log_bytes_since_request >= tuning.snapshot_interval_bytes.max(state_bytes);
-        let is_old = batch_id.0.saturating_sub(state.requested_batch.0) >= tuning.snapshot_interval_batches;
+        let is_log_long =
+            state.log_bytes_since_request >= tuning.snapshot_interval_bytes.max(state_bytes);
+        let is_old =
+            batch_id.0.saturating_sub(state.requested_batch.0) >= tuning.snapshot_interval_batches;
         !state.is_building && (is_log_long || is_old)
     }
 
@@ -124,7 +132,9 @@ impl Snapshots {
         {
             let retained = &mut self.state.lock().retained;
             retained.retain(|_, (_, last_use)| last_use.elapsed() < RETENTION_TIME);
-            retained.extend(self.store.get_latest().map(|latest| (latest.index, (latest, Instant::now()))));
+            retained.extend(
+                self.store.get_latest().map(|latest| (latest.index, (latest, Instant::now()))),
+            );
         }
         let is_published = self.store.publish(snapshot)?;
         let mut state = self.state.lock();

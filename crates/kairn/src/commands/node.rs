@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use kairn_member::MemberConfig;
+use kairn_replica::ReplicaConfig;
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArgs {
@@ -13,4 +14,8 @@ pub struct NodeArgs {
 
 pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {
     kairn_member::run_process(MemberConfig::load(&args.config)?)
+}
+
+pub fn run_replica(args: NodeArgs) -> anyhow::Result<()> {
+    kairn_replica::run_process(ReplicaConfig::load(&args.config)?)
 }
