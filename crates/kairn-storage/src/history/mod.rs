@@ -54,6 +54,8 @@ impl Default for HistoryOptions {
 #[derive(Default)]
 struct Tail {
     active: Span,
+    /// An empty span, to become the next active one.
+    spare: Span,
     /// Consecutive spans that end where `active` starts.
     frozen: VecDeque<Arc<Span>>,
     /// The number of spans at the front of `frozen` that are on disk.
@@ -65,7 +67,7 @@ struct Tail {
 
 impl Tail {
     fn freeze_active_span(&mut self) {
-        let next = Span::begin_after(self.active.through_index);
+        let next = std::mem::take(&mut self.spare).start_after(self.active.through_index);
         self.frozen.push_back(Arc::new(std::mem::replace(&mut self.active, next)));
     }
 
@@ -114,8 +116,12 @@ impl Shared {
         let mut tail = self.tail.write();
         tail.written_count += 1;
         let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
-        let evicted = tail.evict_spans(self.options.cache_bytes);
-        drop((tail, previous_chunk, evicted));
+        let mut evicted = tail.evict_spans(self.options.cache_bytes);
+        drop((tail, previous_chunk));
+        if let Some(mut spare) = evicted.pop().and_then(Arc::into_inner).map(Span::recycle_buffers)
+        {
+            std::mem::swap(&mut self.tail.write().spare, &mut spare);
+        }
         Ok(true)
     }
 
@@ -179,7 +185,7 @@ impl History {
         let mut output = self.shared.output.lock();
         output.chunk = None;
         self.shared.failure.run(|| self.shared.catalog.reset(batch_id))?;
-        let active = Span::begin_after(log_index);
+        let active = Span::default().start_after(log_index);
         *self.shared.tail.write() = Tail { active, sealed_batch: batch_id, ..Tail::default() };
         Ok(())
     }

@@ -89,8 +89,20 @@ pub(super) struct Span {
 }
 
 impl Span {
-    pub(super) fn begin_after(after_index: LogIndex) -> Self {
-        Self { after_index, through_index: after_index, ..Self::default() }
+    /// Returns an empty span with this one's buffers, whose pages are already mapped. A buffer that
+    /// was mostly unused shrinks, so that one large event does not hold memory for ever.
+    pub(super) fn recycle_buffers(mut self) -> Self {
+        for StreamBuffer { frames, ends } in &mut self.streams {
+            frames.shrink_to(4 * frames.len());
+            ends.shrink_to(4 * ends.len());
+            frames.clear();
+            ends.clear();
+        }
+        Self { streams: self.streams, ..Self::default() }
+    }
+
+    pub(super) fn start_after(self, after_index: LogIndex) -> Self {
+        Self { after_index, through_index: after_index, ..self }
     }
 
     pub(super) fn append(&mut self, log_index: LogIndex, events: &EventBuffer) {

@@ -9,11 +9,14 @@ use super::{
     PREFETCH_KEYS,
     entry::{Entry, KeyHash, Layout, decode_key, decode_record, encode_entry},
     file::{Delta, Header, Run},
-    locator::{Locator, RUNS_PER_LOCATOR, Shard},
+    locator::{Locator, RUNS_PER_LOCATOR},
     memtable::Memtable,
+    spare::SpareBuffers,
 };
 use crate::{Result, SnapshotStore, StoredFile};
 
+/// The number of runs whose summaries are in memory together on open. It divides a locator's.
+pub(super) const RUNS_PER_LOAD: usize = RUNS_PER_LOCATOR / 4;
 /// The number of shards that are replaced under one acquisition of the lock.
 const SHARDS_PER_SWAP: usize = 64;
 /// The number of entries that are copied from the active memtable under one acquisition.
@@ -80,23 +83,26 @@ impl DateIndex {
         }
 
         let mut runs = Runs::default();
-        for files in files[..run_count].chunks(RUNS_PER_LOCATOR) {
+        for files in files[..run_count].chunks(RUNS_PER_LOAD) {
             let first_run = runs.runs.len();
             for ((header, stored), summary) in files.iter().cloned().zip(&mut *summaries) {
                 runs.runs.push(Arc::new(Run::open(header, stored, summary)?));
             }
-            let shards = (0..layout.get_shard_count()).map(|shard| {
+            if first_run.is_multiple_of(RUNS_PER_LOCATOR) {
+                runs.locators.push(Locator::new(layout));
+            }
+            let shards = &mut runs.locators[first_run / RUNS_PER_LOCATOR].shards;
+            for (number, shard) in shards.iter_mut().enumerate() {
                 let blocks = runs.runs[first_run..].iter().zip(&*summaries);
-                let blocks = blocks.map(|(run, summary)| run.get_fingerprints(summary, shard));
-                Shard::default().merge_blocks(0, blocks)
-            });
-            runs.locators.push(Locator { shards: shards.collect() });
+                let blocks = blocks.map(|(run, summary)| run.get_fingerprints(summary, number));
+                *shard = shard.merge_blocks(first_run % RUNS_PER_LOCATOR, blocks);
+            }
         }
         let deltas = files[run_count..].iter().cloned();
         let deltas: Vec<_> = deltas.map(|(header, stored)| Delta { header, stored }).collect();
         let mut memtable = Memtable::new(layout, run_count as u64 * run_length);
         for delta in &deltas {
-            memtable.extend(delta.read_entries()?.into_iter());
+            memtable.extend(delta.read_entries()?.into_iter(), &SpareBuffers::default());
         }
         Ok(Self::from_parts(date, layout, runs, memtable, deltas))
     }
@@ -146,13 +152,17 @@ impl DateIndex {
     }
 
     /// Only one thread may insert.
-    pub(super) fn insert(&self, mut records: &[(TradeDate, TradeKey, TradeRecord)]) {
+    pub(super) fn insert(
+        &self,
+        mut records: &[(TradeDate, TradeKey, TradeRecord)],
+        spare: &SpareBuffers,
+    ) {
         while !records.is_empty() {
             let active = self.get_active_memtable();
             let mut memtable = active.write();
             let head;
             (head, records) = records.split_at(records.len().min(memtable.count_free_entries()));
-            memtable.extend(head.iter().map(|(_, key, record)| encode_entry(*key, record)));
+            memtable.extend(head.iter().map(|(_, key, record)| encode_entry(*key, record)), spare);
             if memtable.count_free_entries() == 0 {
                 let first_ordinal = memtable.first_ordinal + memtable.entries.len() as u64;
                 drop(memtable);
@@ -167,11 +177,11 @@ impl DateIndex {
         Header { date: self.date, layout: self.layout, ordinals }
     }
 
-    /// Turns the oldest full memtable into a run. Returns false if there is none.
-    pub(super) fn write_next_run(&self, store: &SnapshotStore) -> Result<bool> {
+    /// Turns the oldest full memtable, if there is one, into a run.
+    pub(super) fn write_next_run(&self, store: &SnapshotStore, spare: &SpareBuffers) -> Result<()> {
         let mut deltas = self.deltas.lock();
         if self.count_full_memtables() == 0 {
-            return Ok(false);
+            return Ok(());
         }
         let oldest = Arc::clone(&self.memtables.read()[0]);
         let memtable = oldest.read();
@@ -180,7 +190,11 @@ impl DateIndex {
         self.add_run(Run::write(store, header, &memtable.entries, &mut summary)?, &summary);
         self.memtables.write().pop_front();
         deltas.clear();
-        Ok(true)
+        drop(memtable);
+        if let Some(memtable) = Arc::into_inner(oldest) {
+            spare.recycle_entries(memtable.into_inner().entries);
+        }
+        Ok(())
     }
 
     fn add_run(&self, run: Run, summary: &[u8]) {
@@ -190,8 +204,8 @@ impl DateIndex {
         let (locator, run_in_locator) =
             (run_count / RUNS_PER_LOCATOR, run_count % RUNS_PER_LOCATOR);
         if run_in_locator == 0 {
-            let shards = vec![Shard::default(); shard_count];
-            self.runs.write().locators.push(Locator { shards });
+            let empty = Locator::new(self.layout);
+            self.runs.write().locators.push(empty);
         }
         self.runs.write().runs.push(Arc::clone(&run));
         for start in (0..shard_count).step_by(SHARDS_PER_SWAP) {
@@ -230,12 +244,16 @@ impl DateIndex {
 
 impl DateCheckpoint {
     /// Returns the durable files that hold exactly the checkpoint's entries.
-    pub(super) fn persist(&self, store: &SnapshotStore) -> Result<Vec<StoredFile>> {
+    pub(super) fn persist(
+        &self,
+        store: &SnapshotStore,
+        spare: &SpareBuffers,
+    ) -> Result<Vec<StoredFile>> {
         let index = &self.index;
         let first_ordinal = self.memtable.read().first_ordinal;
         let run_count = (first_ordinal >> index.layout.run_bits) as usize;
         while index.runs.read().runs.len() < run_count {
-            index.write_next_run(store)?;
+            index.write_next_run(store, spare)?;
         }
         let mut deltas = index.deltas.lock();
         let ordinals = first_ordinal..=first_ordinal + self.entry_count as u64;

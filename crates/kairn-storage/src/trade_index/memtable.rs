@@ -5,7 +5,10 @@
 
 use kairn_protocol::{TradeKey, TradeRecord};
 
-use super::entry::{Entry, KeyHash, Layout, decode_key, decode_record};
+use super::{
+    entry::{Entry, KeyHash, Layout, decode_key, decode_record},
+    spare::SpareBuffers,
+};
 
 /// A slot is 0, or an entry's position plus 1 in these low bits under some bits of its hash.
 const POSITION_BITS: u32 = 21;
@@ -61,15 +64,15 @@ impl Memtable {
     }
 
     /// Adds `entries`, of which there are at most [`Self::count_free_entries`].
-    pub(super) fn extend(&mut self, entries: impl ExactSizeIterator<Item = Entry>) {
+    pub(super) fn extend(
+        &mut self,
+        entries: impl ExactSizeIterator<Item = Entry>,
+        spare: &SpareBuffers,
+    ) {
         let mut first_position = self.entries.len();
-        let mut slot_count = (2 * (first_position + entries.len())).next_power_of_two();
+        let slot_count = (2 * (first_position + entries.len())).next_power_of_two();
         if slot_count > self.slots.len() {
-            if slot_count > MAX_REHASHED_SLOT_COUNT {
-                slot_count = 2 * self.layout.get_run_length();
-                self.entries.reserve_exact(self.count_free_entries());
-            }
-            self.slots = vec![0; slot_count];
+            self.replace_slots(slot_count, spare);
             first_position = 0;
         }
         self.entries.extend(entries);
@@ -83,6 +86,21 @@ impl Memtable {
             for (position, hash) in (start..).zip(hashes) {
                 self.fill_slot(*hash, position);
             }
+        }
+    }
+
+    /// Replaces the table with an empty one of at least `slot_count` slots.
+    fn replace_slots(&mut self, slot_count: usize, spare: &SpareBuffers) {
+        let run_length = self.layout.get_run_length();
+        if slot_count > MAX_REHASHED_SLOT_COUNT / 8 {
+            spare.request_slots(2 * run_length);
+        }
+        if slot_count > MAX_REHASHED_SLOT_COUNT {
+            self.slots = spare.take_slots(2 * run_length);
+            let previous = std::mem::replace(&mut self.entries, spare.take_entries(run_length));
+            self.entries.extend(previous);
+        } else {
+            self.slots = vec![0; slot_count];
         }
     }
 

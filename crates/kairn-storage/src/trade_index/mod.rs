@@ -2,7 +2,7 @@
 //!
 //! Each date has a *memtable*. When it is full, a background worker writes it as a *run*, which is
 //! never rewritten, and adds its keys' fingerprints to a *locator* in memory. One locator probe
-//! covers 64 runs and names the run to read, so a new key almost never reads the disk, and an old
+//! covers 256 runs and names the run to read, so a new key almost never reads the disk, and an old
 //! one reads one block. `journal/deduplication.md` has the alternatives and the measurements.
 //!
 //! The index is volatile, like the ledger: a restart opens a checkpoint and replays the log.
@@ -12,6 +12,7 @@ mod entry;
 mod file;
 mod locator;
 mod memtable;
+mod spare;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,6 +22,7 @@ use file::Header;
 use kairn_platform::Environment;
 use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
 use parking_lot::{Mutex, RwLock};
+use spare::SpareBuffers;
 
 use crate::{
     Result, SnapshotStore, StorageError, StoredFile, background::BackgroundWorker,
@@ -47,6 +49,7 @@ impl Default for TradeIndexOptions {
 struct Shared {
     store: SnapshotStore,
     failure: FailureLatch,
+    spare: SpareBuffers,
     dates: RwLock<BTreeMap<TradeDate, Arc<DateIndex>>>,
     /// Freeing a date takes milliseconds, so the worker does it.
     dropped_dates: Mutex<Vec<Arc<DateIndex>>>,
@@ -57,13 +60,18 @@ impl Shared {
         self.dates.read().get(&date).cloned()
     }
 
+    fn write_next_run(&self, index: &DateIndex) -> Result<()> {
+        self.failure.run(|| index.write_next_run(&self.store, &self.spare))
+    }
+
     fn run_background_step(&self) -> Result<bool> {
         let dropped_dates = std::mem::take(&mut *self.dropped_dates.lock());
         drop(dropped_dates);
+        self.spare.refill_slots();
         let index =
             self.dates.read().values().find(|index| index.count_full_memtables() > 0).cloned();
         let Some(index) = index else { return Ok(false) };
-        self.failure.run(|| index.write_next_run(&self.store))?;
+        self.write_next_run(&index)?;
         Ok(true)
     }
 
@@ -108,7 +116,7 @@ impl TradeIndex {
         let files = files.iter().map(|stored| Ok((Header::read(stored)?, stored.clone())));
         let mut files = files.collect::<Result<Vec<_>>>()?;
         files.sort_by_key(|(header, _)| (header.date, header.ordinals.start));
-        let mut summaries = vec![Vec::new(); locator::RUNS_PER_LOCATOR];
+        let mut summaries = vec![Vec::new(); date::RUNS_PER_LOAD];
         let mut dates = BTreeMap::new();
         for files in files.chunk_by(|left, right| left.0.date == right.0.date) {
             dates.insert(files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?));
@@ -116,6 +124,7 @@ impl TradeIndex {
         let shared = Arc::new(Shared {
             store: store.clone(),
             failure: FailureLatch::default(),
+            spare: SpareBuffers::default(),
             dates: RwLock::new(dates),
             dropped_dates: Mutex::default(),
         });
@@ -146,12 +155,12 @@ impl TradeIndex {
         for records in records.chunk_by(|left, right| left.0 == right.0) {
             let date = records[0].0;
             let index = self.shared.get_date(date).unwrap_or_else(|| self.create_date(date));
-            index.insert(records);
-            if index.count_full_memtables() > 0 {
+            index.insert(records, &self.shared.spare);
+            if index.count_full_memtables() > 0 || self.shared.spare.is_refill_due() {
                 self.worker.wake();
             }
             while index.count_full_memtables() > MAX_FULL_MEMTABLES {
-                self.shared.failure.run(|| index.write_next_run(&self.shared.store))?;
+                self.shared.write_next_run(&index)?;
             }
         }
         Ok(())
@@ -216,7 +225,9 @@ impl IndexCheckpoint {
     pub fn persist(self) -> Result<Vec<StoredFile>> {
         let mut files = Vec::new();
         for date in &self.dates {
-            files.extend(self.shared.failure.run(|| date.persist(&self.shared.store))?);
+            files.extend(
+                self.shared.failure.run(|| date.persist(&self.shared.store, &self.shared.spare))?,
+            );
         }
         Ok(files)
     }

@@ -69,7 +69,7 @@ fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeIndex, 
 
 #[tokio::test]
 async fn lookups_are_exact_across_memtables_runs_and_locators() {
-    for (run_bits, trade_count) in [(6, 30_000), (9, 100_000), (17, 400_000)] {
+    for (run_bits, trade_count) in [(6, 70_000), (9, 100_000), (17, 400_000)] {
         let environment = create_environment(0).1;
         let store = open_store(&environment).unwrap();
         let options = TradeIndexOptions { run_bits };
