@@ -1,0 +1,169 @@
+//! A ledger with a few members, which keeps each member's stream.
+
+use kairn_ledger::{Ledger, SettlementOptions};
+use kairn_member::{Books, BooksError, BooksUpdate, Observer};
+use kairn_protocol::*;
+
+pub const MEMBER_COUNT: u16 = 4;
+pub const INSTRUMENT_COUNT: u32 = 3;
+const START_TIME_MS: u64 = 1_799_409_600_000;
+
+pub type Stream = Vec<(LogIndex, Event)>;
+
+pub fn derive_key(name: &str, index: u64) -> SecretKey {
+    SecretKey::from_seed(Digest::hash_value(name, &index).0)
+}
+
+pub fn iter_members() -> impl Iterator<Item = MemberId> {
+    (0..MEMBER_COUNT).map(MemberId)
+}
+
+pub struct Network {
+    pub genesis: Genesis,
+    pub ledger: Ledger,
+    pub streams: Vec<Stream>,
+    trade_count: u64,
+}
+
+impl Network {
+    /// Every member has agreed to take every other's trades, and holds nothing.
+    pub fn new(parameters: Parameters) -> Self {
+        let replica_keys: Vec<_> = (1..=3).map(|id| derive_key("replica", id)).collect();
+        let replicas = (1..)
+            .zip(&replica_keys)
+            .map(|(id, key)| ReplicaKey { id: ReplicaId(id), key: key.public_key() });
+        let genesis = Genesis {
+            currency: "EUR".to_owned(),
+            time_ms: START_TIME_MS,
+            operator_key: derive_key("operator", 0).public_key(),
+            central_bank_key: derive_key("central bank", 0).public_key(),
+            replicas: replicas.collect(),
+            parameters,
+        };
+        let ledger = Ledger::new(&genesis, replica_keys, SettlementOptions::default()).unwrap();
+        let streams = vec![Vec::new(); MEMBER_COUNT.into()];
+        let mut network = Self { genesis, ledger, streams, trade_count: 0 };
+        let admissions = iter_members().map(|member| MemberAdmission {
+            bic: format!("BANKDEF{member}"),
+            key: derive_key("member", member.0.into()).public_key(),
+            recovery_key: derive_key("recovery", member.0.into()).public_key(),
+        });
+        let isins = ["US0378331005", "AU0000XVGZA3", "DE0007164600"].map(str::to_owned).to_vec();
+        for command in [
+            Command::AdmitMembers(admissions.collect()),
+            Command::AdmitIssuer { key: derive_key("depository", 0).public_key() },
+            Command::ListInstruments { issuer: IssuerId(1), isins },
+            Command::SetSchedule { first_close_ms: START_TIME_MS + 10_000 },
+        ] {
+            network.execute_unsigned(Principal::Operator, &command);
+        }
+        for member in iter_members() {
+            let others = iter_members().filter(|other| *other != member);
+            let agreements =
+                others.map(|submitter| Agreement { submitter, limit: AgreementLimit::Unlimited });
+            network.execute(member, &Command::SetAgreements(agreements.collect()));
+        }
+        network
+    }
+
+    fn collect_events(&mut self) {
+        for (stream, event) in self.ledger.events().iter().filter(|(stream, _)| stream.0 > 0) {
+            self.streams[stream.to_index() - 1]
+                .push((self.ledger.log_index(), decode(event).unwrap()));
+        }
+    }
+
+    pub fn execute_unsigned(&mut self, signer: Principal, command: &Command) {
+        let outcome = self.ledger.execute(signer, command);
+        assert!(matches!(outcome, Outcome::Applied(_)), "{command:?}: {outcome:?}");
+        self.collect_events();
+    }
+
+    fn apply(&mut self, entry: Entry) -> Option<Outcome> {
+        let mut output = self.ledger.apply(entry).unwrap();
+        self.collect_events();
+        output.replies.pop().map(|reply| reply.outcome)
+    }
+
+    pub fn execute(&mut self, member: MemberId, command: &Command) -> Outcome {
+        let signer = Principal::Member(member);
+        let sequence = self.ledger.admission().get_next_sequence(signer);
+        let key = derive_key("member", member.0.into());
+        let signed =
+            SignedCommand::sign(self.genesis.compute_network_id(), signer, sequence, command, &key);
+        self.apply(Entry::Commands(vec![signed])).unwrap()
+    }
+
+    pub fn deposit(&mut self, member: MemberId, asset: AssetId, amount: u64) {
+        let issuer = Principal::Issuer(IssuerId((asset != AssetId::CASH).into()));
+        self.execute_unsigned(issuer, &Command::Deposit(vec![Deposit { member, asset, amount }]));
+    }
+
+    pub fn submit_trade(&mut self, member: MemberId, terms: TradeTerms) -> Option<TradeNumber> {
+        self.trade_count += 1;
+        let trade_id = format!("TRADE-{}", self.trade_count);
+        let rows = std::iter::once((trade_id.as_bytes(), terms));
+        let group = TradeGroup::pack(TradeDate::from_time_ms(START_TIME_MS), rows);
+        match self.execute(member, &Command::SubmitTrades(group)) {
+            Outcome::Applied(Receipt::Trades(acks)) => {
+                acks.exceptions.is_empty().then_some(acks.first_number)
+            }
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
+    /// Answers the newest funding call of `member`.
+    pub fn authorise_batch(
+        &mut self,
+        member: MemberId,
+        cash_cap: u64,
+        delivery_caps: Vec<AssetAmount>,
+    ) {
+        let call =
+            self.streams[member.to_index()].iter().rev().find_map(|(_, event)| match event {
+                Event::FundingCalled(call) => Some(call.clone()),
+                _ => None,
+            });
+        let Some(FundingCall { batch_id, positions, .. }) = call.as_deref() else { return };
+        let call_digest = compute_call_digest(*batch_id, member, positions);
+        let authorisation =
+            BatchAuthorisation { batch_id: *batch_id, call_digest, cash_cap, delivery_caps };
+        self.execute(member, &Command::AuthoriseBatch(authorisation));
+    }
+
+    /// Like the next two, it does nothing in the wrong phase.
+    pub fn freeze(&mut self) {
+        let pipeline = self.ledger.admission().pipeline();
+        self.apply(Entry::Freeze {
+            batch_id: pipeline.collecting_batch(),
+            time_ms: pipeline.next_close_ms.unwrap(),
+        });
+    }
+
+    pub fn close_funding(&mut self) {
+        self.apply(Entry::CloseFunding {
+            batch_id: self.ledger.admission().pipeline().last_closed.next(),
+        });
+    }
+
+    pub fn settle(&mut self) {
+        if let Some(entry) = self.ledger.build_settle_entry() {
+            self.apply(entry);
+        }
+    }
+}
+
+/// Applies the events of `stream` after the books' cursor as one page.
+pub fn read_stream(
+    books: &mut Books,
+    stream: &Stream,
+    observer: Option<&dyn Observer>,
+) -> Result<(), BooksError> {
+    let mut frames = Vec::new();
+    for (log_index, event) in
+        &stream[stream.partition_point(|(log_index, _)| *log_index <= books.cursor())..]
+    {
+        encode_into(&EventFrame { log_index: *log_index, event: &encode(event) }, &mut frames);
+    }
+    books.apply_page(&frames, stream.last().unwrap().0, observer, &mut BooksUpdate::default())
+}
