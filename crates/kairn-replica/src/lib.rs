@@ -25,5 +25,5 @@ pub mod testing;
 pub use config::{FaultInjection, ReplicaConfig, Tuning};
 pub use error::ReplicaError;
 pub use faults::{CrashPoint, Faults};
-pub use process::run_process;
+pub use process::{get_resume_file, run_process};
 pub use startup::{ReplicaSetup, run_replica};

@@ -3,7 +3,7 @@
 use std::{
     num::NonZero,
     os::unix::process::CommandExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
 use kairn_platform::{Environment, Threading};
-use kairn_protocol::Digest;
+use kairn_protocol::{Digest, NetworkId, ReplicaId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,13 @@ const MAX_REPAIR_COUNT: u32 = 8;
 /// A process that ran this long was repaired, so the count starts again.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
 const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
+
+/// Returns the file in memory that lets a restarted process resume without a full rejoin.
+pub fn get_resume_file(network_id: NetworkId, id: ReplicaId) -> Option<PathBuf> {
+    let name = format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, id)));
+    let directory = Path::new(MEMORY_FILE_DIRECTORY);
+    directory.is_dir().then(|| directory.join(name))
+}
 
 /// Runs a replica until SIGTERM or SIGINT.
 ///
@@ -52,12 +59,9 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
             .await
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let network_id = network.compute_network_id();
-        let resume_name =
-            format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, config.id)));
-        let memory_directory = Path::new(MEMORY_FILE_DIRECTORY);
         let setup = ReplicaSetup {
             connector: Arc::new(TlsConnector::new(network_id, &key)),
-            resume_file: memory_directory.is_dir().then(|| memory_directory.join(resume_name)),
+            resume_file: get_resume_file(network_id, ReplicaId(config.id)),
             environment: Environment::from_system(),
             config,
             network,
