@@ -88,7 +88,7 @@ fn read_trades(
         lines.push(row.get_line());
         trades.push(TradeRequest {
             trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
-            trade_date: trade_date,
+            trade_date,
             buyer: row.get_text(1)?.to_owned(),
             seller: row.get_text(2)?.to_owned(),
             isin: row.get_text(3)?.to_owned(),

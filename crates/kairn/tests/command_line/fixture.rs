@@ -1,0 +1,219 @@
+//! A scratch directory in which to run commands, and a network built with those commands alone.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::TcpListener,
+    path::PathBuf,
+    process::{Child, Command, Output, Stdio},
+    sync::atomic::{AtomicU32, Ordering},
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+
+pub const BUYER: &str = "BUYRDEFF";
+pub const SELLER: &str = "SELLFRPP";
+pub const ISIN: &str = "US0378331005";
+pub const TRADES_HEADER: &str = "trade_id,buyer,seller,isin,quantity,amount";
+
+/// Only a defect takes this long.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Workspace {
+    directory: tempfile::TempDir,
+    nodes: BTreeMap<String, Child>,
+}
+
+/// Returns a free loopback address. Its port is below the ephemeral range, so no outgoing connection
+/// takes it before the node starts.
+pub fn allocate_address() -> String {
+    static COUNTER: AtomicU32 = AtomicU32::new(0);
+    let candidates = std::iter::repeat_with(|| {
+        let offset = std::process::id() * 61 + COUNTER.fetch_add(1, Ordering::Relaxed);
+        format!("127.0.0.1:{}", 10_000 + offset % 9_000)
+    });
+    candidates.take(9_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), nodes: BTreeMap::new() }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    pub fn write_file(&self, name: &str, text: &str) {
+        fs::write(self.get_path(name), text).unwrap();
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kairn"));
+        command.args(arguments.split_whitespace()).current_dir(&self.directory).env_clear();
+        command
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Output {
+        self.create_command(arguments).output().unwrap()
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    #[track_caller]
+    pub fn get_text(&self, arguments: &str) -> String {
+        let output = self.run_command(arguments);
+        assert!(
+            output.status.success(),
+            "{arguments}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn get_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.get_text(&format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Returns the message of a command that must fail with `exit_code` and contain `expected`.
+    #[track_caller]
+    pub fn expect_error(&self, arguments: &str, exit_code: i32, expected: &str) -> String {
+        let output = self.run_command(arguments);
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(exit_code), "{arguments}: {message}");
+        assert!(message.contains(expected), "{arguments}: {message}");
+        message
+    }
+
+    /// Repeats a command until it succeeds with a result that satisfies `condition`.
+    #[track_caller]
+    pub fn wait_until(&self, arguments: &str, condition: impl Fn(&Value) -> bool) -> Value {
+        let start = Instant::now();
+        loop {
+            let output = self.run_command(&format!("{arguments} --json"));
+            match serde_json::from_slice(&output.stdout) {
+                Ok(value) if output.status.success() && condition(&value) => return value,
+                _ => assert!(start.elapsed() < WAIT_TIMEOUT, "{arguments}: {output:?}"),
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Generates the key of the directory `network/NAME`, and returns its public key.
+    pub fn generate_key(&self, name: &str) -> String {
+        self.get_json(&format!("keygen network/{name}"))["public_key"].as_str().unwrap().to_owned()
+    }
+
+    fn start_node(&mut self, name: &str, role: &str) {
+        fs::copy(
+            self.get_path("network/network.toml"),
+            self.get_path(&format!("network/{name}/network.toml")),
+        )
+        .unwrap();
+        let log = fs::File::create(self.get_path(&format!("network/{name}/log"))).unwrap();
+        let mut command =
+            self.create_command(&format!("{role} --config network/{name}/{role}.toml"));
+        self.nodes
+            .insert(name.to_owned(), command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    }
+
+    pub fn kill_node(&mut self, name: &str) {
+        let mut node = self.nodes.remove(name).unwrap();
+        node.kill().unwrap();
+        node.wait().unwrap();
+    }
+
+    pub fn start_replica(&mut self, id: usize) {
+        self.start_node(&format!("replicas/{id}"), "replica");
+    }
+
+    /// Returns the public key and the address of a new replica.
+    pub fn configure_replica(&self, id: usize) -> (String, String) {
+        let (key, address) = (self.generate_key(&format!("replicas/{id}")), allocate_address());
+        let config = format!(
+            "id = {id}\nnetwork_file = 'network.toml'\nkey_file = 'key.pem'\n\
+             data_directory = 'data'\nlisten_address = '{address}'\n"
+        );
+        self.write_file(&format!("network/replicas/{id}/replica.toml"), &config);
+        (key, address)
+    }
+
+    /// Writes `network/network.toml`, and starts nothing.
+    pub fn create_network(&self, replica_count: usize) {
+        let [operator, central_bank] = ["operator", "central-bank"].map(|it| self.generate_key(it));
+        let replicas: Vec<_> = (1..=replica_count)
+            .map(|id| self.configure_replica(id))
+            .map(|(key, address)| format!("--replica {key}@{address}"))
+            .collect();
+        self.get_text(&format!(
+            "operator create-network network/network.toml --operator-key {operator} \
+             --central-bank-key {central_bank} {}",
+            replicas.join(" ")
+        ));
+    }
+
+    /// Starts three replicas with one instrument and two admitted members, whose nodes do not run.
+    pub fn start_network() -> Self {
+        let mut workspace = Self::new();
+        workspace.create_network(3);
+        (1..=3).for_each(|id| workspace.start_replica(id));
+        workspace.wait_for_replicas(3);
+        let depository = workspace.generate_key("depository");
+        assert_eq!(workspace.get_json(&format!("operator admit-issuer {depository}"))["id"], 1);
+        workspace.get_text(&format!("operator list-instruments {ISIN} --issuer 1"));
+        for bic in [BUYER, SELLER] {
+            workspace.get_text(&format!("keygen network/members/{bic} --bic {bic}"));
+            let name = format!("network/members/{bic}/member.toml");
+            let config = (workspace.read_file(&name))
+                .replace("127.0.0.1:7300", &allocate_address())
+                .replace("[funding]", "[funding]\nbatch_cash_limit = 1000000");
+            workspace.write_file(&name, &config);
+            workspace
+                .get_text(&format!("operator admit-member network/members/{bic}/admission.toml"));
+        }
+        workspace
+    }
+
+    /// Waits until the network has `count` replicas, and all of them serve.
+    pub fn wait_for_replicas(&self, count: usize) {
+        self.wait_until("status", |status| {
+            let replicas = status["replicas"].as_array().unwrap();
+            replicas.len() == count && replicas.iter().all(|it| it["status"]["is_serving"] == true)
+        });
+    }
+
+    pub fn start_member(&mut self, bic: &str) {
+        self.start_node(&format!("members/{bic}"), "member");
+        self.wait_until(&format!("funding --as {bic}"), |it| it["node"]["is_ready"] == true);
+    }
+
+    pub fn start_batches(&self) {
+        self.get_text("operator parameters --batch-interval-ms 300");
+        self.get_text("operator schedule");
+    }
+
+    /// Waits until the member's node shows `expected` in the `field` of its holding of `asset`.
+    #[track_caller]
+    pub fn wait_for_holding(&self, bic: &str, asset: &str, field: &str, expected: &str) {
+        self.wait_until(&format!("balances --as {bic}"), |balances| {
+            let mut holdings = balances["holdings"].as_array().unwrap().iter();
+            holdings.any(|holding| holding["asset"] == asset && holding[field] == expected)
+        });
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        for name in self.nodes.keys().cloned().collect::<Vec<_>>() {
+            self.kill_node(&name);
+            if std::thread::panicking() {
+                eprintln!("log of {name}:\n{}", self.read_file(&format!("network/{name}/log")));
+            }
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The `kairn` binary, used as the documentation describes, on real processes.
+
+mod fixture;
+mod keys;
+mod member;
+mod offline;
+mod operator;

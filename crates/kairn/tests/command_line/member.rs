@@ -1,0 +1,95 @@
+//! A member's day, from a CSV file to a verified statement.
+
+use crate::fixture::*;
+
+/// The buyer has 10,000 in cash and the seller 100 units. No batch closes yet.
+fn start_trading_network() -> Workspace {
+    let mut workspace = Workspace::start_network();
+    workspace.start_member(BUYER);
+    workspace.start_member(SELLER);
+    workspace.get_text(&format!("deposit {BUYER} EUR 10000"));
+    workspace.get_text(&format!("deposit {SELLER} {ISIN} 100"));
+    workspace.write_file("agreements.csv", &format!("submitter,limit\n{BUYER},unlimited\n"));
+    let agreements = workspace.get_json(&format!("agreements --file agreements.csv --as {SELLER}"));
+    assert_eq!(agreements[0]["submitter"], BUYER);
+    workspace
+}
+
+/// Writes trades.csv with the buyer's purchases, each a trade id, a quantity and an amount.
+fn write_trades(workspace: &Workspace, purchases: &[(&str, &str, &str)]) {
+    let rows: Vec<_> = (purchases.iter())
+        .map(|(id, quantity, amount)| format!("{id},{BUYER},{SELLER},{ISIN},{quantity},{amount}"))
+        .collect();
+    workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{}\n", rows.join("\n")));
+}
+
+fn wait_for_trade_status(workspace: &Workspace, trade_id: &str, status: &str) {
+    workspace.wait_until(&format!("trade {trade_id} --as {SELLER}"), |it| it["status"] == status);
+}
+
+#[test]
+fn a_submitted_file_settles_once_and_its_statement_verifies() {
+    let workspace = start_trading_network();
+    let submit = format!("submit trades.csv --as {BUYER}");
+    write_trades(&workspace, &[("T1", "10", "1000"), ("T2", "5", "12.50")]);
+    workspace.expect_error(&submit, 1, "trades.csv, line 3");
+    workspace.expect_error(&format!("trade T1 --as {BUYER}"), 1, "T1");
+
+    write_trades(&workspace, &[("T1", "10", "1000"), ("T2", "0", "500")]);
+    workspace.expect_error(&submit, 1, "1 of 2 trades were rejected");
+    write_trades(&workspace, &[("T1", "10", "1000"), ("T2", "5", "500")]);
+    let report = workspace.get_json(&submit);
+    assert_eq!([&report["accepted"], &report["duplicate"]], [1, 1]);
+
+    workspace.start_batches();
+    wait_for_trade_status(&workspace, "T2", "settled");
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "15");
+    workspace.wait_for_holding(BUYER, "EUR", "balance", "8500");
+    workspace.wait_for_holding(SELLER, "EUR", "balance", "1500");
+    workspace.wait_until("batch 1", |batch| batch["report"]["counts"]["trade_count"] == 2);
+    assert!(workspace.get_json(&format!("batch 1 --as {BUYER}"))["report"].is_null());
+
+    assert!(workspace.get_text(&format!("statement --as {BUYER}")).contains("8500"));
+    let statement = workspace.get_text(&format!("statement --json --as {BUYER}"));
+    workspace.write_file("statement.json", &statement);
+    workspace.get_text("verify statement.json");
+    workspace.write_file("statement.json", &statement.replace("\"8500\"", "\"9500\""));
+    workspace.expect_error("verify statement.json", 1, "not a valid statement");
+}
+
+#[test]
+fn held_short_and_cancelled_trades_stay_pending_until_resolved() {
+    let workspace = start_trading_network();
+    write_trades(&workspace, &[("HELD", "1", "10"), ("SHORT", "150", "20"), ("VOID", "200", "30")]);
+    workspace.get_text(&format!("submit trades.csv --as {BUYER}"));
+    workspace.get_text(&format!("hold HELD --as {BUYER}"));
+    workspace.start_batches();
+    workspace.wait_until(&format!("pending --as {SELLER}"), |pending| {
+        let reasons = [0, 1].map(|index| &pending["trades"][index]["roll_reason"]);
+        reasons == ["counterparty_hold", "own_securities"]
+    });
+
+    for (bic, is_complete) in [(BUYER, false), (SELLER, true)] {
+        let result = workspace.get_json(&format!("cancel VOID --as {bic}"));
+        assert_eq!(result["is_cancellation_complete"], is_complete);
+    }
+    wait_for_trade_status(&workspace, "VOID", "cancelled");
+    workspace.get_text(&format!("release HELD --as {BUYER}"));
+    workspace.get_text(&format!("deposit {SELLER} {ISIN} 51"));
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "151");
+    workspace.wait_for_holding(SELLER, "EUR", "balance", "30");
+}
+
+#[test]
+fn a_command_with_an_idempotency_key_applies_once() {
+    let mut workspace = start_trading_network();
+    for _ in 0..2 {
+        workspace.get_text(&format!("withdraw EUR 100 --idempotency-key w1 --as {BUYER}"));
+        workspace.get_text(&format!("authorise EUR 40 --idempotency-key a1 --as {BUYER}"));
+    }
+    assert_eq!(workspace.get_json(&format!("revoke EUR --as {BUYER}"))["revoked_amount"], "40");
+    workspace.expect_error(&format!("withdraw EUR 9901 --as {BUYER}"), 1, "only 9900");
+
+    workspace.kill_node(&format!("members/{BUYER}"));
+    workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "no answer");
+}

@@ -1,0 +1,38 @@
+//! Commands without a running network.
+
+use crate::fixture::*;
+
+#[test]
+fn keygen_overwrites_nothing_and_puts_no_private_key_in_the_admission_request() {
+    let workspace = Workspace::new();
+    workspace.expect_error("keygen bank --bic bank", 1, "is not a BIC");
+    let result = workspace.get_json(&format!("keygen bank --bic {BUYER}"));
+    let public_key = result["public_key"].as_str().unwrap();
+    let admission = workspace.read_file("bank/admission.toml");
+    assert!(admission.contains(public_key) && admission.lines().count() == 3, "{admission}");
+
+    workspace.expect_error("keygen bank", 1, "never overwritten");
+    workspace.expect_error(&format!("keygen bank --bic {SELLER}"), 1, "never overwritten");
+    assert_eq!(workspace.get_text("key show bank/key.pem").trim(), public_key);
+}
+
+#[test]
+fn a_missing_or_stopped_network_is_explained() {
+    let workspace = Workspace::new();
+    workspace.expect_error("status", 1, "kairn init");
+    workspace.expect_error("balances", 1, "--as BIC");
+    workspace.expect_error("replica --config absent.toml", 1, "absent.toml");
+    workspace.create_network(3);
+    workspace.expect_error("status --as nobody", 1, "no key.pem for nobody");
+    workspace.expect_error("status", 1, "no majority of the 3 replicas");
+    let message = workspace.expect_error("batch 1 --timeout-ms 200 --json", 1, "unavailable");
+    let error: serde_json::Value = serde_json::from_str(&message).unwrap();
+    assert_eq!(error["is_outcome_unknown"], false);
+}
+
+#[test]
+fn an_amount_that_is_not_a_positive_whole_number_is_a_usage_error() {
+    for amount in ["0", "1.50", "1e6", "9223372036854775808"] {
+        Workspace::new().expect_error(&format!("deposit {BUYER} EUR {amount}"), 2, "minor units");
+    }
+}
