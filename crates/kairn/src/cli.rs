@@ -19,6 +19,12 @@ pub struct Cli {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Watch a real cluster settle batches and survive a dealer's default, in about a minute
+    Demo(run::demo::DemoArgs),
+    /// Create a test network's keys and configuration
+    Init(init::InitArgs),
+    /// Run a test network's nodes on this machine
+    Cluster(cluster::ClusterArgs),
     /// Run a replica until SIGTERM or SIGINT
     Replica(node::NodeArgs),
     /// Run a member node until SIGTERM or SIGINT
@@ -39,6 +45,12 @@ pub enum Command {
     Keygen(keygen::KeygenArgs),
     /// Show, rotate or recover a key
     Key(key::KeyArgs),
+    /// Play a scenario on a real local cluster, in real time, and check every answer
+    Simulate(run::simulate::SimulateArgs),
+    /// Play a generated workload on a real local cluster, and check every answer
+    Bench(run::bench::BenchArgs),
+    /// Play a generated workload from many machines, one command per machine
+    Load(run::load::LoadArgs),
     /// Run a scenario through the ledger on a virtual clock, with no network
     Replay(replay::ReplayArgs),
     /// Auditor: recompute the history from the signed commands, and check every promise
@@ -49,6 +61,9 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Replica(args) => node::run_replica(args),
+            Self::Demo(args) => run::demo::run(args, output),
+            Self::Init(args) => init::run(args, output),
+            Self::Cluster(args) => cluster::run(args, output),
             Self::Member(args) => node::run_member(args),
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
@@ -58,6 +73,9 @@ impl Command {
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Key(args) => key::run(args, output),
+            Self::Simulate(args) => run::simulate::run(args),
+            Self::Bench(args) => run::bench::run(args),
+            Self::Load(args) => run::load::run(args, output),
             Self::Replay(args) => replay::run(args, output),
             Self::Audit(args) => audit::run(args, output),
         }

@@ -3,11 +3,14 @@
 pub mod audit;
 pub mod back_office;
 pub mod batch;
+pub mod cluster;
 pub mod deposit;
 pub mod directory;
+pub mod init;
 pub mod key;
 pub mod keygen;
 pub mod node;
 pub mod operator;
 pub mod replay;
+pub mod run;
 pub mod status;

@@ -1,0 +1,79 @@
+//! When trades were waiting and when acknowledgements arrived, at one bit per millisecond.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Bitmap(Vec<u64>);
+
+impl Bitmap {
+    fn insert(&mut self, index: u64) {
+        let word_index = (index / 64) as usize;
+        self.0.resize(self.0.len().max(word_index + 1), 0);
+        self.0[word_index] |= 1 << (index % 64);
+    }
+
+    fn contains(&self, index: u64) -> bool {
+        self.0.get((index / 64) as usize).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other_word)| *word |= other_word);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AckTimeline {
+    waiting: Bitmap,
+    acknowledged: Bitmap,
+    last_ack_ms: u64,
+}
+
+impl AckTimeline {
+    /// Records trades that waited from `scheduled_ms` to `ack_ms`. Calls are in time order.
+    pub fn record_wait(&mut self, scheduled_ms: u64, ack_ms: u64) {
+        (scheduled_ms.max(self.last_ack_ms)..ack_ms).for_each(|time| self.waiting.insert(time));
+        self.acknowledged.insert(ack_ms);
+        self.last_ack_ms = ack_ms;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.waiting.merge(&other.waiting);
+        self.acknowledged.merge(&other.acknowledged);
+        self.last_ack_ms = self.last_ack_ms.max(other.last_ack_ms);
+    }
+
+    /// Returns the longest time in which trades were waiting and no acknowledgement arrived.
+    pub fn compute_longest_gap_ms(&self) -> u64 {
+        let gaps = (0..self.last_ack_ms).scan(0, |gap_ms, time_ms| {
+            let earlier_ms = if self.acknowledged.contains(time_ms) { 0 } else { *gap_ms };
+            *gap_ms = if self.waiting.contains(time_ms) { earlier_ms + 1 } else { 0 };
+            Some(*gap_ms)
+        });
+        gaps.max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_timeline(waits: &[(u64, u64)]) -> AckTimeline {
+        let mut timeline = AckTimeline::default();
+        waits.iter().for_each(|(scheduled, ack)| timeline.record_wait(*scheduled, *ack));
+        timeline
+    }
+
+    #[test]
+    fn idle_time_is_not_a_gap() {
+        assert_eq!(build_timeline(&[(0, 10), (5000, 5030)]).compute_longest_gap_ms(), 30);
+    }
+
+    #[test]
+    fn acknowledgement_at_another_member_ends_a_gap() {
+        let mut timeline = build_timeline(&[(100, 1100)]);
+        assert_eq!(timeline.compute_longest_gap_ms(), 1000);
+        timeline.merge(&build_timeline(&[(390, 400)]));
+        assert_eq!(timeline.compute_longest_gap_ms(), 700);
+    }
+}

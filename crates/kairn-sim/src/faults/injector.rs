@@ -1,0 +1,296 @@
+//! Each fault and its repair.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use kairn_protocol::{ReplicaId, ReplicaStatus, limits::MAX_BATCHES_IN_FLIGHT};
+use kairn_replica::{CrashPoint, Faults};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+
+use super::{FaultKind, FaultRecord, disk, probe::expect_refusals, schedule::schedule_faults};
+use crate::{
+    Progress, ProgressSink, RunPlan,
+    clock::{Poller, RunClock},
+    member::SimulatedMember,
+    network::{LocalCluster, ReplicaMonitor},
+};
+
+/// Longer than an election, so that every outage of a leader causes one.
+const OUTAGE_MS: std::ops::Range<u64> = 1500..3000;
+/// The time that a fault may take to strike, beyond the batch intervals that it waits for.
+const TRIGGER_TIMEOUT: Duration = Duration::from_secs(60);
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct FaultInjector<'a> {
+    pub cluster: &'a LocalCluster,
+    pub monitor: &'a ReplicaMonitor,
+    pub members: &'a [Arc<SimulatedMember>],
+    pub plan: &'a RunPlan,
+    pub clock: RunClock,
+    pub progress: &'a ProgressSink,
+}
+
+/// When a fault struck, and what it hit.
+type Strike = (u64, String);
+
+fn format_replicas(replicas: &[ReplicaId]) -> String {
+    format!("replicas {:?}", replicas.iter().map(|replica| replica.0).collect::<Vec<_>>())
+}
+
+fn find_full_pipeline(statuses: &[ReplicaStatus]) -> Option<ReplicaStatus> {
+    let is_full = |status: &&ReplicaStatus| {
+        status.pipeline.count_batches_in_flight() == MAX_BATCHES_IN_FLIGHT
+    };
+    statuses.iter().filter(|status| status.is_serving).find(is_full).cloned()
+}
+
+impl FaultInjector<'_> {
+    /// Returns once each of `kinds` has been injected and repaired. `seed` fixes the order, the
+    /// times and the choice of nodes, but not which replica leads.
+    pub async fn inject_faults(&self, kinds: &[FaultKind], seed: u64) -> Result<Vec<FaultRecord>> {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let duration_ms = self.plan.compute_load_duration_ms();
+        let mut records = Vec::new();
+        for (kind, start_ms) in
+            schedule_faults(kinds, duration_ms, self.plan.parameters.batch_interval_ms, rng)
+        {
+            self.clock.sleep_until(start_ms * 1000).await;
+            let inject_and_repair = async {
+                let strikes = self.inject_fault(kind, rng).await?;
+                self.monitor.wait_until_healthy().await?;
+                anyhow::Ok(strikes)
+            };
+            for (time_ms, detail) in
+                inject_and_repair.await.with_context(|| format!("fault {kind} failed"))?
+            {
+                let record =
+                    FaultRecord { kind, time_ms, repaired_ms: self.clock.get_time_ms(), detail };
+                (self.progress)(&Progress::FaultRepaired(record.clone()));
+                records.push(record);
+            }
+        }
+        Ok(records)
+    }
+
+    async fn inject_fault(&self, kind: FaultKind, rng: &mut ChaCha8Rng) -> Result<Vec<Strike>> {
+        let leader = self.monitor.wait_for_leader().await?.replica;
+        let replicas = &self.cluster.replicas;
+        let followers: Vec<_> = replicas.iter().copied().filter(|id| *id != leader).collect();
+        let minority_size = rng.random_range(1..=(followers.len() / 2).max(1));
+        let follower_minority: Vec<_> = followers.sample(rng, minority_size).copied().collect();
+        let leader_minority: Vec<_> =
+            std::iter::once(leader).chain(follower_minority.iter().skip(1).copied()).collect();
+        let any_replica = *replicas.choose(rng).context("the cluster has no replica")?;
+        let outage = Duration::from_millis(rng.random_range(OUTAGE_MS));
+        let mut time_ms = self.clock.get_time_ms();
+        let detail = match kind {
+            FaultKind::KillLeader => self.kill_replicas(&[leader], outage).await?,
+            FaultKind::Kill => self.kill_replicas(&follower_minority, outage).await?,
+            FaultKind::RestartAll => self.restart_all_replicas(rng.random())?,
+            FaultKind::Pause => self.pause_replicas(&leader_minority, outage).await?,
+            FaultKind::Partition => self.cut_off_replicas(&leader_minority, outage).await?,
+            FaultKind::EmptyDisk => self.erase_disk(any_replica)?,
+            FaultKind::CorruptDisk => self.corrupt_disk(any_replica, rng).await?,
+            FaultKind::OldDisk => {
+                let detail = self.restore_old_disk(any_replica, outage).await?;
+                time_ms = self.clock.get_time_ms();
+                detail
+            }
+            FaultKind::KillMember => self.crash_members(outage, rng).await?,
+            FaultKind::DelaySettle => self.delay_settlement().await?,
+            FaultKind::KillLeaderAtFreeze => return self.kill_leaders_at_freeze().await,
+        };
+        Ok(vec![(time_ms, detail)])
+    }
+
+    fn set_faults(&self, replica: ReplicaId, faults: &Faults) -> Result<()> {
+        Ok(kairn_api::save_toml(&self.cluster.layout.get_fault_control_file(replica), faults)?)
+    }
+
+    fn set_all_faults(&self, faults: &Faults) -> Result<()> {
+        self.cluster.replicas.iter().try_for_each(|replica| self.set_faults(*replica, faults))
+    }
+
+    fn compute_trigger_timeout(&self) -> Duration {
+        TRIGGER_TIMEOUT + Duration::from_millis(4 * self.plan.parameters.batch_interval_ms)
+    }
+
+    async fn kill_replicas(&self, replicas: &[ReplicaId], outage: Duration) -> Result<String> {
+        replicas.iter().for_each(|replica| self.cluster.kill_replica(*replica));
+        sleep(outage).await;
+        replicas.iter().try_for_each(|replica| self.cluster.start_replica(*replica))?;
+        Ok(format!("{} killed for {outage:?}", format_replicas(replicas)))
+    }
+
+    /// After a reboot the replicas have only their disks, and must all rejoin.
+    fn restart_all_replicas(&self, is_reboot: bool) -> Result<String> {
+        let replicas = &self.cluster.replicas;
+        replicas
+            .iter()
+            .try_for_each(|replica| self.cluster.signal_replica(*replica, Signal::KILL))?;
+        replicas.iter().for_each(|replica| self.cluster.kill_replica(*replica));
+        if is_reboot {
+            replicas.iter().for_each(|replica| self.cluster.remove_resume_file(*replica));
+        }
+        replicas.iter().try_for_each(|replica| self.cluster.start_replica(*replica))?;
+        Ok(format!(
+            "every replica killed and restarted{}",
+            if is_reboot { " as after a reboot" } else { "" }
+        ))
+    }
+
+    async fn pause_replicas(&self, replicas: &[ReplicaId], outage: Duration) -> Result<String> {
+        let send_signal = |signal| {
+            replicas.iter().try_for_each(|replica| self.cluster.signal_replica(*replica, signal))
+        };
+        send_signal(Signal::STOP)?;
+        sleep(outage).await;
+        send_signal(Signal::CONT)?;
+        Ok(format!("{} paused for {outage:?}", format_replicas(replicas)))
+    }
+
+    async fn cut_off_replicas(&self, minority: &[ReplicaId], outage: Duration) -> Result<String> {
+        // A replica drops the traffic with a blocked peer in both directions.
+        let majority = self.cluster.replicas.iter().filter(|replica| !minority.contains(replica));
+        let faults =
+            Faults { blocked_peers: majority.map(|id| id.0).collect(), ..Faults::default() };
+        minority.iter().try_for_each(|replica| self.set_faults(*replica, &faults))?;
+        let cut = Instant::now();
+        let member = self.members.first().context("the probe needs a member")?;
+        try_join_all(minority.iter().map(|replica| expect_refusals(member, *replica, cut))).await?;
+        let refusal_ms = cut.elapsed().as_millis();
+        sleep(outage).await;
+        let still_cut = Instant::now();
+        try_join_all(minority.iter().map(|replica| expect_refusals(member, *replica, still_cut)))
+            .await?;
+        self.set_all_faults(&Faults::default())?;
+        let replicas = format_replicas(minority);
+        Ok(format!("{replicas} cut off; refused trades and balance reads after {refusal_ms} ms"))
+    }
+
+    fn erase_disk(&self, replica: ReplicaId) -> Result<String> {
+        self.cluster.kill_replica(replica);
+        fs::remove_dir_all(self.cluster.layout.get_replica_data_directory(replica))?;
+        self.cluster.start_replica(replica)?;
+        Ok(format!("replica {replica} restarted with an empty disk"))
+    }
+
+    async fn restore_old_disk(&self, replica: ReplicaId, age: Duration) -> Result<String> {
+        let directory = self.cluster.layout.get_replica_data_directory(replica);
+        let copy = directory.with_extension("old");
+        self.cluster.kill_replica(replica);
+        let (source, destination) = (directory.clone(), copy.clone());
+        tokio::task::spawn_blocking(move || disk::copy_directory(&source, &destination)).await??;
+        let copy_time = Instant::now();
+        self.cluster.start_replica(replica)?;
+        self.monitor.wait_until_healthy().await?;
+        sleep(age).await;
+        self.cluster.kill_replica(replica);
+        fs::remove_dir_all(&directory)?;
+        fs::rename(copy, directory)?;
+        self.cluster.start_replica(replica)?;
+        Ok(format!(
+            "replica {replica} restarted with a disk that is {:.1?} old",
+            copy_time.elapsed()
+        ))
+    }
+
+    /// A replica may repair itself or stop. One that stops gets an empty disk, as from an operator.
+    async fn corrupt_disk(&self, replica: ReplicaId, rng: &mut ChaCha8Rng) -> Result<String> {
+        self.cluster.kill_replica(replica);
+        let directory = self.cluster.layout.get_replica_data_directory(replica);
+        let file_count = disk::corrupt_directory(&directory, rng)?;
+        self.cluster.start_replica(replica)?;
+        let mut process = self.cluster.take_process(replica)?;
+        let wait_for_exit = async {
+            while !process.has_exited() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let outcome = tokio::select! {
+            result = self.monitor.wait_until_healthy() => {
+                result?;
+                self.cluster.supervise_process(replica, process);
+                "recovered by itself"
+            }
+            () = wait_for_exit => self.erase_disk(replica).map(|_| "stopped, and got an empty disk")?,
+        };
+        Ok(format!("replica {replica} restarted with {file_count} damaged files, and {outcome}"))
+    }
+
+    async fn crash_members(&self, outage: Duration, rng: &mut ChaCha8Rng) -> Result<String> {
+        let (first, others) = self.members.split_first().context("the scenario has no member")?;
+        let members: Vec<_> =
+            others.sample(rng, others.len().div_ceil(10)).chain([first]).collect();
+        members.iter().for_each(|member| member.crash_node());
+        sleep(outage).await;
+        try_join_all(members.iter().map(|member| member.start_node())).await?;
+        Ok(format!("{} member nodes crashed for {outage:?}", members.len()))
+    }
+
+    async fn delay_settlement(&self) -> Result<String> {
+        self.set_all_faults(&Faults { delay_settle: true, ..Faults::default() })?;
+        let timeout = self.compute_trigger_timeout();
+        let status = self
+            .monitor
+            .wait_until("three batches are in flight", timeout, find_full_pipeline)
+            .await?;
+        self.set_all_faults(&Faults::default())?;
+        let pipeline = status.pipeline;
+        let (oldest, newest) = (pipeline.last_settled.next(), pipeline.collecting_batch());
+        Ok(format!("batches {oldest} to {newest} were in flight"))
+    }
+
+    async fn kill_leaders_at_freeze(&self) -> Result<Vec<Strike>> {
+        self.set_all_faults(&Faults { delay_settle: true, ..Faults::default() })?;
+        let after_commit = self.kill_leader_at_freeze(CrashPoint::AfterCommit).await?;
+        self.monitor.wait_until_healthy().await?;
+        let before_commit = self.kill_leader_at_freeze(CrashPoint::BeforeCommit).await?;
+        self.set_all_faults(&Faults::default())?;
+        Ok(vec![after_commit, before_commit])
+    }
+
+    async fn kill_leader_at_freeze(&self, crash_point: CrashPoint) -> Result<Strike> {
+        let delay = Faults { delay_settle: true, ..Faults::default() };
+        let crash = Faults { crash_at_freeze: Some(crash_point), ..delay.clone() };
+        let poller = Poller::new("the leader dies at a Freeze", self.compute_trigger_timeout());
+        // Only the current leader is armed, so that its successor survives.
+        let (leader, marker_file) = loop {
+            let leader = self.monitor.wait_for_leader().await?.replica;
+            let marker_file =
+                self.cluster.layout.get_fault_control_file(leader).with_added_extension("fired");
+            let mut process = self.cluster.take_process(leader)?;
+            self.set_faults(leader, &crash)?;
+            while !marker_file.exists() && self.monitor.wait_for_leader().await?.replica == leader {
+                poller.wait_for_retry().await?;
+            }
+            self.set_faults(leader, &delay)?;
+            if marker_file.exists() {
+                break (leader, marker_file);
+            }
+            process.ensure_running()?;
+            self.cluster.supervise_process(leader, process);
+        };
+        let crash_time =
+            fs::metadata(&marker_file)?.modified()?.duration_since(std::time::UNIX_EPOCH)?;
+        let time_ms = self.clock.to_time_us(crash_time.as_millis() as u64) / 1000;
+        let condition = "a surviving replica has three batches in flight";
+        let status =
+            self.monitor.wait_until(condition, FAILOVER_TIMEOUT, find_full_pipeline).await?;
+        self.monitor.wait_for_leader().await?;
+        fs::remove_file(marker_file)?;
+        self.cluster.start_replica(leader)?;
+        let order = if crash_point == CrashPoint::AfterCommit { "after" } else { "before" };
+        let batch_count = status.pipeline.count_batches_in_flight();
+        Ok((
+            time_ms,
+            format!(
+                "leader {leader} died {order} a Freeze committed, with {batch_count} batches in flight"
+            ),
+        ))
+    }
+}

@@ -1,0 +1,101 @@
+//! Injects faults into a local cluster under load, one at a time, and repairs each.
+//!
+//! The next fault waits until every replica has caught up, so that no more than a minority is ever
+//! faulty, except in `restart-all`.
+
+mod disk;
+mod injector;
+mod probe;
+mod schedule;
+
+use std::{fmt, str::FromStr};
+
+use anyhow::{Result, ensure};
+pub use injector::FaultInjector;
+use serde::{Deserialize, Serialize, de::IntoDeserializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL for the leader.
+    KillLeader,
+    /// With three batches in flight, a leader dies just after a `Freeze` commits, and the next one
+    /// just before.
+    KillLeaderAtFreeze,
+    /// The leader withholds `Settle` until three batches are in flight.
+    DelaySettle,
+    /// SIGKILL for a minority of followers.
+    Kill,
+    /// SIGSTOP for a minority that includes the leader.
+    Pause,
+    /// A minority that includes the leader cannot reach the other replicas. Members still reach it.
+    Partition,
+    /// A replica restarts without its data directory.
+    EmptyDisk,
+    /// A replica restarts with an earlier copy of its data directory.
+    OldDisk,
+    /// A replica restarts with flipped bits in its files.
+    CorruptDisk,
+    /// SIGKILL for every replica.
+    RestartAll,
+    /// The first member, which is a workload's dealer, and a tenth of the others crash.
+    KillMember,
+}
+
+impl FaultKind {
+    pub const ALL: [Self; 11] = [
+        Self::KillLeader,
+        Self::KillLeaderAtFreeze,
+        Self::DelaySettle,
+        Self::Kill,
+        Self::Pause,
+        Self::Partition,
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::CorruptDisk,
+        Self::RestartAll,
+        Self::KillMember,
+    ];
+
+    /// Fails if the fault needs a minority of replicas, and `replica_count` has none.
+    pub(crate) fn check_replica_count(self, replica_count: usize) -> Result<()> {
+        let needs_minority =
+            !matches!(self, Self::DelaySettle | Self::RestartAll | Self::KillMember);
+        ensure!(
+            !needs_minority || replica_count >= 3,
+            "fault {self} needs at least 3 replicas, but the replica count is {replica_count}"
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for FaultKind {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.trim().into_deserializer())
+    }
+}
+
+/// One injected fault. Times are from the start of the load.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    pub time_ms: u64,
+    /// When every node was serving again.
+    pub repaired_ms: u64,
+    pub detail: String,
+}
+
+impl fmt::Display for FaultRecord {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = self.time_ms as f64 / 1000.0;
+        write!(formatter, "{} of {seconds:.1} s: {}", self.kind, self.detail)
+    }
+}

@@ -1,0 +1,57 @@
+//! Spreads faults over the time in which trades are played.
+
+use rand::{Rng, RngExt, seq::SliceRandom};
+
+use super::FaultKind;
+
+/// A typical time from a fault until its repair, for those that do not wait for batches.
+const TYPICAL_FAULT_DURATION_MS: u64 = 4000;
+
+/// Returns `kinds` in a random order, each with its earliest start.
+///
+/// Each fault gets a share of `load_duration_ms` in proportion to its typical duration, and starts
+/// at a random time that leaves it room in that share.
+pub fn schedule_faults(
+    kinds: &[FaultKind],
+    load_duration_ms: u64,
+    batch_interval_ms: u64,
+    rng: &mut impl Rng,
+) -> Vec<(FaultKind, u64)> {
+    let estimate_duration_ms = |kind| match kind {
+        FaultKind::KillLeaderAtFreeze => 3 * batch_interval_ms + TYPICAL_FAULT_DURATION_MS,
+        FaultKind::DelaySettle => 2 * batch_interval_ms,
+        _ => TYPICAL_FAULT_DURATION_MS,
+    };
+    let mut kinds = kinds.to_vec();
+    kinds.shuffle(rng);
+    let total_ms: u64 = kinds.iter().copied().map(estimate_duration_ms).sum();
+    let warm_up_ms = load_duration_ms / 20;
+    let scale = (load_duration_ms - 2 * warm_up_ms) as f64 / total_ms as f64;
+    let mut share_start_ms = warm_up_ms;
+    let schedule_fault = |kind| {
+        let duration_ms = estimate_duration_ms(kind);
+        let share_ms = (duration_ms as f64 * scale) as u64;
+        let start_ms = share_start_ms + rng.random_range(0..=share_ms.saturating_sub(duration_ms));
+        share_start_ms += share_ms;
+        (kind, start_ms)
+    };
+    kinds.into_iter().map(schedule_fault).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn schedules_every_kind_once_within_the_load() {
+        for (seed, duration_ms) in [(1, 120_000), (2, 3_000), (3, 10_000_000)] {
+            let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+            let schedule = schedule_faults(&FaultKind::ALL, duration_ms, 10_000, rng);
+            assert!(FaultKind::ALL.iter().all(|kind| schedule.iter().any(|item| item.0 == *kind)));
+            assert!(schedule.is_sorted_by_key(|(_, start_ms)| *start_ms));
+            assert!(schedule.iter().all(|(_, start_ms)| (1..duration_ms).contains(start_ms)));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Submits one member's trades in an open loop: on schedule, whatever has been answered so far.
+
+use std::{
+    collections::VecDeque,
+    iter::Peekable,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream::FuturesOrdered};
+use kairn_member::{MemberNode, NewTrade};
+use kairn_protocol::TradeDate;
+use kairn_scenario::ScheduledTrade;
+
+use super::{AckRecord, Incarnation, SimulatedMember};
+use crate::clock::RunClock;
+
+/// All members wake on multiples of this, so that one timer expiry serves many trades. The wait
+/// for the tick counts as latency.
+const TICK_US: u64 = 2000;
+/// Bounds the work between two awaits of a driver that has fallen behind.
+const MAX_SUBMISSION_TRADES: usize = 4096;
+
+/// Totals over all members of a process.
+#[derive(Default)]
+pub struct LoadCounters {
+    pub answered_count: AtomicU64,
+    /// The highest latency since a reader last reset it.
+    pub max_ack_us: AtomicU64,
+}
+
+struct Driver<'a, Trades: Iterator> {
+    trades: Peekable<Trades>,
+    trade_date: TradeDate,
+    clock: RunClock,
+    counters: &'a LoadCounters,
+    /// The submissions without an answer, oldest first.
+    unanswered: VecDeque<Vec<ScheduledTrade>>,
+    record: AckRecord,
+}
+
+/// Returns once every trade of `member` has an answer.
+pub async fn play_trades(
+    member: &SimulatedMember,
+    clock: RunClock,
+    counters: &LoadCounters,
+    keeps_acks: bool,
+) -> Result<AckRecord> {
+    let plan = &member.plan;
+    let trades = plan
+        .iter_trades(member.id)
+        .map(|trade| ScheduledTrade { time_us: plan.scale_time_us(trade.time_us), ..trade });
+    let mut driver = Driver {
+        trades: trades.peekable(),
+        // The ledger's clock starts at the genesis, so this date is valid however old that is.
+        trade_date: TradeDate::from_time_ms(member.config.network.genesis.time_ms),
+        clock,
+        counters,
+        unanswered: VecDeque::new(),
+        record: AckRecord::new(keeps_acks),
+    };
+    loop {
+        let Incarnation { node, crash } = member.wait_for_node().await;
+        if let Some(result) = crash.run_until_cancelled(driver.drive_node(&node)).await {
+            result.with_context(|| format!("member {} cannot submit its trades", member.id))?;
+            return Ok(driver.record);
+        }
+    }
+}
+
+impl<Trades: Iterator<Item = ScheduledTrade>> Driver<'_, Trades> {
+    /// Is cancel-safe: a later call first submits again whatever had no answer.
+    async fn drive_node(&mut self, node: &MemberNode) -> Result<()> {
+        let mut answers = FuturesOrdered::new();
+        let mut resubmission_count = self.unanswered.len();
+        loop {
+            while let Some(trades) = self.unanswered.get(answers.len()) {
+                let trade_date = self.trade_date;
+                let new_trades = trades
+                    .iter()
+                    .map(|trade| NewTrade {
+                        trade_date,
+                        trade_id: trade.trade_id,
+                        terms: trade.terms,
+                    })
+                    .collect();
+                answers.push_back(node.submit_trades(new_trades).await?.wait_for_acks());
+            }
+            let next_tick_us =
+                self.trades.peek().map(|trade| trade.time_us.next_multiple_of(TICK_US));
+            let clock = self.clock;
+            tokio::select! {
+                biased;
+                Some(acks) = answers.next() => {
+                    self.record_answer(&acks?, resubmission_count > 0)?;
+                    resubmission_count = resubmission_count.saturating_sub(1);
+                }
+                () = clock.sleep_until(next_tick_us.unwrap_or(0)), if next_tick_us.is_some() => {
+                    let time_us = clock.get_time_us().max(next_tick_us.unwrap_or(0));
+                    let due = std::iter::from_fn(|| self.trades.next_if(|trade| trade.time_us <= time_us));
+                    self.unanswered.push_back(due.take(MAX_SUBMISSION_TRADES).collect());
+                    tokio::task::consume_budget().await;
+                }
+                else => return Ok(()),
+            }
+        }
+    }
+
+    fn record_answer(
+        &mut self,
+        acks: &[kairn_protocol::TradeAck],
+        is_resubmission: bool,
+    ) -> Result<()> {
+        let trades = self.unanswered.pop_front().expect("each answer has a submission");
+        ensure!(acks.len() == trades.len(), "{} trades got {} answers", trades.len(), acks.len());
+        let time_us = self.clock.get_time_us();
+        self.record.record_acks(&trades, acks, time_us, is_resubmission);
+        self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);
+        self.counters.max_ack_us.fetch_max(time_us.saturating_sub(trades[0].time_us), Relaxed);
+        Ok(())
+    }
+}

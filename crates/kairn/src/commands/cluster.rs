@@ -1,0 +1,67 @@
+//! `kairn cluster up`.
+
+use kairn_sim::{NetworkLayout, Progress, RunningMember, RunningNetwork, run_test_network};
+
+use super::{init::InitArgs, run::create_progress_sink};
+use crate::{
+    block_on,
+    output::{Output, format_optional, format_table},
+    session::NetworkArgs,
+};
+
+const LISTED_ISIN_COUNT: usize = 3;
+
+#[derive(Debug, clap::Args)]
+pub struct ClusterArgs {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Run every replica and member node until Ctrl-C. The first start provisions the network, and
+    /// creates it if its directory does not exist
+    Up,
+}
+
+pub fn run(
+    ClusterArgs { action: Action::Up, network }: ClusterArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let progress = create_progress_sink();
+    let layout = NetworkLayout::new(network.get_directory());
+    if !network.network.exists() {
+        progress(&Progress::Step(format!(
+            "creating a test network in {}",
+            layout.get_root().display()
+        )));
+        InitArgs::with_defaults(layout.get_root().to_owned())?.create_network()?;
+    }
+    network.load_network()?;
+    let report_ready =
+        |running: &RunningNetwork| output.print(running, || describe_network(running));
+    block_on(run_test_network(&std::env::current_exe()?, &layout, &progress, report_ready))
+}
+
+fn describe_network(network: &RunningNetwork) -> String {
+    let replicas = network
+        .replicas
+        .iter()
+        .map(|replica| [format!("replica {}", replica.id), replica.address.clone()]);
+    let members = network.members.iter().map(|RunningMember { bic, address }| {
+        [
+            format!("member {bic}"),
+            format_optional(address.map(|address| format!("http://{address}"))),
+        ]
+    });
+    let isins = &network.isins;
+    format!(
+        "{}\nThe {} instruments start with {}.\nThe network is ready. Try `kairn status` in another \
+         terminal. Ctrl-C stops every node.",
+        format_table(["node", "address"], replicas.chain(members)),
+        isins.len(),
+        isins[..isins.len().min(LISTED_ISIN_COUNT)].join(", "),
+    )
+}

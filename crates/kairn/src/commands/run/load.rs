@@ -1,0 +1,106 @@
+//! `kairn load`: the steps of a benchmark that is spread over many machines.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use kairn_sim::{
+    MemberRunOptions, NetworkLayout, RunPlan, merge_run, provision_network, run_members,
+};
+
+use super::{AuditChoice, create_progress_sink, print_report};
+use crate::{
+    block_on,
+    output::{Output, format_time},
+    session::NetworkArgs,
+};
+
+#[derive(Debug, clap::Args)]
+pub struct LoadArgs {
+    #[command(subcommand)]
+    step: Step,
+    /// The plan to follow, the same on every machine [default: plan.toml in the network's or the
+    /// first member's directory]
+    #[arg(long, global = true, value_name = "FILE")]
+    plan: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Step {
+    /// Operator: provision the network, wait for every member, and set the common start time
+    Provision {
+        #[command(flatten)]
+        network: NetworkArgs,
+        /// How long to wait for the members
+        #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+        wait_seconds: u64,
+    },
+    /// Run simulated members to the end of the plan, and write a summary for each
+    Members {
+        /// One member's directory, or several
+        #[arg(required = true, value_name = "DIRECTORY")]
+        directories: Vec<PathBuf>,
+        /// The directory for the summaries
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+        /// How long to wait for the start of the run
+        #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+        wait_seconds: u64,
+        /// Crash these members' nodes this long after the start, and restart them 2 s later
+        #[arg(long, value_name = "MS")]
+        crash_at_ms: Option<u64>,
+    },
+    /// Auditor: check the summaries against each other and the running replicas, and report
+    Merge {
+        /// The directory that holds every member's summary, at any depth
+        summaries: PathBuf,
+        /// The directory for report.json and replica_digests.csv
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArgs,
+        /// When to recompute the whole history, on top of the members' checks
+        #[arg(long, default_value = "auto", value_name = "WHEN")]
+        audit: AuditChoice,
+    },
+}
+
+pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
+    let progress = create_progress_sink();
+    let load_plan = |directory: &Path| {
+        let default_file = NetworkLayout::new(directory).get_plan_file();
+        RunPlan::load_workload(args.plan.as_ref().unwrap_or(&default_file))
+    };
+    match args.step {
+        Step::Provision { network, wait_seconds } => {
+            let layout = NetworkLayout::new(network.get_directory());
+            let (plan, timeout) =
+                (load_plan(layout.get_root())?, Duration::from_secs(wait_seconds));
+            let start_time_ms = block_on(provision_network(&layout, &plan, timeout, &progress))?;
+            output.print(&serde_json::json!({ "start_time_ms": start_time_ms }), || {
+                format!("the load starts at {}", format_time(start_time_ms))
+            })
+        }
+        Step::Members { directories, output: output_directory, wait_seconds, crash_at_ms } => {
+            let plan = load_plan(&directories[0])?;
+            let options = MemberRunOptions {
+                member_directories: directories,
+                output_directory,
+                start_timeout: Duration::from_secs(wait_seconds),
+                crash_time: crash_at_ms.map(Duration::from_millis),
+            };
+            let files = block_on(run_members(plan, &options, &progress))?;
+            output.print(&serde_json::json!({ "summaries": files }), || {
+                format!("wrote {} summaries to {}", files.len(), options.output_directory.display())
+            })
+        }
+        Step::Merge { summaries, output: output_directory, network, audit } => {
+            let layout = NetworkLayout::new(network.get_directory());
+            let plan = load_plan(layout.get_root())?;
+            let merge =
+                merge_run(&layout, &plan, &summaries, &output_directory, audit.into(), &progress);
+            print_report(&block_on(merge)?)
+        }
+    }
+}
