@@ -1,0 +1,82 @@
+//! What each role can read and send.
+
+use kairn_client::ClientError;
+use kairn_protocol::*;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn every_replica_returns_the_same_batch_statement_and_trade() {
+    let mut fixture = Fixture::start().await;
+    let number = fixture.purchase("T1").await;
+    let (batch_id, mut answers) = (number.batch_id(), Vec::new());
+    for replica in (1..=5).map(ReplicaId) {
+        fixture.check_settled(replica, batch_id, 1).await;
+        let seller = fixture.members[1].with_replica(replica);
+        let batch = seller.get_batch(batch_id).await.unwrap().unwrap();
+        let statement = seller.get_statement(batch_id, MemberId(1)).await.unwrap().unwrap();
+        let trade = seller
+            .get_trade(get_trade_date(), TradeId::new(b"T1").unwrap())
+            .await
+            .unwrap()
+            .unwrap();
+        assert_eq!((trade.number, trade.status), (number, TradeStatus::Settled(batch_id)));
+        assert_eq!(
+            statement.call.positions,
+            [Position { asset: AssetId::CASH, net: 100 }, Position { asset: BOND, net: -1 }]
+        );
+        assert_eq!(
+            statement
+                .statement
+                .as_ref()
+                .unwrap()
+                .open_statement(MemberId(1))
+                .unwrap()
+                .transfers
+                .len(),
+            2
+        );
+        answers.push((batch.positions_digest, batch.certificate.unwrap(), statement));
+    }
+    assert!(answers.iter().all(|answer| *answer == answers[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_reads_nothing_of_another_member() {
+    let mut fixture = Fixture::start().await;
+    let batch_id = fixture.purchase("T1").await.batch_id();
+    fixture.wait_for_batch(ReplicaId(1), batch_id).await;
+    let is_denied = |error| matches!(error, Some(ClientError::PermissionDenied(_)));
+    for outsider in [&fixture.members[2], &fixture.operator] {
+        assert!(is_denied(outsider.get_account(MemberId(0)).await.err()));
+        assert!(is_denied(outsider.get_statement(batch_id, MemberId(0)).await.err()));
+        assert!(is_denied(outsider.read_history(batch_id).await.err()));
+        assert!(is_denied(outsider.subscribe(MemberId(0).into(), 0).next_page().await.err()));
+        assert!(is_denied(outsider.subscribe(StreamId::NETWORK, 0).next_page().await.err()));
+        assert_eq!(
+            outsider.get_trade(get_trade_date(), TradeId::new(b"T1").unwrap()).await.unwrap(),
+            None
+        );
+    }
+    assert_eq!(fixture.members[2].get_batch(batch_id).await.unwrap().unwrap().report, None);
+    assert!(fixture.auditor.get_batch(batch_id).await.unwrap().unwrap().report.is_some());
+    let stranger = create_client(&mut fixture.cluster, "stranger");
+    assert!(matches!(stranger.get_identity().await, Err(ClientError::UnknownKey(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_cannot_submit_another_members_signed_command() {
+    let fixture = Fixture::start().await;
+    let owner = &fixture.members[0];
+    let command = SignedCommand::sign(
+        owner.network_id(),
+        Principal::Member(MemberId(0)),
+        99,
+        &build_purchases(&["T1"]),
+        owner.key(),
+    );
+    assert_eq!(
+        fixture.members[2].submit(command).await.unwrap(),
+        Outcome::Rejected(Rejection::NotPermitted)
+    );
+}

@@ -1,0 +1,111 @@
+//! Crashes, partitions and changes of the replica set.
+
+use std::time::Duration;
+
+use kairn_client::ClientError;
+use kairn_protocol::*;
+use kairn_replica::{CrashPoint, Faults, ReplicaError, testing::*};
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_trade_survives_power_loss_on_every_replica() {
+    let mut fixture = Fixture::start().await;
+    let early = fixture.purchase("early").await;
+    fixture.wait_for_status(ReplicaId(1), |status| status.snapshot_index > 0).await;
+    let late = fixture.purchase("late").await;
+    (1..=5).for_each(|id| fixture.cluster.cut_power(ReplicaId(id)));
+    fixture.cluster.start_all();
+    assert_eq!(fixture.try_purchase("early").await.unwrap(), TradeAck::Duplicate(early));
+    assert_eq!(fixture.try_purchase("late").await.unwrap(), TradeAck::Duplicate(late));
+    fixture.check_settled(ReplicaId(2), late.batch_id(), 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_crash_at_freeze_puts_each_trade_in_one_batch() {
+    for crash_point in [CrashPoint::BeforeCommit, CrashPoint::AfterCommit] {
+        let mut fixture = Fixture::start().await;
+        let (leader, follower) = (fixture.find_leader().await, fixture.find_follower().await);
+        let faults =
+            Faults { delay_settle: true, crash_at_freeze: Some(crash_point), ..Faults::default() };
+        fixture.cluster.set_faults(leader, &faults);
+        let mut numbers = Vec::new();
+        for index in 0..200 {
+            numbers.push(fixture.purchase(&format!("T{index}")).await);
+            sleep_ms(15).await;
+        }
+        assert!(matches!(
+            fixture.cluster.take_failure(leader).await,
+            Some(ReplicaError::InjectedCrash)
+        ));
+        assert!(numbers.is_sorted_by(|left, right| left < right));
+        fixture.check_settled(follower, numbers[199].batch_id(), 200).await;
+        assert_eq!(fixture.get_status(follower).await.unwrap().max_batches_in_flight, 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_a_majority_refuses_trades_reads_and_settlement() {
+    let mut fixture = Fixture::start().await;
+    let leader = fixture.find_leader().await;
+    fixture.cluster.set_faults(
+        leader,
+        &Faults {
+            blocked_peers: (1..=5).filter(|id| *id != leader.0).collect(),
+            ..Faults::default()
+        },
+    );
+    sleep_ms(2_000).await;
+    let isolated = fixture.get_status(leader).await.unwrap();
+    assert!(!isolated.is_serving);
+    let read = fixture.members[0].with_replica(leader).get_account(MemberId(0)).await;
+    assert!(matches!(read, Err(ClientError::Unavailable { .. })), "{read:?}");
+
+    let batch_id = fixture.purchase("T1").await.batch_id();
+    fixture.check_settled(ReplicaId(leader.0 % 5 + 1), batch_id, 1).await;
+    assert_eq!(fixture.get_status(leader).await.unwrap().pipeline, isolated.pipeline);
+    fixture.cluster.set_faults(leader, &Faults::default());
+    fixture.check_settled(leader, batch_id, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_reports_an_unknown_outcome_without_a_majority() {
+    let mut fixture = Fixture::start().await;
+    (1..=3).for_each(|id| fixture.cluster.kill_replica(ReplicaId(id)));
+    let result = fixture.members[0]
+        .with_timeout(Duration::from_secs(3))
+        .execute(&build_purchases(&["T1"]))
+        .await;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_replica_replaces_the_leader_and_signs_certificates() {
+    let mut fixture = Fixture::start().await;
+    fixture.purchase("before").await;
+    fixture.wait_for_status(ReplicaId(1), |status| status.snapshot_index > 0).await;
+    let (removed, added) = (fixture.find_leader().await, ReplicaId(6));
+    fixture.cluster.add_machine(added);
+    fixture.cluster.start_replica(added);
+    fixture.operator.execute(&Command::AddReplica(describe_replica(added))).await.unwrap();
+    fixture.operator = create_client(&mut fixture.cluster, "operator");
+    fixture.auditor = create_client(&mut fixture.cluster, "auditor");
+    fixture
+        .wait_for_status(added, |status| status.is_serving && status.voters.contains(&added))
+        .await;
+    sleep_ms(3_000).await;
+    fixture.operator.execute(&Command::RemoveReplica { replica: removed }).await.unwrap();
+    let status = fixture.wait_for_status(added, |status| !status.voters.contains(&removed)).await;
+    fixture.wait_for_batch(added, BatchId(status.pipeline.last_settled.0 + 2)).await;
+    assert!(!fixture.get_status(removed).await.unwrap().is_serving);
+
+    // With two more replicas down, every majority includes the new one.
+    status.voters.iter().take(2).for_each(|id| fixture.cluster.kill_replica(*id));
+    sleep_ms(5_000).await;
+    fixture.members[0] = create_client(&mut fixture.cluster, "AAAADEFF");
+    let batch_id = fixture.purchase("after").await.batch_id();
+    fixture.check_settled(added, batch_id, 2).await;
+    let certificate =
+        fixture.operator.get_batch(batch_id).await.unwrap().unwrap().certificate.unwrap();
+    assert!(certificate.attestations.iter().any(|attestation| attestation.replica == added));
+}

@@ -1,0 +1,7 @@
+//! Real replicas on an in-memory network and disks, driven through the client, in paused time.
+
+mod access;
+mod failover;
+mod fixture;
+mod overload;
+mod repair;

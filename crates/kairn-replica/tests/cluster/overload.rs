@@ -1,0 +1,57 @@
+//! Full disks and flooding members.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kairn_protocol::*;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn nearly_full_disks_refuse_new_trades_and_still_settle() {
+    let mut fixture = Fixture::start().await;
+    let hold_all = Command::SetSchedule { first_close_ms: (fixture.cluster.wall_clock)() + 4_000 };
+    fixture.operator.execute(&hold_all).await.unwrap();
+    let batch_id = fixture.purchase("before").await.batch_id();
+    // Three of five disks have less than `min_free_disk_bytes` left.
+    (1..=3).for_each(|id| fixture.cluster.get_machine(ReplicaId(id)).disk.set_capacity(1 << 20));
+    sleep_ms(2_000).await;
+    let error = fixture.members[0]
+        .with_timeout(Duration::from_secs(5))
+        .execute(&build_purchases(&["during"]))
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("disk is nearly full"), "{error}");
+    fixture.check_settled(ReplicaId(1), batch_id, 1).await;
+
+    (1..=3).for_each(|id| fixture.cluster.get_machine(ReplicaId(id)).disk.set_capacity(1 << 40));
+    fixture.purchase("after").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_duplicates_is_throttled_and_other_members_are_served() {
+    let fixture = Fixture::start().await;
+    let trade_ids: Vec<_> = (0..4_000).map(|index| format!("T{index}")).collect();
+    let command = build_purchases(&trade_ids);
+    let flooder = fixture.members[0].with_timeout(Duration::from_secs(600));
+    flooder.execute(&command).await.unwrap();
+    let start = tokio::time::Instant::now();
+    let flood = async {
+        for _ in 0..10 {
+            join_all((0..10).map(|_| flooder.execute(&command)))
+                .await
+                .into_iter()
+                .for_each(|result| drop(result.unwrap()));
+        }
+        start.elapsed()
+    };
+    let other = async {
+        sleep_ms(1_000).await;
+        fixture.members[2].execute(&Command::ReportReady).await.unwrap();
+        start.elapsed()
+    };
+    // These are durations of virtual time, so they do not depend on the machine.
+    let (flood_time, other_time) = tokio::join!(flood, other);
+    assert!(flood_time > Duration::from_secs(10), "{flood_time:?}");
+    assert!(other_time < Duration::from_millis(1_100), "{other_time:?}");
+}

@@ -1,0 +1,96 @@
+//! Replicas with an empty, damaged or failing disk, or with a wrong result.
+
+use kairn_platform::FileSystem;
+use kairn_protocol::*;
+use kairn_replica::{Faults, ReplicaError};
+
+use crate::fixture::*;
+
+/// Checks that `replica` has the trade-id index and the history from before it was damaged.
+async fn check_rebuilt(fixture: &mut Fixture, replica: ReplicaId, first: TradeNumber) {
+    let batch_id = fixture.purchase("second").await.batch_id();
+    fixture.check_settled(replica, batch_id, 2).await;
+    sleep_ms(2_000).await;
+    let client = fixture.members[0].with_replica(replica);
+    let trade =
+        client.get_trade(get_trade_date(), TradeId::new(b"first").unwrap()).await.unwrap().unwrap();
+    assert_eq!((trade.number, trade.status), (first, TradeStatus::Settled(first.batch_id())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disk_is_rebuilt_from_a_certified_snapshot() {
+    let mut fixture = Fixture::start().await;
+    let (first, replica) = (fixture.purchase("first").await, fixture.find_leader().await);
+    fixture.wait_for_batch(replica, BatchId(10)).await;
+    fixture.cluster.replace_disk(replica, None);
+    fixture.cluster.start_replica(replica);
+    let status = fixture.wait_for_status(replica, |status| status.is_serving).await;
+    assert!(status.snapshot_index > 0);
+    check_rebuilt(&mut fixture, replica, first).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_file_of_any_kind_is_repaired_from_the_others() {
+    for directory in ["snapshots", "consensus", "history", "owner"] {
+        let mut fixture = Fixture::start().await;
+        let (first, replica) = (fixture.purchase("first").await, fixture.find_follower().await);
+        fixture.wait_for_batch(replica, BatchId(7)).await;
+        fixture.cluster.kill_replica(replica);
+        let disk = fixture.cluster.get_machine(replica).disk.clone();
+        let mut paths = disk.list_files();
+        paths.retain(|path| {
+            path.starts_with(format!("/data/{directory}"))
+                && disk.read_file(path).unwrap().unwrap().len() > 40
+        });
+        assert!(!paths.is_empty(), "{directory} has no file");
+        paths.iter().for_each(|path| disk.flip_bit(path, 8 * 40).unwrap());
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_status(replica, |status| status.is_serving).await;
+        // The first read of a damaged history chunk finds the damage, and starts its repair.
+        let _ = fixture.auditor.with_replica(replica).read_history(first.batch_id()).await;
+        check_rebuilt(&mut fixture, replica, first).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_with_a_wrong_result_is_outvoted_and_rebuilt() {
+    for is_leader in [true, false] {
+        let mut fixture = Fixture::start().await;
+        let replica =
+            if is_leader { fixture.find_leader().await } else { fixture.find_follower().await };
+        fixture.cluster.set_faults(replica, &Faults { wrong_result: true, ..Faults::default() });
+        sleep_ms(50).await;
+        let first = fixture.purchase("first").await;
+        sleep_ms(4_000).await;
+        assert!(matches!(
+            fixture.cluster.take_failure(replica).await,
+            Some(ReplicaError::Diverged(_))
+        ));
+        fixture.cluster.set_faults(replica, &Faults::default());
+        fixture.cluster.start_replica(replica);
+        check_rebuilt(&mut fixture, replica, first).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_sync_stops_the_replica() {
+    let mut fixture = Fixture::start().await;
+    let replica = fixture.find_follower().await;
+    fixture.cluster.get_machine(replica).disk.fail_next_sync();
+    let first = fixture.purchase("first").await;
+    sleep_ms(500).await;
+    assert!(!fixture.cluster.take_failure(replica).await.unwrap().is_repaired_by_restart());
+    fixture.cluster.start_replica(replica);
+    check_rebuilt(&mut fixture, replica, first).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_the_data_directory_of_another_replica() {
+    let mut fixture = Fixture::start().await;
+    let image = fixture.cluster.get_machine(ReplicaId(1)).disk.clone_image();
+    fixture.cluster.replace_disk(ReplicaId(2), Some(image));
+    fixture.cluster.start_replica(ReplicaId(2));
+    sleep_ms(100).await;
+    let error = fixture.cluster.take_failure(ReplicaId(2)).await.unwrap();
+    assert!(error.to_string().contains("belongs to replica 1"), "{error}");
+}
