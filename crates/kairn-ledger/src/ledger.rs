@@ -1,16 +1,13 @@
-//! The whole state machine on one thread, for replay and tests.
+//! The whole state machine behind one call, for replay and tests.
 
-use std::collections::BTreeMap;
-
-use hashbrown::HashMap;
 use kairn_protocol::{
     Attestation, Certificate, Command, Entry, EventBuffer, Genesis, LogIndex, Outcome, Principal,
-    SecretKey, SettleEntry, Signature, SignedCommand, TradeDate, TradeKey, TradeRecord, encode,
+    SecretKey, SettleEntry, Signature, SignedCommand, encode,
 };
 
 use crate::{
     Admission, Diverged, InvalidGenesis, PreparedEntry, Settlement, SettlementOptions,
-    SettlementOutput, SignatureCheck, Step, prepare_entry,
+    SettlementOutput, SignatureCheck, Step, memory_index::MemoryIndex, prepare_entry,
 };
 
 /// Both stages, a trade-id index in memory, and the keys that certify each batch.
@@ -18,7 +15,7 @@ use crate::{
 pub struct Ledger {
     admission: Admission,
     settlement: Settlement,
-    index: BTreeMap<TradeDate, HashMap<TradeKey, TradeRecord>>,
+    index: MemoryIndex,
     replica_keys: Vec<SecretKey>,
     events: EventBuffer,
     log_index: LogIndex,
@@ -33,8 +30,8 @@ impl Ledger {
     ) -> Result<Self, InvalidGenesis> {
         Ok(Self {
             admission: Admission::new(genesis)?,
+            index: MemoryIndex::new(options.is_parallel),
             settlement: Settlement::new(genesis, options),
-            index: BTreeMap::new(),
             replica_keys,
             events: EventBuffer::default(),
             log_index: 0,
@@ -53,14 +50,10 @@ impl Ledger {
         prepared: PreparedEntry,
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<SettlementOutput, Diverged> {
-        let lookups = prepared.lookups().iter();
-        let matches: Vec<_> =
-            lookups.map(|(date, key)| self.index.get(date)?.get(key).copied()).collect();
+        let matches = self.index.find_records(prepared.lookups());
         let admission_output = self.admission.apply(prepared, &matches);
-        for (date, key, record) in admission_output.new_records {
-            self.index.entry(date).or_default().insert(key, record);
-        }
-        self.index.retain(|date, _| *date >= self.admission.retention_floor());
+        self.index.insert_records(&admission_output.new_records);
+        self.index.drop_dates_before(self.admission.retention_floor());
 
         self.log_index += 1;
         self.events.clear();

@@ -20,6 +20,7 @@ mod admitted;
 mod directory;
 mod ledger;
 mod member_table;
+mod memory_index;
 mod parameters;
 mod prepare;
 mod sequence_window;

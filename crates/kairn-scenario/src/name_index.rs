@@ -1,14 +1,24 @@
 //! Resolves BICs, ISINs and the currency code to ids.
 
+use std::hash::{Hash, Hasher};
+
 use hashbrown::HashMap;
 use kairn_protocol::{AssetId, MemberId};
 
 use crate::Scenario;
 
-const MAX_NAME_BYTES: usize = 12;
+/// A name of up to 12 bytes, padded with zeros. A lookup follows no pointer, and a table entry has
+/// 16 bytes, so that 60,000 instruments stay in the L2 cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NameKey([u32; 3]);
 
-/// A name stored inline, with its length first, so that a lookup follows no pointer.
-type NameKey = [u8; MAX_NAME_BYTES + 1];
+impl Hash for NameKey {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let [low, middle, high] = self.0.map(u128::from);
+        hasher.write_u128(low | (middle << 32) | (high << 64));
+    }
+}
 
 pub(crate) struct NameIndex {
     members: HashMap<NameKey, MemberId>,
@@ -18,10 +28,9 @@ pub(crate) struct NameIndex {
 #[inline]
 fn build_key(name: &[u8]) -> Option<NameKey> {
     let name = name.trim_ascii();
-    let mut key = [0; MAX_NAME_BYTES + 1];
-    key.get_mut(1..=name.len())?.copy_from_slice(name);
-    key[0] = name.len() as u8;
-    Some(key)
+    let packed = name.iter().fold(0, |packed, byte| (packed << 8) | u128::from(*byte));
+    let is_unambiguous = name.len() <= 12 && name.first() != Some(&0);
+    is_unambiguous.then(|| NameKey([0, 32, 64].map(|shift| (packed >> shift) as u32)))
 }
 
 fn build_map<T>(names: &[String], ids: impl Iterator<Item = T>) -> HashMap<NameKey, T> {

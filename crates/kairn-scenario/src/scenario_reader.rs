@@ -2,6 +2,7 @@
 
 use std::{collections::HashSet, path::Path};
 
+use fixedbitset::FixedBitSet;
 use kairn_protocol::{
     AssetAmount, AssetId, DAY_MS, Deposit, MemberId, is_valid_bic, is_valid_isin,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
@@ -145,12 +146,13 @@ fn read_balances(
 ) -> Result<Vec<Deposit>, InputError> {
     let mut table = Table::open(path, &["member", "asset", "amount"], &[])?;
     let mut supplies = vec![0u64; asset_count];
-    let mut accounts = hashbrown::HashSet::new();
+    let mut listed_assets = vec![FixedBitSet::new(); MAX_MEMBERS];
     let mut balances = Vec::new();
     while let Some(row) = table.read_row()? {
         let (member, asset) = (read_member(row, 0, names)?, read_asset(row, 1, names)?);
         let amount = row.parse_amount(2)?;
-        if !accounts.insert((member, asset)) {
+        listed_assets[member.to_index()].grow(asset_count);
+        if listed_assets[member.to_index()].put(asset.to_index()) {
             let predicate = format!("is listed twice for member {}", row.get_text(0)?);
             return Err(row.build_field_error(1, predicate));
         }

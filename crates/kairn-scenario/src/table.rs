@@ -55,10 +55,18 @@ pub struct Table {
     terminator: u8,
     record: ByteRecord,
     column_names: Vec<&'static str>,
-    /// For each of `column_names`, its index in a record.
-    field_indexes: Vec<Option<usize>>,
+    /// For each of `column_names`, where a record has it.
+    fields: Vec<Option<Field>>,
     /// The number of header fields, without trailing empty ones.
     field_count: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Field {
+    index: usize,
+    /// Whether the header has spaces around the name, which shows that those around a value are
+    /// layout. Otherwise they may be part of a trade id.
+    is_padded: bool,
 }
 
 /// The current row of a [`Table`]. A `column` is an index into the required column names followed
@@ -101,7 +109,7 @@ impl Table {
             terminator,
             record: ByteRecord::new(),
             column_names: [required, optional].concat(),
-            field_indexes: Vec::new(),
+            fields: Vec::new(),
             field_count: 0,
         };
         for _ in 0..=header_index {
@@ -110,7 +118,10 @@ impl Table {
         table.field_count = table.count_fields_without_padding();
         for column_name in &table.column_names {
             let mut indexes = find_column(&table.record, column_name);
-            table.field_indexes.push(indexes.next());
+            table.fields.push(indexes.next().map(|index| {
+                let name = table.get_field(index);
+                Field { index, is_padded: name != name.trim_ascii() }
+            }));
             if indexes.next().is_some() {
                 let cause = format!("the header has column {column_name} twice");
                 return Err(Row(&table).build_error(cause));
@@ -154,6 +165,16 @@ impl Table {
         Ok(has_record)
     }
 
+    #[inline]
+    fn get_field(&self, index: usize) -> &[u8] {
+        let field = &self.record[index];
+        if index + 1 == self.record.len() {
+            field.strip_suffix(b"\r").unwrap_or(field)
+        } else {
+            field
+        }
+    }
+
     fn count_fields_without_padding(&self) -> usize {
         let padding = self.record.iter().rev().take_while(|field| field.trim_ascii().is_empty());
         self.record.len() - padding.count()
@@ -161,15 +182,12 @@ impl Table {
 }
 
 impl<'a> Row<'a> {
-    /// Returns the field exactly as given. An absent optional column is empty.
+    /// Returns the field as given, unless its header is padded. An absent optional column is empty.
     #[inline]
     pub fn get_bytes(&self, column: usize) -> &'a [u8] {
-        let Some(index) = self.0.field_indexes[column] else { return &[] };
-        let field = &self.0.record[index];
-        if index + 1 == self.0.record.len() {
-            return field.strip_suffix(b"\r").unwrap_or(field);
-        }
-        field
+        let Some(Field { index, is_padded }) = self.0.fields[column] else { return &[] };
+        let field = self.0.get_field(index);
+        if is_padded { field.trim_ascii() } else { field }
     }
 
     /// Returns the field without surrounding white space.
@@ -191,6 +209,9 @@ impl<'a> Row<'a> {
     pub fn parse_optional_amount(&self, column: usize) -> Result<Option<u64>, InputError> {
         const CAUSE: &str = "is not an integer from 0 to 2^63 - 1; \
             write digits only, with no decimal point, exponent or thousands separator";
+        if let Some(amount) = parse_short_digits(self.get_bytes(column)) {
+            return Ok(Some(amount));
+        }
         let text = self.get_text(column)?;
         if text.is_empty() {
             return Ok(None);
@@ -221,6 +242,14 @@ impl<'a> Row<'a> {
         let value = quote_value(self.get_bytes(column));
         self.build_error(format!("{} {value} {predicate}", self.0.column_names[column]))
     }
+}
+
+/// Parses the usual form of an amount: up to 18 digits, which cannot exceed 2^63 - 1.
+#[inline]
+fn parse_short_digits(bytes: &[u8]) -> Option<u64> {
+    let add_digit =
+        |sum: u64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + u64::from(byte - b'0'));
+    (1..=18).contains(&bytes.len()).then(|| bytes.iter().try_fold(0, add_digit))?
 }
 
 fn quote_value(value: &[u8]) -> String {
@@ -315,6 +344,12 @@ mod tests {
         let utf16: Vec<u8> =
             format!("\u{feff}{plain}").encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(read_table(utf16), expected);
+    }
+
+    #[test]
+    fn padded_header_shows_that_spaces_are_not_part_of_a_value() {
+        assert_eq!(read_table("amount, trade_id\n1, a\n"), Ok(vec![("a".to_owned(), 1)]));
+        assert_eq!(read_table("amount,trade_id\r\n1, a\r\n"), Ok(vec![(" a".to_owned(), 1)]));
     }
 
     #[test]

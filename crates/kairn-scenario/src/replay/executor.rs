@@ -11,7 +11,7 @@ use kairn_ledger::{
 use kairn_protocol::{
     BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, Genesis,
     MemberAdmission, Outcome, Parameters, Principal, Receipt, RecordedCommand, ReplicaId,
-    ReplicaKey, SecretKey, SignedCommand, StreamId, compute_call_digest, decode,
+    ReplicaKey, SecretKey, SignedCommand, StreamId, TradeAck, compute_call_digest, decode,
     limits::{MAX_BATCH_TRADES, MAX_GROUP_TRADES},
 };
 
@@ -89,11 +89,11 @@ impl<'a> Executor<'a> {
         for step in steps {
             match step {
                 // The ledger may refuse a withdrawal or a deposit, and the run goes on.
-                Step::Events(entry) => drop(self.apply_prepared(entry, &mut |_| {})?),
+                Step::Events(entry) => drop(self.apply_prepared(entry.recv()?, &mut |_| {})?),
                 Step::Trades { entry, groups, window } => {
                     progress.byte_offset = window.window.end_byte_offset;
                     progress.row_count += window.window.rows.len() as u64;
-                    self.apply_trades(entry, groups, window)?;
+                    progress.rejected_count += self.apply_trades(entry.recv()?, groups, window)?;
                 }
                 Step::Close { batch_id, answers } => {
                     self.settle_batch(batch_id, &answers)?;
@@ -131,12 +131,13 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
+    /// Returns the number of rejected rows.
     fn apply_trades(
         &mut self,
         entry: PreparedEntry,
         groups: Vec<SignedCommand>,
         window: OrderedWindow,
-    ) -> Result<(), ReplayError> {
+    ) -> Result<u64, ReplayError> {
         let replies = self.apply_prepared(entry, &mut |_| {})?;
         let mut group_acks = Vec::new();
         let mut events = Vec::new();
@@ -150,7 +151,12 @@ impl<'a> Executor<'a> {
             events.push((stream, Event::CommandRecorded(Box::new(recorded))));
         }
         self.publish_events(events)?;
-        send_to_stage(&self.ack_sender, AckMessage { window, group_acks })
+        let exceptions = group_acks.iter().flat_map(|acks| &acks.exceptions);
+        let rejected_count =
+            exceptions.filter(|(_, ack)| matches!(ack, TradeAck::Rejected(_))).count()
+                + (window.window.rows.len() - window.log_order.len());
+        send_to_stage(&self.ack_sender, AckMessage { window, group_acks })?;
+        Ok(rejected_count as u64)
     }
 
     /// Freezes, funds and settles `batch_id`, with no time passing in between.

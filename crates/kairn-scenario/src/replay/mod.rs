@@ -14,7 +14,7 @@ mod planner;
 
 use std::{
     path::Path,
-    sync::mpsc::{Receiver, SyncSender, sync_channel},
+    sync::mpsc::{Receiver, RecvError, SyncSender, sync_channel},
     thread::{self, ScopedJoinHandle},
 };
 
@@ -28,10 +28,10 @@ use crate::{
     TradeRecordRow, TradeTotals, write_report,
 };
 
-/// The most rows in one log entry. Each submitter's rows of an entry share a group.
-const MAX_WINDOW_ROWS: usize = 65_536;
+/// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
+const MAX_WINDOW_ROWS: usize = 16_384;
 /// The capacity of each queue: enough windows to keep reading while a peak batch settles.
-const QUEUE_LENGTH: usize = 16;
+const QUEUE_LENGTH: usize = 24;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -47,9 +47,15 @@ pub enum ReplayError {
     Diverged(#[from] Diverged),
     #[error("the ledger did not apply {operation}: {outcome:?}")]
     NotApplied { operation: &'static str, outcome: Outcome },
-    /// A later stage failed, and its own error gives the cause.
+    /// Another stage failed, and its own error gives the cause.
     #[error("a stage of the replay stopped")]
     StageStopped,
+}
+
+impl From<RecvError> for ReplayError {
+    fn from(_: RecvError) -> Self {
+        Self::StageStopped
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +63,7 @@ pub struct ReplayProgress {
     /// The applied part of `trades.csv`.
     pub byte_offset: u64,
     pub row_count: u64,
+    pub rejected_count: u64,
     pub last_settled: BatchId,
 }
 
@@ -83,7 +90,7 @@ pub fn replay_scenario(
         let (window_sender, windows) = sync_channel(QUEUE_LENGTH);
         let (step_sender, steps) = sync_channel(QUEUE_LENGTH);
         let (ack_sender, acks) = sync_channel(QUEUE_LENGTH);
-        let (result_sender, results) = sync_channel(4 * QUEUE_LENGTH);
+        let (result_sender, results) = sync_channel(2 * QUEUE_LENGTH);
         scope.spawn(move || read_windows(reader, scenario, &window_sender));
         let ack_thread = scope.spawn(move || output::write_acks(ack_writer, acks));
         let result_thread = scope.spawn(move || output::write_results(collector, results));

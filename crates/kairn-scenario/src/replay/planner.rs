@@ -7,7 +7,10 @@ use std::{
     collections::BTreeMap,
     iter::Peekable,
     slice,
-    sync::{Arc, mpsc::SyncSender},
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
 };
 
 use hashbrown::HashSet;
@@ -25,8 +28,8 @@ pub(super) const TRADE_DATE: TradeDate = TradeDate(20_000);
 const MAX_ENTRY_EVENTS: usize = 4096;
 
 pub(super) enum Step {
-    Events(PreparedEntry),
-    Trades { entry: PreparedEntry, groups: Vec<SignedCommand>, window: OrderedWindow },
+    Events(Receiver<PreparedEntry>),
+    Trades { entry: Receiver<PreparedEntry>, groups: Vec<SignedCommand>, window: OrderedWindow },
     Close { batch_id: BatchId, answers: Vec<FundingAnswer> },
 }
 
@@ -117,7 +120,7 @@ impl<'a> Planner<'a> {
             }
         }
         commands.chunks(MAX_ENTRY_EVENTS).try_for_each(|commands| {
-            send_to_stage(&self.sender, Step::Events(self.prepare_commands(commands)))
+            send_to_stage(&self.sender, Step::Events(self.start_preparing(commands)))
         })
     }
 
@@ -158,7 +161,7 @@ impl<'a> Planner<'a> {
             groups.push(build_unsigned(signer, self.take_sequence(signer), &command));
         }
         let log_order = buckets.iter().flatten().map(|(row_index, _)| *row_index).collect();
-        let (entry, window) = (self.prepare_commands(&groups), OrderedWindow { window, log_order });
+        let (entry, window) = (self.start_preparing(&groups), OrderedWindow { window, log_order });
         send_to_stage(&self.sender, Step::Trades { entry, groups, window })
     }
 
@@ -167,7 +170,14 @@ impl<'a> Planner<'a> {
         std::mem::replace(next, *next + 1)
     }
 
-    fn prepare_commands(&self, commands: &[SignedCommand]) -> PreparedEntry {
-        prepare_entry(Entry::Commands(commands.to_vec()), &self.directory, SignatureCheck::Skip)
+    /// Prepares an entry on the thread pool, where the trade ids of several entries hash at once.
+    fn start_preparing(&self, commands: &[SignedCommand]) -> Receiver<PreparedEntry> {
+        let (entry, directory) = (Entry::Commands(commands.to_vec()), Arc::clone(&self.directory));
+        let (sender, receiver) = sync_channel(1);
+        rayon::spawn_fifo(move || {
+            // The receiver is gone only if the replay has failed.
+            let _ = sender.send(prepare_entry(entry, &directory, SignatureCheck::Skip));
+        });
+        receiver
     }
 }

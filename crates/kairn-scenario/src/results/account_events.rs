@@ -6,7 +6,7 @@ use kairn_protocol::{
     AssetAmount, AssetId, BatchId, Command, Deposit, LogIndex, MemberId, Principal, Receipt,
 };
 
-use super::{OutputError, TableWriter};
+use super::{OutputError, TableWriter, names::Names};
 
 /// A log index, and a command's index within that entry.
 pub(super) type LogPosition = (LogIndex, u32);
@@ -91,8 +91,7 @@ impl AccountEventWriter {
         &mut self,
         log_index: LogIndex,
         last_batch: BatchId,
-        bics: &[String],
-        asset_names: &[String],
+        names: &Names,
     ) -> Result<(), OutputError> {
         self.unwritten.sort_by_key(|event| event.position);
         let count = self.unwritten.partition_point(|event| event.position.0 <= log_index);
@@ -101,8 +100,8 @@ impl AccountEventWriter {
             let row = self.table.push_integer(self.written_count).push_name(event.action);
             match event.account {
                 Some((member, AssetAmount { asset, amount })) => row
-                    .push_name(&bics[member.to_index()])
-                    .push_name(&asset_names[asset.to_index()])
+                    .push_name(names.get_bic(member))
+                    .push_name(names.get_asset_name(asset))
                     .push_integer(amount),
                 None => row.push_name("").push_name("").push_name(""),
             };

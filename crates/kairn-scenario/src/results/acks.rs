@@ -4,25 +4,25 @@ use std::path::Path;
 
 use kairn_protocol::TradeAck;
 
-use super::{OutputError, TableWriter};
+use super::{OutputError, TableWriter, names::Names};
 use crate::{RejectedRow, Scenario, ScheduledTrade};
 
 /// Takes one call per row of `trades.csv`, in that file's order.
 pub struct AckWriter {
     table: TableWriter,
-    bics: Vec<String>,
+    names: Names,
 }
 
 impl AckWriter {
     pub fn create(output_directory: &Path, scenario: &Scenario) -> Result<Self, OutputError> {
         let header = "trade_id,submitter,status,batch_id,reason";
         let table = TableWriter::create(output_directory, "acks.csv", header)?;
-        Ok(Self { table, bics: scenario.list_bics() })
+        Ok(Self { table, names: Names::new(scenario) })
     }
 
     #[inline]
     pub fn write_ack(&mut self, trade: &ScheduledTrade, ack: TradeAck) -> Result<(), OutputError> {
-        let submitter = &self.bics[trade.submitter.to_index()];
+        let submitter = self.names.get_bic(trade.submitter);
         self.table.push_text(trade.trade_id.as_bytes()).push_name(submitter);
         self.write_status(ack)
     }

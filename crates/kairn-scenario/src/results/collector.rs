@@ -2,16 +2,20 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use hashbrown::HashMap;
 use kairn_protocol::{
-    AssetId, BatchCounts, BatchId, BatchReport, BatchTimings, Command, DecodeError, Event,
-    LogIndex, MemberId, Outcome, Position, Principal, Receipt, RecordedCommand, Statement,
-    StatementError, StreamId, TradeNumber,
+    BatchCounts, BatchId, BatchReport, BatchTimings, Command, DecodeError, Event, LogIndex,
+    MemberId, Outcome, Position, Principal, Receipt, RecordedCommand, Statement, StatementError,
+    StreamId, TradeNumber,
 };
 
 use super::{
-    OutputError, TableWriter, TradeTotals, account_events::AccountEventWriter,
-    outcomes::OutcomeWriter, prepare_output_directory,
+    OutputError, TableWriter, TradeTotals,
+    account_events::AccountEventWriter,
+    balances::Balances,
+    batch_rows::{write_exclusions, write_positions, write_transfers},
+    names::Names,
+    outcomes::OutcomeWriter,
+    prepare_output_directory,
 };
 use crate::Scenario;
 
@@ -45,15 +49,13 @@ struct PartialBatch {
 /// A batch is written once every member's statement and the network's report have arrived, so the
 /// files do not depend on how the streams interleave, and memory does not grow with the run.
 pub struct ResultCollector {
-    bics: Vec<String>,
-    asset_names: Vec<String>,
+    names: Names,
     last_batch: BatchId,
     partial_batches: BTreeMap<BatchId, PartialBatch>,
     /// One item per written batch.
     counts: Vec<BatchCounts>,
     timings: BTreeMap<BatchId, BatchTimings>,
-    /// By member. Signed, because a withdrawal may arrive before its batch is complete.
-    balances: Vec<HashMap<AssetId, i128>>,
+    balances: Balances,
     outcomes: OutcomeWriter,
     account_events: AccountEventWriter,
     positions_table: TableWriter,
@@ -69,13 +71,12 @@ impl ResultCollector {
         let create_table = |name, header| TableWriter::create(output_directory, name, header);
         let opening_balance_count = scenario.opening_balances.len();
         Ok(Self {
-            bics: scenario.list_bics(),
-            asset_names: scenario.list_asset_names(),
+            names: Names::new(scenario),
             last_batch: BatchId(u64::MAX),
             partial_batches: BTreeMap::new(),
             counts: Vec::new(),
             timings: BTreeMap::new(),
-            balances: vec![HashMap::new(); scenario.members.len()],
+            balances: Balances::new(scenario.members.len()),
             outcomes: OutcomeWriter::create(output_directory)?,
             account_events: AccountEventWriter::create(output_directory, opening_balance_count)?,
             positions_table: create_table("positions.csv", "batch_id,member,asset,net")?,
@@ -117,7 +118,7 @@ impl ResultCollector {
             (Event::CommandRecorded(recorded), _) => self.record_command(log_index, recorded)?,
             (Event::Deposited(credits), Some(member)) => {
                 for credit in credits {
-                    self.adjust_balance(member, credit.asset, credit.amount.into());
+                    self.balances.adjust_balance(member, credit.asset, credit.amount as i64);
                 }
             }
             (Event::FundingCalled(call), Some(member)) => {
@@ -144,9 +145,8 @@ impl ResultCollector {
     /// Writes the rest of every file. Trades of incomplete batches are pending.
     pub fn finish(mut self) -> Result<TradeTotals, CollectError> {
         let last_batch = self.get_last_complete_batch();
-        let (bics, asset_names) = (&self.bics, &self.asset_names);
-        self.account_events.write_through(LogIndex::MAX, last_batch, bics, asset_names)?;
-        self.write_balances()?;
+        self.account_events.write_through(LogIndex::MAX, last_batch, &self.names)?;
+        self.balances.write_rows(&mut self.balances_table, &self.names)?;
         self.write_batch_counts()?;
         self.account_events.finish()?;
         self.positions_table.finish()?;
@@ -169,7 +169,7 @@ impl ResultCollector {
                 self.outcomes.record_group(group, acks)?;
             }
             (Principal::Member(member), Command::Withdraw(withdrawal), _) => {
-                self.adjust_balance(member, withdrawal.asset, -i128::from(withdrawal.amount));
+                self.balances.adjust_balance(member, withdrawal.asset, -(withdrawal.amount as i64));
             }
             _ => {}
         }
@@ -178,94 +178,43 @@ impl ResultCollector {
         Ok(())
     }
 
-    #[inline]
-    fn adjust_balance(&mut self, member: MemberId, asset: AssetId, change: i128) {
-        *self.balances[member.to_index()].entry(asset).or_default() += change;
-    }
-
     fn write_complete_batches(&mut self) -> Result<(), CollectError> {
         while let Some(mut entry) = self.partial_batches.first_entry()
             && *entry.key() <= self.last_batch
-            && entry.get().statements.len() == self.bics.len()
+            && entry.get().statements.len() == self.names.count_members()
             && let Some((log_index, report)) = entry.get_mut().report.take()
         {
             let (batch_id, mut batch) = entry.remove_entry();
             batch.positions.sort_unstable_by_key(|(member, _)| *member);
             batch.statements.sort_unstable_by_key(|statement| statement.member);
-            self.write_positions(batch_id, &batch.positions)?;
-            self.write_transfers(batch_id, &batch.statements)?;
-            self.write_exclusions(batch_id, &report)?;
-            self.outcomes.write_batch(batch_id, &batch.statements)?;
+            let (names, statements) = (&self.names, &batch.statements);
+            let ((positions, transfers), (outcomes, ())) = rayon::join(
+                || {
+                    rayon::join(
+                        || {
+                            write_positions(
+                                &mut self.positions_table,
+                                names,
+                                batch_id,
+                                &batch.positions,
+                            )
+                        },
+                        || write_transfers(&mut self.transfers_table, names, statements),
+                    )
+                },
+                || {
+                    rayon::join(
+                        || self.outcomes.write_batch(batch_id, statements),
+                        || self.balances.book_transfers(statements),
+                    )
+                },
+            );
+            positions.and(transfers)?;
+            outcomes?;
+            write_exclusions(&mut self.exclusions_table, names, batch_id, &report.exclusions)?;
             self.account_events.record_settle(log_index, batch_id);
-            let (bics, asset_names) = (&self.bics, &self.asset_names);
-            self.account_events.write_through(log_index, self.last_batch, bics, asset_names)?;
+            self.account_events.write_through(log_index, self.last_batch, names)?;
             self.counts.push(report.counts);
-        }
-        Ok(())
-    }
-
-    fn write_positions(
-        &mut self,
-        batch_id: BatchId,
-        members: &[(MemberId, Vec<Position>)],
-    ) -> Result<(), OutputError> {
-        for (member, positions) in members {
-            for position in positions {
-                let row = self.positions_table.push_integer(batch_id.0);
-                row.push_name(&self.bics[member.to_index()]);
-                row.push_name(&self.asset_names[position.asset.to_index()]);
-                row.push_integer(position.net).end_row()?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Books each transfer for both members, and writes it from the sender's statement.
-    fn write_transfers(
-        &mut self,
-        batch_id: BatchId,
-        statements: &[Statement],
-    ) -> Result<(), OutputError> {
-        for Statement { member, transfers, .. } in statements {
-            for transfer in transfers {
-                self.adjust_balance(*member, transfer.asset, transfer.amount.into());
-            }
-            for transfer in transfers.iter().filter(|transfer| transfer.amount < 0) {
-                let row = self.transfers_table.push_integer(batch_id.0);
-                row.push_name(&self.asset_names[transfer.asset.to_index()]);
-                row.push_name(&self.bics[member.to_index()]);
-                row.push_name(&self.bics[transfer.counterparty.to_index()]);
-                row.push_integer(transfer.amount.unsigned_abs()).end_row()?;
-            }
-        }
-        Ok(())
-    }
-
-    fn write_exclusions(
-        &mut self,
-        batch_id: BatchId,
-        report: &BatchReport,
-    ) -> Result<(), OutputError> {
-        for exclusion in &report.exclusions {
-            let row = self.exclusions_table.push_integer(batch_id.0);
-            row.push_name(&self.bics[exclusion.member.to_index()]).push_integer(exclusion.round);
-            row.push_name(&self.asset_names[exclusion.asset.to_index()]);
-            row.push_integer(exclusion.shortfall).end_row()?;
-        }
-        Ok(())
-    }
-
-    fn write_balances(&mut self) -> Result<(), OutputError> {
-        for (bic, balances) in self.bics.iter().zip(std::mem::take(&mut self.balances)) {
-            let mut balances: Vec<_> =
-                balances.into_iter().filter(|(_, amount)| *amount != 0).collect();
-            balances.sort_unstable_by_key(|(asset, _)| *asset);
-            for (asset, amount) in balances {
-                let row = self.balances_table.push_name(bic);
-                row.push_name(&self.asset_names[asset.to_index()])
-                    .push_integer(amount)
-                    .end_row()?;
-            }
         }
         Ok(())
     }

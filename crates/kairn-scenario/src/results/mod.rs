@@ -2,7 +2,10 @@
 
 mod account_events;
 mod acks;
+mod balances;
+mod batch_rows;
 mod collector;
+mod names;
 mod outcomes;
 mod writer;
 

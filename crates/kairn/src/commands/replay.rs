@@ -30,6 +30,12 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
         progress.update(state.byte_offset, byte_count, message);
     })?;
     drop(progress);
+    if state.rejected_count > 0 {
+        let ReplayProgress { rejected_count, row_count, .. } = state;
+        eprintln!(
+            "warning: {rejected_count} of {row_count} rows rejected; acks.csv gives the reasons"
+        );
+    }
     let elapsed_seconds = start.elapsed().as_secs_f64();
     output.print(&totals, || {
         format!(
