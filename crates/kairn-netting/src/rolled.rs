@@ -167,7 +167,7 @@ impl Explainer<'_> {
         let liquidity = &self.selection.liquidity;
         // Later drops may have repaired the slot for which the trade was dropped.
         let is_cash = match state {
-            TradeState::Included => return None,
+            TradeState::Included | TradeState::Reconsidered => return None,
             TradeState::DroppedForCash => !liquidity.can_pay(trade) || liquidity.can_deliver(trade),
             TradeState::DroppedForSecurities => {
                 liquidity.can_deliver(trade) && !liquidity.can_pay(trade)

@@ -41,7 +41,7 @@ pub(super) fn add_back_trades(selection: &mut Selection, mut dropped: Vec<u32>) 
 
 /// Includes each trade that fits alone, and removes the included trades from `dropped`.
 fn add_single_trades(selection: &mut Selection, dropped: &mut Vec<u32>) {
-    dropped.retain(|&index| selection.states[index as usize] != TradeState::Included);
+    dropped.retain(|&index| !selection.states[index as usize].is_included());
     for _ in 0..MAX_SINGLE_PASSES {
         let old_length = dropped.len();
         selection.trade_visits += old_length as u64;
@@ -147,7 +147,7 @@ impl<'a, 'b> Search<'a, 'b> {
         let graph_index = self.dropped[priority as usize];
         let old_state = self.selection.states[graph_index as usize];
         let last_search = &mut self.last_searches[priority as usize];
-        if old_state == TradeState::Included || *last_search == self.search_number {
+        if old_state.is_included() || *last_search == self.search_number {
             return false;
         }
         *last_search = self.search_number;

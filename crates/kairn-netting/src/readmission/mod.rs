@@ -2,7 +2,10 @@
 //!
 //! 1. Start from the frozen positions, less the edges of the members that stay out.
 //! 2. Drop debits of each short slot until none is short ([`removal`]).
-//! 3. Add back what still fits, alone or with the trades that fund it ([`add_back`]).
+//! 3. If the batch has retried trades, include all dropped trades again, and repeat step 2 on those
+//!    alone, regardless of age. Keeping an old trade that can never be funded may have unwound many
+//!    newer ones, and this recovers them without displacing anything.
+//! 4. Add back what still fits, alone or with the trades that fund it ([`add_back`]).
 //!
 //! A trade between two survivors of exclusion is never dropped. Step 2 always completes: the
 //! survivors' trades are viable by themselves, so a short slot has another debit to drop.
@@ -14,6 +17,7 @@ mod add_back;
 mod removal;
 
 use kairn_protocol::Trade;
+use removal::drop_uncovered_debits;
 
 use crate::{
     FrozenBatch, Parallelism, Readmission,
@@ -27,8 +31,17 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TradeState {
     Included,
+    /// Dropped, and included again for step 3.
+    Reconsidered,
     DroppedForCash,
     DroppedForSecurities,
+}
+
+impl TradeState {
+    #[inline]
+    fn is_included(self) -> bool {
+        matches!(self, Self::Included | Self::Reconsidered)
+    }
 }
 
 /// What readmission may do with a member's trades. A trade takes the greater of its parties' roles.
@@ -53,6 +66,8 @@ pub(crate) struct Selection<'a> {
     pub trade_visits: u64,
     /// The trade index at which each acknowledging batch starts, in ascending order.
     batch_starts: Vec<u32>,
+    /// The mean cash amount of the batch's trades.
+    mean_amount: u128,
 }
 
 /// Selects the trades that settle. `stays_out` tells which excluded members are not readmitted.
@@ -78,9 +93,14 @@ pub(crate) fn readmit_trades<'a>(
         states: vec![TradeState::Included; graph.trades.len()],
         trade_visits: 0,
         batch_starts: find_batch_starts(batch.trades()),
+        mean_amount: batch.value() / graph.trades.len().max(1) as u128,
     };
     selection.subtract_members_staying_out(batch);
-    let dropped = removal::drop_uncovered_debits(&mut selection, algorithm);
+    let mut dropped = drop_uncovered_debits(&mut selection, algorithm, TradeState::Included);
+    if selection.batch_starts.len() > 1 && !dropped.is_empty() {
+        dropped.iter().for_each(|&index| selection.set_state(index, TradeState::Reconsidered));
+        dropped = drop_uncovered_debits(&mut selection, algorithm, TradeState::Reconsidered);
+    }
     add_back::add_back_trades(&mut selection, dropped);
     selection
 }
@@ -116,13 +136,8 @@ impl Selection<'_> {
     fn set_state(&mut self, graph_index: u32, state: TradeState) {
         let trade = &self.graph.trades[graph_index as usize];
         let old_state = std::mem::replace(&mut self.states[graph_index as usize], state);
-        let is_included = state == TradeState::Included;
-        assert_ne!(
-            old_state == TradeState::Included,
-            is_included,
-            "{trade:?} is already {state:?}"
-        );
-        if is_included {
+        assert_ne!(old_state.is_included(), state.is_included(), "{trade:?} is already {state:?}");
+        if state.is_included() {
             self.liquidity.add_trade(trade);
         } else {
             self.liquidity.remove_trade(trade);

@@ -14,17 +14,29 @@ use super::{Role, Selection, TradeState};
 use crate::{Readmission, trade_graph::GraphTrade};
 
 /// Ranking may read this many trades per trade of the batch, plus `BASE_VISIT_LIMIT`. After that,
-/// slots drop their debits unranked, which reads each trade at most twice more.
+/// slots drop their debits unranked, which reads each trade a bounded number of times more.
 const VISIT_LIMIT_PER_TRADE: u64 = 8;
 const BASE_VISIT_LIMIT: u64 = 1 << 20;
+/// A slot stops reading its debits once it has this many whose removal makes nobody short, and
+/// they cover its deficit `SAMPLE_DEFICIT_MULTIPLE` times.
+const MIN_SAMPLE_COUNT: usize = 64;
+const SAMPLE_DEFICIT_MULTIPLE: i128 = 4;
+/// A missing receipt of securities costs several times its value: the buyer drops a whole sale.
+const SECURITIES_DAMAGE_WEIGHT: u128 = 4;
+/// Every drop also costs the mean amount divided by this, which favours few, large drops.
+const COUNT_COST_DIVISOR: u128 = 16;
 /// The fractional bits of a score.
 const SCORE_SHIFT: u32 = 20;
 
-/// A debit's rank: its age, then its score, then the complement of its graph index.
+/// A debit's rank: its priority, then its score, then the complement of its graph index.
 type Rank = u128;
 
-/// Returns the graph indexes of the dropped trades.
-pub(super) fn drop_uncovered_debits(selection: &mut Selection, algorithm: Readmission) -> Vec<u32> {
+/// Drops trades that are in `droppable_state`, and returns their graph indexes.
+pub(super) fn drop_uncovered_debits(
+    selection: &mut Selection,
+    algorithm: Readmission,
+    droppable_state: TradeState,
+) -> Vec<u32> {
     let graph = selection.graph;
     let slacks = &selection.liquidity.slacks;
     let (cash_queue, securities_queue) = (0..slacks.len())
@@ -32,20 +44,23 @@ pub(super) fn drop_uncovered_debits(selection: &mut Selection, algorithm: Readmi
         .partition(|&slot| graph.is_cash_slot(slot));
     let mut removal = Removal {
         cursors: vec![0; slacks.len()],
+        visit_limit: selection.trade_visits
+            + BASE_VISIT_LIMIT
+            + VISIT_LIMIT_PER_TRADE * graph.trades.len() as u64,
         selection,
         algorithm,
+        droppable_state,
         cash_queue,
         securities_queue,
         dropped: Vec::new(),
         candidates: Vec::new(),
         ranks: Vec::new(),
     };
-    let visit_limit = BASE_VISIT_LIMIT + VISIT_LIMIT_PER_TRADE * graph.trades.len() as u64;
     // Securities go first: a slot has few sales to choose from, and dropping one also frees cash.
     while let Some(slot) =
         removal.securities_queue.pop_front().or_else(|| removal.cash_queue.pop_front())
     {
-        if removal.is_short(slot) && removal.selection.trade_visits < visit_limit {
+        if removal.is_short(slot) && removal.can_rank() {
             removal.drop_ranked_debits(slot);
         } else {
             removal.drop_unranked_debits(slot);
@@ -57,6 +72,8 @@ pub(super) fn drop_uncovered_debits(selection: &mut Selection, algorithm: Readmi
 struct Removal<'a, 'b> {
     selection: &'a mut Selection<'b>,
     algorithm: Readmission,
+    droppable_state: TradeState,
+    visit_limit: u64,
     cash_queue: VecDeque<usize>,
     securities_queue: VecDeque<usize>,
     dropped: Vec<u32>,
@@ -74,9 +91,14 @@ impl Removal<'_, '_> {
     }
 
     #[inline]
+    fn can_rank(&self) -> bool {
+        self.selection.trade_visits < self.visit_limit
+    }
+
+    #[inline]
     fn is_droppable(&self, graph_index: u32) -> bool {
         let selection = &*self.selection;
-        selection.states[graph_index as usize] == TradeState::Included
+        selection.states[graph_index as usize] == self.droppable_state
             && selection.get_role(&selection.graph.trades[graph_index as usize]) == Role::Candidate
     }
 
@@ -121,13 +143,10 @@ impl Removal<'_, '_> {
     }
 
     fn drop_ranked_debits(&mut self, slot: usize) {
-        let graph = self.selection.graph;
         let mut candidates = std::mem::take(&mut self.candidates);
         candidates.clear();
-        let debits = (0..graph.count_debits(slot)).map(|offset| graph.get_debit(slot, offset));
-        candidates.extend(debits.filter(|&graph_index| self.is_droppable(graph_index)));
-        self.selection.trade_visits += graph.count_debits(slot) as u64;
-
+        self.sample_debits(slot, &mut candidates);
+        // A partial sample understates `capacity`, but leaves it above every sampled debit.
         let debit_sum: i128 =
             candidates.iter().map(|&index| self.get_debit_size(slot, index)).sum();
         let capacity = self.selection.liquidity.slacks[slot] + debit_sum;
@@ -144,6 +163,44 @@ impl Removal<'_, '_> {
         self.candidates = candidates;
     }
 
+    /// Appends the droppable debits of `slot` to `candidates`: all of them, or a sufficient sample.
+    fn sample_debits(&mut self, slot: usize, candidates: &mut Vec<u32>) {
+        let graph = self.selection.graph;
+        let slacks = &self.selection.liquidity.slacks;
+        let deficit = -slacks[slot];
+        let debit_count = graph.count_debits(slot);
+        // Varying the start spreads a slot's repeated samples over all its debits.
+        let start = (self.selection.trade_visits % debit_count as u64) as usize;
+        let (mut visit_count, mut harmless_count, mut harmless_relief) = (0, 0, 0);
+        for offset in (start..debit_count).chain(0..start) {
+            visit_count += 1;
+            let graph_index = graph.get_debit(slot, offset);
+            if !self.is_droppable(graph_index) {
+                continue;
+            }
+            candidates.push(graph_index);
+            let trade = &graph.trades[graph_index as usize];
+            let is_harmless = (slacks[trade.seller.to_index()] >= trade.amount.into())
+                & (slacks[trade.buyer_slot as usize] >= trade.quantity.into())
+                & (self.get_priority(trade) == 0);
+            harmless_count += usize::from(is_harmless);
+            harmless_relief +=
+                if is_harmless { deficit.min(self.get_debit_size(slot, graph_index)) } else { 0 };
+            if harmless_count >= MIN_SAMPLE_COUNT
+                && harmless_relief >= SAMPLE_DEFICIT_MULTIPLE * deficit
+            {
+                break;
+            }
+        }
+        self.selection.trade_visits += visit_count;
+    }
+
+    /// Returns the trade's age, or 0 when dropped trades are reconsidered regardless of age.
+    #[inline]
+    fn get_priority(&self, trade: &GraphTrade) -> u32 {
+        if self.droppable_state == TradeState::Included { self.selection.get_age(trade) } else { 0 }
+    }
+
     fn drop_lowest_ranks(&mut self, slot: usize, candidates: &[u32]) {
         let mut ranks = std::mem::take(&mut self.ranks);
         ranks.clear();
@@ -156,28 +213,27 @@ impl Removal<'_, '_> {
             let graph_index = !(stored_rank as u32);
             let rank = self.rank_debit(slot, graph_index);
             self.selection.trade_visits += 1;
-            if heap.peek().is_some_and(|Reverse(next_rank)| *next_rank < rank) {
+            if self.can_rank() && heap.peek().is_some_and(|Reverse(next_rank)| *next_rank < rank) {
                 heap.push(Reverse(rank));
             } else {
                 self.drop_trade(slot, graph_index);
             }
         }
         self.ranks = heap.into_vec();
-        self.restore_surplus(slot, first_dropped);
+        self.restore_surplus(first_dropped);
     }
 
     /// Restores the drops from `first_dropped` on that a later, larger drop made unnecessary.
-    fn restore_surplus(&mut self, slot: usize, first_dropped: usize) {
+    fn restore_surplus(&mut self, first_dropped: usize) {
         for index in (first_dropped..self.dropped.len()).rev() {
             let graph_index = self.dropped[index];
             let trade = &self.selection.graph.trades[graph_index as usize];
             let liquidity = &self.selection.liquidity;
             if liquidity.can_pay(trade) && liquidity.can_deliver(trade) {
-                self.selection.set_state(graph_index, TradeState::Included);
+                self.selection.set_state(graph_index, self.droppable_state);
                 self.dropped.swap_remove(index);
             }
         }
-        debug_assert!(!self.is_short(slot));
     }
 
     #[inline]
@@ -192,8 +248,8 @@ impl Removal<'_, '_> {
             }
             Readmission::LeastValue | Readmission::Disabled => trade.amount,
         };
-        let age = self.selection.get_age(trade);
-        (u128::from(age) << 96) | (u128::from(score) << 32) | u128::from(!graph_index)
+        let priority = self.get_priority(trade);
+        (u128::from(priority) << 96) | (u128::from(score) << 32) | u128::from(!graph_index)
     }
 
     /// Estimates the value that is lost if the short slot `slot` drops `trade`.
@@ -210,7 +266,16 @@ impl Removal<'_, '_> {
             0 => 0,
             quantity => amount * quantity / u128::from(trade.quantity),
         };
-        let _ = slot;
-        amount + cash_damage + 2 * securities_damage + 1
+        // A buyer that is short of cash would have had to drop some other purchase.
+        let buyer_relief = if self.selection.graph.is_cash_slot(slot) {
+            0
+        } else {
+            (-slacks[trade.buyer.to_index()]).clamp(0, trade.amount.into()).unsigned_abs()
+        };
+        let count_cost = self.selection.mean_amount / COUNT_COST_DIVISOR + 1;
+        amount - buyer_relief / 2
+            + cash_damage
+            + SECURITIES_DAMAGE_WEIGHT * securities_damage
+            + count_cost
     }
 }
