@@ -31,6 +31,11 @@ struct Arguments {
     /// The number of batches, from the second, in which a defaulting dealer does not fund.
     #[arg(long)]
     outage_batches: Option<u64>,
+    #[arg(long, default_value_t = 320)]
+    members: usize,
+    /// Gives every member a balance in every instrument.
+    #[arg(long)]
+    full_register: bool,
     /// With 1, no thread pool is used.
     #[arg(long, default_value_t = 1)]
     threads: usize,
@@ -157,6 +162,18 @@ fn provision_stages(workload: &Workload, options: SettlementOptions) -> Stages {
     stages
 }
 
+fn deposit_every_instrument(stages: &mut Stages, member: MemberId) {
+    let assets = (1..stages.admission.directory().asset_count() as u32).map(AssetId);
+    let deposits: Vec<_> =
+        assets.map(|asset| Deposit { member, asset, amount: 1_000_000 }).collect();
+    for deposits in deposits.chunks(limits::MAX_COMMAND_ITEMS) {
+        stages.execute(&[(
+            Principal::Issuer(kairn_scenario::DEPOSITORY),
+            Command::Deposit(deposits.to_vec()),
+        )]);
+    }
+}
+
 /// Answers the funding calls among `events` by the workload's policy.
 fn build_authorisations(workload: &Workload, events: &EventBuffer) -> Vec<(Principal, Command)> {
     let calls = (0..).map(MemberId).zip(events.iter().skip(1));
@@ -224,6 +241,7 @@ fn run_benchmark(arguments: &Arguments) {
     let spec = WorkloadSpec {
         rate: arguments.rate,
         batch_count: arguments.batches,
+        member_count: arguments.members,
         outage_batches: arguments.outage_batches,
         ..WorkloadSpec::new(arguments.workload)
     };
@@ -234,6 +252,9 @@ fn run_benchmark(arguments: &Arguments) {
         &workload,
         SettlementOptions { is_parallel: arguments.threads > 1, ..Default::default() },
     );
+    if arguments.full_register {
+        members.clone().for_each(|member| deposit_every_instrument(&mut stages, member));
+    }
     stages.times = StageTimes::default();
     let mut sources: Vec<_> =
         members.map(|member| (member, workload.generate_trades(member).peekable())).collect();

@@ -18,18 +18,23 @@ use super::{
 pub(super) struct Tag(u16);
 
 impl Tag {
-    /// The trade is being retried in an unsettled batch.
-    const IN_BATCH: u16 = 1 << 12;
+    /// The trade is being retried in an unsettled batch with an even id, or with an odd one. At most
+    /// two frozen batches are unsettled, so the flag tells which.
+    const IN_BATCH: [u16; 2] = [1 << 12, 1 << 13];
     /// The trade is held or cancelled, or a party is suspended.
-    const BLOCKED: u16 = 1 << 13;
+    const BLOCKED: u16 = 1 << 14;
     /// The trade has settled, and the next compaction drops it.
-    const REMOVED: u16 = 1 << 14;
+    const REMOVED: u16 = 1 << 15;
 
     #[inline]
     pub fn new(trade: &Trade, is_blocked: bool) -> Self {
         let mut tag = Self(compute_bucket(trade.instrument));
         tag.set_flag(Self::BLOCKED, is_blocked);
         tag
+    }
+
+    fn get_batch_flag(batch_id: BatchId) -> u16 {
+        Self::IN_BATCH[batch_id.to_index() % 2]
     }
 
     #[inline]
@@ -40,6 +45,25 @@ impl Tag {
     #[inline]
     fn set_flag(&mut self, flag: u16, is_set: bool) {
         self.0 = if is_set { self.0 | flag } else { self.0 & !flag };
+    }
+}
+
+/// Calls `visit` with the index of each tag that matches, in ascending order.
+#[inline]
+fn for_each_match(
+    tags: &mut [Tag],
+    is_match: impl Fn(Tag) -> bool,
+    mut visit: impl FnMut(usize, &mut Tag),
+) {
+    // Matches are scattered. A bit mask per chunk avoids a mispredicted branch for each of them.
+    for (chunk_index, chunk) in tags.chunks_mut(64).enumerate() {
+        let mut mask =
+            chunk.iter().rfold(0u64, |mask, tag| (mask << 1) | u64::from(is_match(*tag)));
+        while mask != 0 {
+            let offset = mask.trailing_zeros() as usize;
+            visit(chunk_index * 64 + offset, &mut chunk[offset]);
+            mask &= mask - 1;
+        }
     }
 }
 
@@ -109,9 +133,9 @@ impl Backlog {
     /// Returns whether the backlog holds the trade, and no unsettled batch does.
     pub fn is_outside_batches(&self, number: TradeNumber) -> bool {
         self.segments.get(&number.batch_id()).is_some_and(|segment| {
-            segment
-                .find_live_index(number)
-                .is_some_and(|index| !segment.tags[index].has_flag(Tag::IN_BATCH))
+            segment.find_live_index(number).is_some_and(|index| {
+                !segment.tags[index].has_flag(Tag::IN_BATCH[0] | Tag::IN_BATCH[1])
+            })
         })
     }
 
@@ -135,8 +159,14 @@ impl Backlog {
         }
     }
 
-    /// Returns at most `max_count` waiting trades, and marks them as in a batch.
-    pub fn begin_retry(&mut self, max_count: usize) -> TradeList {
+    /// Returns at most `max_count` waiting trades, and marks them as in `batch_id`. The list has
+    /// room for `extra_capacity` more.
+    pub fn begin_retry(
+        &mut self,
+        batch_id: BatchId,
+        max_count: usize,
+        extra_capacity: usize,
+    ) -> TradeList {
         let mut counts = [0; BUCKET_COUNT];
         for segment in self.segments.values() {
             for tag in segment.tags.iter() {
@@ -146,6 +176,10 @@ impl Backlog {
                 }
             }
         }
+        let waiting_count: usize = counts.iter().sum();
+        if waiting_count == 0 {
+            return TradeList::default();
+        }
         let mut slice = self.cursor.select_slice(&counts, max_count, |bucket| {
             let items = self
                 .segments
@@ -154,41 +188,50 @@ impl Backlog {
             items.filter(|(_, tag)| tag.0 == bucket).map(|(trade, _)| *trade).collect()
         });
         slice.numbers.sort_unstable();
-        let split_bucket = slice.numbers.first().and_then(|number| self.find_trade(*number));
-        let split_bucket = split_bucket.map(|(trade, _)| compute_bucket(trade.instrument));
         let mut split_numbers = slice.numbers.iter().peekable();
+        // Indexed by the whole tag, so that the scan needs no separate test of the flags.
+        let mut is_candidate = Box::new([false; 1 << u16::BITS]);
+        is_candidate[..BUCKET_COUNT].copy_from_slice(&slice.buckets[..]);
+        if let Some(bucket) = slice.split_bucket {
+            is_candidate[usize::from(bucket)] = true;
+        }
 
-        let mut retried = TradeList::default();
+        let mut retried = TradeList::with_capacity(waiting_count.min(max_count) + extra_capacity);
         for Segment { list, tags, .. } in self.segments.values_mut() {
-            for (index, tag) in Arc::make_mut(tags).iter_mut().enumerate() {
-                if slice.buckets.get(usize::from(tag.0)) == Some(&true)
-                    || (split_bucket == Some(tag.0)
-                        && split_numbers.next_if_eq(&&list.trades[index].number).is_some())
-                {
-                    tag.set_flag(Tag::IN_BATCH, true);
-                    retried.push(list.trades[index], list.submitters[index]);
-                }
-            }
+            for_each_match(
+                Arc::make_mut(tags).as_mut_slice(),
+                |tag| is_candidate[usize::from(tag.0)],
+                |index, tag| {
+                    let trade = &list.trades[index];
+                    if slice.split_bucket != Some(tag.0)
+                        || split_numbers.next_if_eq(&&trade.number).is_some()
+                    {
+                        tag.set_flag(Tag::get_batch_flag(batch_id), true);
+                        retried.push(*trade, list.submitters[index]);
+                    }
+                },
+            );
         }
         retried
     }
 
-    /// Ends the retry of `trades`. Those at which `has_rolled` is false are removed.
-    pub fn end_retry(&mut self, trades: &[Trade], mut has_rolled: impl Iterator<Item = bool>) {
-        for run in trades.chunk_by(|left, right| left.number.batch_id() == right.number.batch_id())
-        {
-            let segment = self.segments.get_mut(&run[0].number.batch_id());
-            let segment = segment.expect("a retried trade is in the backlog");
-            let stored = segment.list.trades.iter().zip(Arc::make_mut(&mut segment.tags));
-            let mut in_batch = stored.filter(|(_, tag)| tag.has_flag(Tag::IN_BATCH));
-            for (trade, has_rolled) in run.iter().zip(&mut has_rolled) {
-                let found = in_batch.find(|(stored, _)| stored.number == trade.number);
-                let (_, tag) = found.expect("a retried trade is marked as in a batch");
-                tag.set_flag(Tag::IN_BATCH, false);
-                tag.set_flag(Tag::REMOVED, !has_rolled);
-                segment.removed_count += usize::from(!has_rolled);
-            }
+    /// Ends the retry in `batch_id`. `results` tells, for each of its trades in order, whether it
+    /// rolled again. The others are removed.
+    pub fn end_retry(&mut self, batch_id: BatchId, mut results: impl Iterator<Item = bool>) {
+        let flag = Tag::get_batch_flag(batch_id);
+        for Segment { tags, removed_count, .. } in self.segments.values_mut() {
+            for_each_match(
+                Arc::make_mut(tags).as_mut_slice(),
+                |tag| tag.has_flag(flag),
+                |_, tag| {
+                    let has_rolled = results.next().expect("each marked trade is in the batch");
+                    tag.set_flag(flag, false);
+                    tag.set_flag(Tag::REMOVED, !has_rolled);
+                    *removed_count += usize::from(!has_rolled);
+                },
+            );
         }
+        assert_eq!(results.next(), None, "a retried trade of batch {batch_id} is not marked");
     }
 
     pub fn remove_trade(&mut self, number: TradeNumber) {

@@ -91,10 +91,12 @@ impl Settlement {
     ) -> Progress {
         let AdmittedFreeze { batch_id, time_ms, close_time_ms, max_retry_trades } = *freeze;
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
-        let mut list = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
-        list.prepend(self.backlog.begin_retry(max_retry_trades));
+        let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
+        let new_count = new_trades.trades.len();
+        let list =
+            self.backlog.begin_retry(batch_id, max_retry_trades, new_count).concatenate(new_trades);
         // The next batch is likely to be as large, and growth would copy it several times.
-        self.collecting = Arc::new(TradeList::with_capacity(list.trades.len() * 9 / 8));
+        self.collecting = Arc::new(TradeList::with_capacity(new_count * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
         let frozen = Frozen::new(batch_id, close_time_ms, list, member_count, parallelism);

@@ -43,7 +43,8 @@ struct Split {
 pub(super) struct RetrySlice {
     /// Whether each bucket is taken whole.
     pub buckets: Box<[bool; BUCKET_COUNT]>,
-    /// The trades that are taken from a split bucket.
+    pub split_bucket: Option<u16>,
+    /// The trades that are taken from `split_bucket`.
     pub numbers: Vec<TradeNumber>,
 }
 
@@ -56,16 +57,18 @@ impl RetryCursor {
         max_count: usize,
         list_bucket: impl FnOnce(u16) -> Vec<Trade>,
     ) -> RetrySlice {
-        if counts.iter().sum::<usize>() <= max_count {
-            return RetrySlice { buckets: Box::new([true; BUCKET_COUNT]), numbers: Vec::new() };
+        let takes_all = counts.iter().sum::<usize>() <= max_count;
+        let buckets = Box::new([takes_all; BUCKET_COUNT]);
+        let mut slice = RetrySlice { buckets, split_bucket: None, numbers: Vec::new() };
+        if takes_all {
+            return slice;
         }
-        let mut slice =
-            RetrySlice { buckets: Box::new([false; BUCKET_COUNT]), numbers: Vec::new() };
         while counts[self.get_bucket()] == 0 {
             self.advance_bucket();
         }
         let first_bucket = self.get_bucket();
         if counts[first_bucket] > max_count {
+            slice.split_bucket = Some(first_bucket as u16);
             slice.numbers = self.split_bucket(&list_bucket(first_bucket as u16), max_count);
             if self.split.is_some() {
                 return slice;

@@ -70,8 +70,7 @@ impl Settlement {
 
     fn roll_trades(&mut self, batch: &ClosedBatch) {
         let (frozen, trades) = (&batch.frozen, batch.frozen.netted.trades());
-        self.backlog
-            .end_retry(&trades[..frozen.retried_count], iter_retry_results(frozen, &batch.rolled));
+        self.backlog.end_retry(frozen.batch_id, iter_retry_results(frozen, &batch.rolled));
         for number in &batch.cancelled {
             self.backlog.remove_trade(*number);
         }

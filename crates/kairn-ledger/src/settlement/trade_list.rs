@@ -20,10 +20,14 @@ impl TradeList {
         self.submitters.push(submitter);
     }
 
-    /// Inserts `older` trades at the start.
-    pub fn prepend(&mut self, older: Self) {
-        self.trades.splice(0..0, older.trades);
-        self.submitters.splice(0..0, older.submitters);
+    /// Returns this list followed by `newer`, which is not copied if this list is empty.
+    pub fn concatenate(mut self, mut newer: Self) -> Self {
+        if self.trades.is_empty() {
+            return newer;
+        }
+        self.trades.append(&mut newer.trades);
+        self.submitters.append(&mut newer.submitters);
+        self
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Trade, &MemberId)> {
