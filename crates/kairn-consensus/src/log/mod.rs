@@ -80,6 +80,10 @@ impl LogStore {
         };
         let writer = lifecycle.track(writer.run(receiver, lifecycle.clone()));
         environment.spawn_worker("raft-log", writer);
+        if is_current {
+            // The existing record must follow every change, from before Raft starts.
+            store.mark_rejoined().await?;
+        }
         Ok((store, is_current))
     }
 

@@ -1,1 +1,9 @@
+//! Clusters of real replicas on an in-memory network and disk, in simulated time.
 
+mod cluster;
+mod failover;
+mod guards;
+mod random_faults;
+mod rejoin;
+mod replication;
+mod snapshots;

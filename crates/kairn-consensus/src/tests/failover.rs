@@ -1,0 +1,137 @@
+//! The durations here are simulated, so they do not depend on the machine.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::cluster::*;
+
+/// Returns the time until a replica other than `old_leader` commits.
+async fn measure_failover(cluster: &mut Cluster, old_leader: u64) -> Duration {
+    let start = Instant::now();
+    wait_until("another replica leads", || {
+        cluster.find_leader().is_some_and(|id| id != old_leader)
+    })
+    .await;
+    cluster.write(1).await;
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_an_exited_leader_before_any_election_timeout() {
+    for delay_ms in [1, 15] {
+        let mut cluster = Cluster::launch(5).await;
+        cluster.set_delay_ms(delay_ms);
+        for _ in 0..6 {
+            let leader = cluster.wait_for_leader().await;
+            cluster.kill(leader).await;
+            let duration = measure_failover(&mut cluster, leader).await;
+            println!("exit, {delay_ms} ms one way: {duration:?}");
+            assert!(duration < Duration::from_millis(300), "{duration:?}");
+            cluster.start(leader).await;
+            cluster.write(1).await;
+            cluster.check_convergence().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_silent_leader_within_a_second() {
+    for delay_ms in [1, 15] {
+        let mut cluster = Cluster::launch(5).await;
+        cluster.set_delay_ms(delay_ms);
+        for _ in 0..4 {
+            let leader = cluster.wait_for_leader().await;
+            cluster.set_isolated(leader, true);
+            let duration = measure_failover(&mut cluster, leader).await;
+            println!("silence, {delay_ms} ms one way: {duration:?}");
+            assert!(duration < Duration::from_secs(1), "{duration:?}");
+            assert!(
+                cluster
+                    .list_followers(leader)
+                    .iter()
+                    .all(|&id| cluster.get_status(id).has_majority)
+            );
+            cluster.network.heal();
+            cluster.check_convergence().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_loses_its_majority_flag_and_fails_waiting_proposals() {
+    let cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let followers = cluster.list_followers(leader);
+    for id in [leader, followers[0]] {
+        *cluster.replicas[&id].peers.blocked.lock() = to_replica_ids(followers[1..].to_vec());
+    }
+    let proposal = cluster.get_consensus(leader).propose(Bytes::new());
+    sleep_ms(1250).await;
+    assert!(futures::FutureExt::now_or_never(proposal).unwrap().is_err());
+    for _ in 0..100 {
+        assert!(![leader, followers[0]].iter().any(|&id| cluster.get_status(id).has_majority));
+        sleep_ms(50).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_leader_through_resets_restarts_and_a_cut_off_follower() {
+    let mut cluster = Cluster::launch(5).await;
+    cluster.network.set_default_delay(Duration::from_millis(10)..=Duration::from_millis(30));
+    let leader = cluster.wait_for_leader().await;
+    let status = cluster.get_status(leader);
+    for follower in cluster.list_followers(leader) {
+        cluster.network.reset_connections(&get_host(leader));
+        cluster.write(5).await;
+        cluster.set_isolated(follower, true);
+        sleep_ms(3000).await;
+        cluster.network.heal();
+        cluster.write(5).await;
+        cluster.cut_power(follower).await;
+        cluster.start(follower).await;
+        cluster.check_convergence().await;
+    }
+    assert_eq!(cluster.get_status(leader), status);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_leader_that_can_send_but_not_receive() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.list_followers(leader).into_iter().for_each(|id| cluster.set_link_blocked(id, leader));
+    assert!(measure_failover(&mut cluster, leader).await < Duration::from_secs(2));
+}
+
+/// Pre-vote together with check-quorum once left TiKV without a leader.
+#[tokio::test(start_paused = true)]
+async fn commits_after_healing_every_one_way_partition_of_three() {
+    let links = [(1, 2), (2, 1), (1, 3), (3, 1), (2, 3), (3, 2)];
+    let mut cluster = Cluster::launch(3).await;
+    for mask in 0..1 << links.len() {
+        let blocked_links = links.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
+        blocked_links.for_each(|(_, &(from, to))| cluster.set_link_blocked(from, to));
+        cluster.try_write(100).await;
+        sleep_ms(1500 + mask * 10).await;
+        cluster.network.heal();
+        let start = Instant::now();
+        cluster.write(1).await;
+        assert!(
+            start.elapsed() < Duration::from_secs(3),
+            "links {mask:06b}: {:?}",
+            start.elapsed()
+        );
+    }
+    cluster.check_convergence().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_leadership_to_a_responsive_voter() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.kill(leader % 5 + 1).await;
+    sleep_ms(500).await;
+    cluster.get_consensus(leader).transfer_leadership().await.unwrap();
+    assert!(measure_failover(&mut cluster, leader).await < Duration::from_millis(100));
+}

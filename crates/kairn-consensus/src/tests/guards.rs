@@ -1,0 +1,199 @@
+//! Single messages to one real follower, sent by the test in place of a leader.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_protocol::{PublicKey, ReplicaId, encode};
+use openraft::raft::{AppendEntriesRequest, AppendResult};
+use rand::{RngExt, SeedableRng};
+use tonic::{Code, Status};
+
+use super::cluster::*;
+use crate::{
+    ApplyPoint, Peers, SnapshotPoint,
+    entry::{Entry, EntryHeader, EntryKind},
+    raft_types::*,
+    transport::{Client, ConnectionKind, Transport},
+    wire::{Envelope, decode_append_result, encode_append},
+};
+
+const FOLLOWER: u64 = 1;
+const SENDER: u64 = 2;
+
+fn create_log_id(term: u64, index: u64) -> LogId {
+    LogId { ballot: Ballot { term, candidate: ReplicaId(SENDER) }, index }
+}
+
+fn create_client(cluster: &Cluster, id: u64) -> Client {
+    let connector = cluster.network.create_connector(&get_host(id), NETWORK_ID, &get_key(id));
+    let transport = Transport::new(connector, Arc::new(TestPeers::default()), [].into());
+    transport.get_client(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap()
+}
+
+/// Returns a cluster in which only the follower runs, and that follower's last entry.
+async fn launch_follower() -> (Cluster, ApplyPoint) {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.kill(2).await;
+    cluster.kill(3).await;
+    let point = cluster.lock_machine(FOLLOWER).point.clone().unwrap();
+    (cluster, point)
+}
+
+fn create_append(term: u64, previous: LogId, log_ids: &[LogId]) -> Envelope {
+    let entries = log_ids.iter().map(|&log_id| Entry {
+        header: EntryHeader { log_id, kind: EntryKind::Blank },
+        payload: Bytes::new(),
+    });
+    let request = AppendEntriesRequest {
+        vote: to_raft_vote(create_log_id(term, 0).ballot, true),
+        prev_log_id: Some(to_raft_log_id(previous)),
+        entries: to_raft_entries(entries.collect()),
+        leader_commit: None,
+    };
+    encode_append(request, false)
+}
+
+async fn send_append(cluster: &Cluster, append: Envelope) -> Result<AppendResult<Types>, Status> {
+    decode_append_result(create_client(cluster, SENDER).heartbeat(append).await?.get_ref())
+}
+
+fn get_last_log_id(cluster: &Cluster) -> LogId {
+    cluster.get_consensus(FOLLOWER).node.log.get_durable_log_id().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_appends_with_gaps_or_misordered_terms() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    let next = last.index + 1;
+    for log_ids in [
+        vec![create_log_id(9, next + 1)],
+        vec![create_log_id(9, next), create_log_id(9, next + 2)],
+        vec![create_log_id(9, next), create_log_id(8, next + 1)],
+        vec![create_log_id(10, next)],
+    ] {
+        let result = send_append(&cluster, create_append(9, last, &log_ids)).await;
+        assert_eq!(result.unwrap_err().code(), Code::InvalidArgument, "{log_ids:?}");
+    }
+    assert_eq!(get_last_log_id(&cluster), last);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_an_unknown_key_and_another_replicas_ballot() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    for id in [3, 200] {
+        let result = create_client(&cluster, id).heartbeat(create_append(9, last, &[])).await;
+        assert_eq!(result.unwrap_err().code(), Code::PermissionDenied);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn survives_malformed_messages() {
+    let (mut cluster, _) = launch_follower().await;
+    let mut client = create_client(&cluster, 8);
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..300 {
+        let length = rng.random_range(0..24);
+        let header: Vec<u8> = (0..length).map(|_| rng.random_range(0..3)).collect();
+        let envelope = Envelope { header: header.into(), payloads: Vec::new() };
+        assert!(client.heartbeat(envelope.clone()).await.is_err());
+        assert!(client.vote(envelope.clone()).await.is_err());
+        assert!(client.transfer_leader(envelope.clone()).await.is_err());
+        assert!(client.install_snapshot(envelope.clone()).await.is_err());
+        client.copy_log(envelope).await.ok();
+    }
+    cluster.start_all([2, 3]).await;
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+}
+
+/// openraft once treated a purged previous entry as a conflict, and deleted committed entries.
+#[tokio::test(start_paused = true)]
+async fn stale_append_after_purge_and_restart_removes_nothing() {
+    let (mut cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    sleep_ms(10_000).await;
+    cluster.compact_logs().await;
+    let tail = create_log_id(9, last.index + 1);
+    send_append(&cluster, create_append(9, last, &[tail])).await.unwrap().unwrap();
+    cluster.kill(FOLLOWER).await;
+    cluster.start(FOLLOWER).await;
+    sleep_ms(10).await;
+    let stale = create_append(9, LogId { index: 2, ..last }, &[LogId { index: 3, ..last }]);
+    send_append(&cluster, stale).await.unwrap().unwrap();
+    assert_eq!(get_last_log_id(&cluster), tail);
+}
+
+/// openraft 0.10.2 violates its log order in this case.
+#[tokio::test(start_paused = true)]
+async fn installs_a_snapshot_over_a_shorter_log_of_a_higher_term() {
+    let (cluster, point) = launch_follower().await;
+    let uncommitted = create_log_id(8, point.log_id.index + 1);
+    send_append(&cluster, create_append(8, point.log_id, &[uncommitted])).await.unwrap().unwrap();
+
+    let log_id = create_log_id(7, 100);
+    let descriptor = encode(&cluster.acknowledged).into();
+    let snapshot = SnapshotPoint { point: ApplyPoint { log_id, ..point }, descriptor };
+    let request = Envelope::from_header(&(create_log_id(9, 0).ballot, snapshot));
+    create_client(&cluster, SENDER).install_snapshot(request).await.unwrap();
+    assert_eq!(get_last_log_id(&cluster), log_id);
+    let raft = cluster.get_consensus(FOLLOWER).node.get_raft().unwrap();
+    assert_eq!(crate::node::read_metrics(&raft).unwrap().last_log_index, Some(100));
+    let next = create_log_id(9, 101);
+    send_append(&cluster, create_append(9, log_id, &[next])).await.unwrap().unwrap();
+    assert_eq!(get_last_log_id(&cluster), next);
+}
+
+/// openraft 0.10.2 acknowledges recovered entries without syncing them.
+#[tokio::test(start_paused = true)]
+async fn entries_recovered_from_the_page_cache_survive_a_power_loss() {
+    for operation_count in 0..4 {
+        let (mut cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+        let tail = create_log_id(9, last.index + 1);
+        send_append(&cluster, create_append(9, last, &[])).await.unwrap().unwrap();
+        cluster.replicas[&FOLLOWER].disk.fail_after(operation_count);
+        send_append(&cluster, create_append(9, last, &[tail])).await.ok();
+        cluster.kill(FOLLOWER).await;
+        cluster.start(FOLLOWER).await;
+        let recovered = get_last_log_id(&cluster);
+        cluster.cut_power(FOLLOWER).await;
+        cluster.start(FOLLOWER).await;
+        assert_eq!(get_last_log_id(&cluster), recovered);
+    }
+}
+
+/// Accepts a call and refuses its first message, so every append stream ends without a reply.
+#[derive(Default)]
+struct AlternatingPeers {
+    peers: TestPeers,
+    check_count: AtomicUsize,
+}
+
+impl Peers for AlternatingPeers {
+    fn get_endpoint(&self, _: ReplicaId) -> Option<crate::PeerEndpoint> {
+        None
+    }
+
+    fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.peers
+            .authorize_caller(key)
+            .filter(|_| self.check_count.fetch_add(1, SeqCst).is_multiple_of(2))
+    }
+}
+
+/// openraft 0.10.2 reconnects in a busy loop when a reply stream ends early.
+#[tokio::test(start_paused = true)]
+async fn backs_off_when_a_reply_stream_ends_early() {
+    let mut cluster = Cluster::launch(3).await;
+    let follower = cluster.list_followers(cluster.wait_for_leader().await)[0];
+    cluster.kill(follower).await;
+    let peers = Arc::new(AlternatingPeers::default());
+    cluster.get_replica(follower).peers_override = Some(peers.clone());
+    cluster.start(follower).await;
+    cluster.write(1).await;
+    sleep_ms(5000).await;
+    // 100 heartbeats and about 25 streams make two checks each; a busy loop makes thousands.
+    assert!((100..500).contains(&peers.check_count.load(SeqCst)), "{:?}", peers.check_count);
+}
