@@ -92,6 +92,9 @@ pub struct Statement {
     pub shortfalls: Vec<(AssetId, u128)>,
     /// The member's deposits and withdrawals up to `CloseFunding`; see [`extend_movements_digest`].
     pub movements_digest: Digest,
+    /// A constant that no other member knows. Another member's proof holds this statement's digest,
+    /// and without the salt that member could confirm a guess of its contents.
+    pub salt: Digest,
 }
 
 /// Chains the deposits of one command to a member, or one withdrawal, onto `previous`, which

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, MemberId, Outcome, Receipt, RecordedCommand, Rejection, SignedCommand,
-    TradeAck, TradeAcks,
+    Event, EventBuffer, MemberId, Outcome, Receipt, RecordedCommand, Rejection, Signature,
+    SignedCommand, TradeAck, TradeAcks,
 };
 
 use super::{MemberState, Settlement, register::Account};
@@ -29,10 +29,11 @@ impl Settlement {
                 Some(command.build_reply(outcome.expect("a deferred outcome is stored").clone()))
             }
             Action::Decided(outcome, effect) => {
+                let signature = command.signed.signature;
                 if !(self.options.skips_trade_events && matches!(effect, Effect::Trades(..))) {
                     record_command(command.index_in_entry, command.signed, outcome.clone(), events);
                 }
-                self.apply_effect(effect, &outcome, events);
+                self.apply_effect(effect, &outcome, signature, events);
                 None
             }
             Action::Deferred(request) => {
@@ -51,7 +52,13 @@ impl Settlement {
         }
     }
 
-    fn apply_effect(&mut self, effect: Effect, outcome: &Outcome, events: &mut EventBuffer) {
+    fn apply_effect(
+        &mut self,
+        effect: Effect,
+        outcome: &Outcome,
+        signature: Signature,
+        events: &mut EventBuffer,
+    ) {
         match effect {
             Effect::None => {}
             Effect::Trades(submitter, group) => {
@@ -64,7 +71,7 @@ impl Settlement {
                 for key in keys {
                     let member = MemberId(self.members.len() as u16);
                     self.members.push(MemberState::default());
-                    self.register.accounts.push(Account::default());
+                    self.register.accounts.push(Account::new(member, signature));
                     events.push(member.into(), &Event::Admitted { member, first_batch, key });
                 }
             }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AssetAmount, AssetId, Deposit, Digest, Holding, MemberId, Rejection, extend_movements_digest,
-    limits::MAX_AMOUNT,
+    AssetAmount, AssetId, Deposit, Digest, Holding, MemberId, Rejection, Signature,
+    extend_movements_digest, limits::MAX_AMOUNT,
 };
 
 use super::asset_map::AssetMap;
@@ -24,19 +24,23 @@ pub(super) struct Account {
     /// What is neither drawn nor reserved: `CloseFunding` subtracts a batch's draws at once.
     pub standing_caps: Arc<AssetMap>,
     pub movements_digest: Digest,
+    pub statement_salt: Digest,
 }
 
-impl Default for Account {
-    fn default() -> Self {
+impl Account {
+    /// `admission_signature` is on the network stream, which no member can read.
+    pub fn new(member: MemberId, admission_signature: Signature) -> Self {
         Self {
             balances: Arc::default(),
             standing_caps: Arc::default(),
             movements_digest: Digest::ZERO,
+            statement_salt: Digest::hash_value(
+                "kairn statement salt",
+                &(member, admission_signature),
+            ),
         }
     }
-}
 
-impl Account {
     /// Returns the holdings in ascending order of asset, with nothing reserved.
     pub fn list_holdings(&self) -> Vec<Holding> {
         let assets = self.balances.iter().chain(self.standing_caps.iter());

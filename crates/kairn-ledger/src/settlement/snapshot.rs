@@ -36,6 +36,7 @@ impl SettlementSnapshot {
         write_amounts(&mut writer, &state.register.supplies)?;
         for account in &state.register.accounts {
             writer.write_value(&account.movements_digest)?;
+            writer.write_value(&account.statement_salt)?;
             write_amounts(&mut writer, &account.balances)?;
             write_amounts(&mut writer, &account.standing_caps)?;
         }
@@ -67,6 +68,7 @@ impl Settlement {
         let accounts = members.iter().map(|_| {
             Ok(Account {
                 movements_digest: reader.read_value()?,
+                statement_salt: reader.read_value()?,
                 balances: read_amounts(&mut reader)?,
                 standing_caps: read_amounts(&mut reader)?,
             })

@@ -76,6 +76,7 @@ impl Settlement {
                     cancelled: exceptions.cancelled,
                     shortfalls,
                     movements_digest: cover.accounts[member.to_index()].movements_digest,
+                    salt: cover.accounts[member.to_index()].statement_salt,
                 };
                 let encoded = Bytes::from(encode(&statement));
                 MemberResult {

@@ -160,3 +160,16 @@ fn member_admitted_after_a_freeze_starts_with_the_next_batch() {
         assert_eq!(network.model.statements.contains_key(&member), has_statement);
     }
 }
+
+#[test]
+fn statement_digest_depends_on_a_secret_that_other_members_lack() {
+    let salts = [100, 101].map(|sequence| {
+        let mut network = Network::new(0, 0);
+        let admission = Command::AdmitMembers(vec![build_admission(0), build_admission(1)]);
+        network.submit(&network.sign_at(Principal::Operator, sequence, &admission));
+        network.run_batch();
+        [ALICE, BOB].map(|member| network.model.statements[&member].salt)
+    });
+    let distinct_salts: std::collections::BTreeSet<_> = salts.as_flattened().iter().collect();
+    assert_eq!(distinct_salts.len(), 4);
+}
