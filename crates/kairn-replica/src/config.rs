@@ -18,6 +18,14 @@ pub struct ReplicaConfig {
     /// Where history older than `tuning.local_history_batches` moves. Without it, none is moved.
     pub archive_directory: Option<PathBuf>,
     pub console_address: Option<String>,
+    /// Replicas that are permanently dead, so that a restart of the whole cluster does not wait for
+    /// them. Each counts as a lost disk.
+    #[serde(default)]
+    pub lost_replicas: Vec<u64>,
+    /// Starts although a majority of disks is lost. It is off because acknowledged trades may then be
+    /// missing; turn it on only for the first start after a restore. See `journal/rejoin.md`.
+    #[serde(default)]
+    pub allow_lost_majority: bool,
     #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]
@@ -85,6 +93,8 @@ impl ReplicaConfig {
             listen_address: listen_address.into(),
             archive_directory: None,
             console_address: None,
+            lost_replicas: Vec::new(),
+            allow_lost_majority: false,
             tuning: Tuning::default(),
             consensus: ConsensusTuning::default(),
             fault_injection: None,

@@ -2,7 +2,10 @@
 
 use std::{
     num::NonZero,
-    os::unix::process::CommandExt,
+    os::unix::{
+        fs::{DirBuilderExt, MetadataExt},
+        process::CommandExt,
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -11,7 +14,7 @@ use std::{
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
 use kairn_platform::{Environment, Threading};
-use kairn_protocol::{Digest, NetworkId, ReplicaId};
+use kairn_protocol::{NetworkId, ReplicaId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -24,11 +27,16 @@ const MAX_REPAIR_COUNT: u32 = 8;
 const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
 const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
 
-/// Returns the file in memory that lets a restarted process resume without a full rejoin.
+/// Returns the file in memory that lets a restarted process resume without a full rejoin, or `None`
+/// if there is no memory file system on which this user can have a private directory.
 pub fn get_resume_file(network_id: NetworkId, id: ReplicaId) -> Option<PathBuf> {
-    let name = format!("kairn-{}", Digest::hash_value("kairn resume file", &(network_id, id)));
-    let directory = Path::new(MEMORY_FILE_DIRECTORY);
-    directory.is_dir().then(|| directory.join(name))
+    let user = rustix::process::geteuid().as_raw();
+    let directory = Path::new(MEMORY_FILE_DIRECTORY).join(format!("kairn-{user}"));
+    // It may exist already; the check below decides whether it is usable.
+    let _ = std::fs::DirBuilder::new().mode(0o700).create(&directory);
+    let metadata = directory.symlink_metadata().ok()?;
+    let is_private = metadata.is_dir() && metadata.uid() == user && metadata.mode() & 0o077 == 0;
+    is_private.then(|| directory.join(format!("{network_id}-{id}")))
 }
 
 /// Runs a replica until SIGTERM or SIGINT.

@@ -116,6 +116,8 @@ pub async fn run_replica(
     let mut consensus_config =
         ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
     consensus_config.resume_file = resume_file;
+    consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
+    consensus_config.allow_lost_majority = config.allow_lost_majority;
     consensus_config.tuning = config.consensus.clone();
     consensus_config.seed_replicas = network.replicas.iter().map(|replica| replica.id).collect();
     let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kairn_consensus::Peers;
+use kairn_consensus::{Peers, Status};
 use kairn_protocol::{ReplicaId, SignedCommand, encode};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
@@ -16,13 +16,16 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const MESSAGE_BYTES: usize = 1 << 20;
 
+/// While this stays the same, everything that the leader proposes commits.
+fn get_leadership(status: &Status) -> (u64, Option<ReplicaId>, bool) {
+    (status.term, status.leader, status.has_majority)
+}
+
 pub(crate) async fn forward_commands(node: Arc<Node>) -> Result<(), ReplicaError> {
     let mut status = node.consensus.watch_status();
     loop {
-        let (term, leader) = {
-            let status = status.borrow_and_update();
-            (status.term, status.leader)
-        };
+        let leadership = get_leadership(&status.borrow_and_update());
+        let (_, leader, _) = leadership;
         node.intake.resend_commands(Duration::ZERO);
         let forward = async {
             match leader {
@@ -36,7 +39,7 @@ pub(crate) async fn forward_commands(node: Arc<Node>) -> Result<(), ReplicaError
         };
         tokio::select! {
             biased;
-            result = status.wait_for(|status| (status.term, status.leader) != (term, leader)) => {
+            result = status.wait_for(|status| get_leadership(status) != leadership) => {
                 if result.is_err() {
                     return Ok(());
                 }

@@ -21,12 +21,15 @@ use super::{
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A client, and the address to which it connects.
+type Connection = (String, PeerClient<Channel>);
+
 pub(crate) struct PeerTable {
     own_id: ReplicaId,
     connector: Arc<dyn Connector>,
     state: RwLock<State>,
     /// Files have their own connection to each peer, so that they never delay an attestation.
-    clients: Mutex<BTreeMap<(ReplicaId, bool), (String, PeerClient<Channel>)>>,
+    clients: Mutex<BTreeMap<(ReplicaId, bool), Connection>>,
     health: Mutex<Vec<PeerHealth>>,
 }
 

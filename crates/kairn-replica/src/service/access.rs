@@ -18,9 +18,11 @@ const MAX_READS_PER_PRINCIPAL: usize = 2;
 const MAX_READS: usize = 32;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// One principal's permits for open calls, and for reads.
+type PrincipalLimits = (Arc<Semaphore>, Arc<Semaphore>);
+
 pub(super) struct CallLimits {
-    /// Each principal's permits for open calls and for reads.
-    principals: Mutex<BTreeMap<Principal, (Arc<Semaphore>, Arc<Semaphore>)>>,
+    principals: Mutex<BTreeMap<Principal, PrincipalLimits>>,
     reads: Arc<Semaphore>,
 }
 
