@@ -6,7 +6,9 @@ use std::sync::{
 };
 
 use kairn_client::Client;
-use kairn_protocol::{BatchId, Command, LogIndex, MemberId, Receipt};
+use kairn_protocol::{
+    BatchId, Command, LogIndex, MemberId, Receipt, Rejection, encode, limits::MAX_COMMAND_BYTES,
+};
 use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
 
 use crate::{
@@ -78,6 +80,12 @@ impl Context {
         key: Option<RequestKey>,
         is_durable: bool,
     ) -> Result<Receipt, MemberError> {
+        // The client cannot send such a command, so it would stay in the outbox for ever.
+        if encode(&command).len() > MAX_COMMAND_BYTES {
+            return Err(
+                Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")).into()
+            );
+        }
         let (reply, receiver) = oneshot::channel();
         let request = CommandRequest { command, key, is_durable, reply };
         self.send_message(Message::Command(Box::new(request)))?;

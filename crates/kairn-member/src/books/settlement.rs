@@ -9,7 +9,7 @@ use kairn_protocol::{
 
 use super::{
     Account, AccountChange, BookedTrade, Books, BooksError, BooksUpdate, DayOpening, FrozenBatch,
-    Movement, Net, StatementRecord, account::BatchEffects,
+    Movement, Net, StatementRecord, TradeTable, account::BatchEffects,
 };
 use crate::Observer;
 
@@ -106,7 +106,7 @@ impl Books {
             );
         }
         let batch = self.frozen.pop_front().expect("the batch was verified");
-        self.update_backlog(&batch, verified.outcomes);
+        self.update_backlog(batch.call.batch_id, batch.period.trades, verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
             account.instructions.retain(|number, _| self.find_pending(*number).is_some());
         }
@@ -269,7 +269,12 @@ impl Books {
         Ok(DayOpening { date, first_batch, balances, backlog })
     }
 
-    fn update_backlog(&mut self, batch: &FrozenBatch, outcomes: Outcomes) {
+    fn update_backlog(
+        &mut self,
+        batch_id: BatchId,
+        mut new_trades: TradeTable,
+        outcomes: Outcomes,
+    ) {
         let tables = &mut self.checkpoint.backlog.0;
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = tables.get_mut(&rows[0].0).expect("the table was located");
@@ -282,8 +287,8 @@ impl Books {
             }
             table.compact();
         }
-        let rolled = outcomes.new_rolled.iter().map(|(index, reason)| (*index, Some(*reason)));
-        tables.insert(batch.call.batch_id, batch.period.trades.select_rolled(rolled));
+        new_trades.retain_rolled(&outcomes.new_rolled);
+        tables.insert(batch_id, new_trades);
         tables.retain(|_, table| table.pending_count() > 0);
     }
 }

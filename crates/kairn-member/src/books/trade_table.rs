@@ -147,8 +147,20 @@ impl TradeTable {
         self.pending_count -= usize::from(roll_reason.is_none());
     }
 
+    /// Keeps only the rows in `rolled`, which is in ascending order of index. All rows are pending.
+    pub fn retain_rolled(&mut self, rolled: &[(usize, RollReason)]) {
+        let rolled = rolled.iter().map(|(index, reason)| (*index, Some(*reason)));
+        if rolled.len() * 2 < self.states.len() {
+            *self = self.select_rolled(rolled);
+        } else {
+            self.pending_count = rolled.len();
+            self.states.iter_mut().for_each(|state| state.is_pending = false);
+            rolled.for_each(|(index, roll_reason)| self.set_outcome(index, roll_reason));
+        }
+    }
+
     /// Returns a table of the rows in `rolled`, which is in ascending order of index.
-    pub fn select_rolled(&self, rolled: impl Iterator<Item = (usize, Option<RollReason>)>) -> Self {
+    fn select_rolled(&self, rolled: impl Iterator<Item = (usize, Option<RollReason>)>) -> Self {
         let mut table = Self::default();
         for (index, roll_reason) in rolled {
             table.push(&self.get_pending(index).trade);

@@ -1,0 +1,167 @@
+//! Three replicas and some members on an in-memory network, for tests with paused time.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_api::NetworkConfig;
+use kairn_client::Client;
+use kairn_member::{FundingPolicy, MemberError, MemberNode, NewTrade, NodeConfig, Observer};
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use kairn_replica::testing::{MemoryCluster, START_TIME_MS, derive_key};
+
+pub const BUYER: MemberId = MemberId(0);
+pub const SELLER: MemberId = MemberId(1);
+pub const ISIN: &str = "US0378331005";
+pub const INSTRUMENT: AssetId = AssetId(1);
+/// The buyer's cash, and the seller's quantity of the instrument.
+pub const OPENING_BALANCE: u64 = 1 << 60;
+pub const BATCH_INTERVAL: Duration = Duration::from_secs(1);
+pub const UNLIMITED_FUNDING: FundingPolicy = FundingPolicy {
+    batch_cash_limit: Some(limits::MAX_AMOUNT),
+    daily_cash_limit: None,
+    requires_own_record: false,
+};
+
+pub fn get_bic(member: MemberId) -> String {
+    format!("BANKDEF{member}")
+}
+
+pub fn create_admission(member: MemberId) -> MemberAdmission {
+    let bic = get_bic(member);
+    let recovery_key = derive_key(&format!("{bic}-recovery")).public_key();
+    MemberAdmission { key: derive_key(&bic).public_key(), recovery_key, bic }
+}
+
+pub fn create_parameters() -> Parameters {
+    Parameters {
+        batch_interval_ms: BATCH_INTERVAL.as_millis() as u64,
+        funding_timeout_ms: 400,
+        ..Parameters::default()
+    }
+}
+
+/// Admits and funds the buyer and the seller, who agree to each other's trades.
+pub async fn provision_network(mut connect: impl FnMut(&str) -> Client, first_close_ms: u64) {
+    let operator = connect("operator");
+    for command in [
+        Command::AdmitMembers([BUYER, SELLER].map(create_admission).to_vec()),
+        Command::AdmitIssuer { key: derive_key("depository").public_key() },
+        Command::ListInstruments { issuer: IssuerId(1), isins: vec![ISIN.to_owned()] },
+    ] {
+        operator.execute(&command).await.unwrap();
+    }
+    let sides =
+        [("central-bank", BUYER, AssetId::CASH, SELLER), ("depository", SELLER, INSTRUMENT, BUYER)];
+    for (issuer, member, asset, submitter) in sides {
+        let deposit = Deposit { member, asset, amount: OPENING_BALANCE };
+        connect(issuer).execute(&Command::Deposit(vec![deposit])).await.unwrap();
+        let agreement = Agreement { submitter, limit: AgreementLimit::Unlimited };
+        connect(&get_bic(member)).execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    }
+    operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+}
+
+pub struct Fixture {
+    pub cluster: MemoryCluster,
+    /// The replicas that a member node is told about when it starts.
+    pub member_network: NetworkConfig,
+    pub disks: Vec<MemoryFileSystem>,
+}
+
+impl Fixture {
+    pub async fn start(seed: u64, parameters: Parameters) -> Self {
+        let mut cluster = MemoryCluster::new(seed, 3, parameters);
+        cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(3));
+        cluster.start_all();
+        let disks = (0..3).map(|index| MemoryFileSystem::new(seed + index)).collect();
+        let mut fixture = Self { member_network: cluster.config.clone(), cluster, disks };
+        provision_network(|name| fixture.connect(name), START_TIME_MS + 3000).await;
+        fixture
+    }
+
+    pub fn connect(&mut self, name: &str) -> Client {
+        let key = derive_key(name);
+        let connector = self.cluster.create_connector(name, &key);
+        let environment = self.cluster.create_environment(&MemoryFileSystem::new(0));
+        Client::new(&self.cluster.config, key, environment, connector)
+    }
+
+    pub async fn try_start_node(
+        &mut self,
+        member: MemberId,
+        funding: FundingPolicy,
+        observer: Option<Arc<dyn Observer>>,
+    ) -> Result<MemberNode, MemberError> {
+        let key = derive_key(&get_bic(member));
+        let connector = self.cluster.create_connector(&get_bic(member), &key);
+        let environment = self.cluster.create_environment(&self.disks[member.to_index()]);
+        let network = self.member_network.clone();
+        let config =
+            NodeConfig { network, data_directory: "/member".into(), funding, funding_rule: None };
+        MemberNode::start(config, key, environment, connector, observer).await
+    }
+
+    pub async fn start_node(&mut self, member: MemberId) -> MemberNode {
+        self.try_start_node(member, UNLIMITED_FUNDING, None).await.unwrap()
+    }
+
+    /// Starts the buyer with `buyer_policy`, and the seller.
+    pub async fn start_nodes(&mut self, buyer_policy: FundingPolicy) -> (MemberNode, MemberNode) {
+        (
+            self.try_start_node(BUYER, buyer_policy, None).await.unwrap(),
+            self.start_node(SELLER).await,
+        )
+    }
+
+    pub fn cut_power(&mut self, node: MemberNode) {
+        let member = node.member_id();
+        let disk = &mut self.disks[member.to_index()];
+        *disk = disk.cut_power();
+        drop(node);
+        self.cluster.network.reset_connections(&get_bic(member));
+    }
+
+    pub fn set_isolated(&self, member: MemberId, is_isolated: bool) {
+        self.cluster.network.set_host_isolated(&get_bic(member), is_isolated);
+    }
+}
+
+/// Returns trades in which the buyer pays 10 for one unit, as `submitter` sees them.
+pub fn create_trades(submitter: MemberId, indexes: std::ops::Range<u64>) -> Vec<NewTrade> {
+    let (side, counterparty) =
+        if submitter == SELLER { (Side::Sell, BUYER) } else { (Side::Buy, SELLER) };
+    let trades = indexes.map(|index| NewTrade {
+        trade_date: TradeDate::from_time_ms(START_TIME_MS),
+        trade_id: TradeId::new(format!("TRADE-{index}").as_bytes()).unwrap(),
+        terms: TradeTerms { side, counterparty, instrument: INSTRUMENT, quantity: 1, amount: 10 },
+    });
+    trades.collect()
+}
+
+/// Runs `future`, which must finish within a minute.
+pub async fn await_bounded<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(60), future).await.expect("timed out")
+}
+
+pub async fn submit_trades(node: &MemberNode, indexes: std::ops::Range<u64>) -> Vec<TradeAck> {
+    let submission = node.submit_trades(create_trades(node.member_id(), indexes)).await.unwrap();
+    await_bounded(submission.wait_for_acks()).await.unwrap()
+}
+
+/// Waits until `node` has booked the `count` batches after the cluster's last settled one.
+pub async fn wait_for_batches(node: &MemberNode, count: u64) {
+    let settled_batch = node.client().get_identity().await.unwrap().settled_batch;
+    await_bounded(node.wait_for_batch(BatchId(settled_batch.0 + count))).await.unwrap();
+}
+
+/// Asserts the buyer's cash outflow and pending trades in its books, and that the ledger agrees.
+pub async fn assert_buyer_books(node: &MemberNode, spent_cash: u64, pending_count: u64) {
+    let (holdings, pending) =
+        node.read_books(|books| (books.compute_holdings(), books.count_pending())).await;
+    assert_eq!((OPENING_BALANCE - holdings[0].balance, pending), (spent_cash, pending_count));
+    assert_eq!(node.client().get_account(BUYER).await.unwrap().holdings, holdings);
+}
+
+pub fn create_withdrawal(amount: u64) -> Command {
+    Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount })
+}

@@ -1,0 +1,186 @@
+//! One replica and two members with their APIs, on loopback sockets and real files.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use kairn_api::{Listener, NetworkConfig, TlsConnector, save_key};
+use kairn_client::Client;
+use kairn_member::{
+    ApiConfig, MemberConfig,
+    api::{ApiClient, ApiClientError, types::*},
+    run_member,
+};
+use kairn_platform::Environment;
+use kairn_protocol::{MemberId, Parameters, TradeDate};
+use kairn_replica::{
+    ReplicaConfig, ReplicaSetup, run_replica,
+    testing::{MemoryCluster, derive_key},
+};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::fixture::*;
+
+pub struct MemberProcess {
+    pub config: MemberConfig,
+    pub api: ApiClient,
+    shutdown: CancellationToken,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+impl MemberProcess {
+    pub async fn start(config: MemberConfig) -> Self {
+        let shutdown = CancellationToken::new();
+        let task = tokio::spawn(run_member(config.clone(), shutdown.clone().cancelled_owned()));
+        let api = wait_until(async || {
+            assert!(!task.is_finished(), "the member node failed");
+            let api = ApiClient::from_config(&config).ok()?;
+            api.get_status().await.ok()?.is_ready.then_some(api)
+        });
+        let api = api.await;
+        Self { config, api, shutdown, task }
+    }
+
+    pub async fn stop(self) -> MemberConfig {
+        self.shutdown.cancel();
+        self.task.await.unwrap().unwrap();
+        self.config
+    }
+}
+
+pub struct ProcessFixture {
+    pub directory: TempDir,
+    pub network: NetworkConfig,
+    /// The one date of all batches, unless a test has moved the schedule.
+    pub date: TradeDate,
+    pub replica_shutdown: CancellationToken,
+}
+
+impl ProcessFixture {
+    /// The replica's clock starts at `start_time_ms`.
+    pub async fn start(start_time_ms: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let parameters = Parameters { batch_interval_ms: 200, ..Parameters::default() };
+        let mut network = MemoryCluster::new(0, 1, parameters).config;
+        (network.genesis.time_ms, network.replicas[0].address) = (start_time_ms, address.clone());
+        network.save(&directory.path().join("network.toml")).unwrap();
+        let mut environment = Environment::from_system();
+        let start = tokio::time::Instant::now();
+        environment.wall_clock =
+            Arc::new(move || start_time_ms + start.elapsed().as_millis() as u64);
+        let key = derive_key("replica-1");
+        let mut config = ReplicaConfig::new(1, "", "", directory.path().join("replica"), &address);
+        config.tuning.min_free_disk_bytes = 1 << 20;
+        let setup = ReplicaSetup {
+            listener: Listener::Tcp(listener),
+            connector: Arc::new(TlsConnector::new(network.compute_network_id(), &key)),
+            network: network.clone(),
+            resume_file: None,
+            core_count: 1,
+            config,
+            key,
+            environment,
+        };
+        let replica_shutdown = CancellationToken::new();
+        tokio::spawn(run_replica(setup, replica_shutdown.clone()));
+        let fixture = Self {
+            directory,
+            network,
+            date: TradeDate::from_time_ms(start_time_ms),
+            replica_shutdown,
+        };
+        provision_network(|name| fixture.connect(name), start_time_ms).await;
+        fixture
+    }
+
+    /// Starts at noon of the machine's date, around which the node searches for a trade.
+    pub async fn start_today() -> Self {
+        let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+        Self::start(today.to_time_ms() + kairn_protocol::DAY_MS / 2).await
+    }
+
+    pub fn connect(&self, name: &str) -> Client {
+        let key = derive_key(name);
+        let connector = Arc::new(TlsConnector::new(self.network.compute_network_id(), &key));
+        Client::new(&self.network, key, Environment::from_system(), connector)
+    }
+
+    pub fn create_config(&self, member: MemberId) -> MemberConfig {
+        let directory = self.directory.path().join(get_bic(member));
+        let network_file = self.directory.path().join("network.toml");
+        let mut config =
+            MemberConfig::new(network_file, directory.join("key.pem"), directory.join("data"));
+        save_key(&config.key_file, &derive_key(&get_bic(member))).unwrap();
+        config.funding = UNLIMITED_FUNDING;
+        config.api = Some(ApiConfig {
+            listen_address: find_free_address(),
+            token_file: directory.join("token"),
+            tls: None,
+        });
+        config
+    }
+
+    pub async fn start_members(&self) -> (MemberProcess, MemberProcess) {
+        let [buyer, seller] =
+            [BUYER, SELLER].map(|member| MemberProcess::start(self.create_config(member)));
+        tokio::join!(buyer, seller)
+    }
+
+    pub fn create_trade(&self, trade_id: &str, amount: u64) -> TradeRequest {
+        TradeRequest {
+            trade_id: trade_id.to_owned(),
+            trade_date: self.date.to_string(),
+            buyer: get_bic(BUYER),
+            seller: get_bic(SELLER),
+            isin: ISIN.to_owned(),
+            quantity: U64(1),
+            amount: U64(amount),
+        }
+    }
+}
+
+impl Drop for ProcessFixture {
+    fn drop(&mut self) {
+        self.replica_shutdown.cancel();
+    }
+}
+
+fn find_free_address() -> SocketAddr {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+}
+
+pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    await_bounded(async {
+        loop {
+            match check().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    })
+    .await
+}
+
+pub async fn wait_for_state(api: &ApiClient, trade_id: &str, state: TradeState) -> TradeDetails {
+    wait_until(async || {
+        api.get_trade(trade_id, None).await.ok().filter(|trade| trade.status == state)
+    })
+    .await
+}
+
+pub async fn wait_for_roll(api: &ApiClient, trade_id: &str, reason: &str) -> PendingTradeView {
+    let get_pending = async || api.get_trade(trade_id, None).await.ok()?.pending;
+    wait_until(async || {
+        get_pending().await.filter(|pending| pending.roll_reason.as_deref() == Some(reason))
+    })
+    .await
+}
+
+pub fn get_error_code<T: std::fmt::Debug>(result: Result<T, ApiClientError>) -> String {
+    match result {
+        Err(ApiClientError::Response { code, .. }) => code,
+        result => panic!("expected an error response, got {result:?}"),
+    }
+}

@@ -1,0 +1,105 @@
+//! Stands between one member and each replica, and falsifies the streams of some replicas.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use kairn_api::{
+    Channel, create_settlement_client, create_settlement_server,
+    proto::{settlement_server::Settlement, *},
+    serve,
+};
+use kairn_protocol::{Event, EventFrame, MemberId, ReplicaId, decode_events, encode, encode_into};
+use kairn_replica::testing::{derive_key, get_replica_host};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tonic::{Request, Response, Status, Streaming, service::Routes};
+
+use crate::fixture::{Fixture, get_bic};
+
+type Answer<T> = Result<Response<T>, Status>;
+
+struct Proxy {
+    replica: ReplicaId,
+    channel: Channel,
+    /// The first `max_wrong_count` replicas to serve a stream.
+    wrong_replicas: Arc<Mutex<BTreeSet<ReplicaId>>>,
+    max_wrong_count: usize,
+}
+
+/// Raises the amount of each received trade, and the cash debit of each call to match.
+fn falsify_page(page: EventPage) -> EventPage {
+    let mut frames = Vec::new();
+    for (log_index, mut event) in decode_events(&page.frames).map(Result::unwrap) {
+        match &mut event {
+            Event::TradeReceived { terms, .. } => terms.amount *= 2,
+            Event::FundingCalled(call) => {
+                call.positions.iter_mut().take(1).for_each(|cash| cash.net *= 2)
+            }
+            _ => {}
+        }
+        encode_into(&EventFrame { log_index, event: &encode(&event) }, &mut frames);
+    }
+    EventPage { frames: frames.into(), ..page }
+}
+
+#[tonic::async_trait]
+impl Settlement for Proxy {
+    type SubmitStream = Streaming<SubmitResponse>;
+    type SubscribeStream = BoxStream<'static, Result<EventPage, Status>>;
+    type ReadHistoryStream = Streaming<HistoryPage>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<SubmitRequest>>,
+    ) -> Answer<Self::SubmitStream> {
+        let requests = request.into_inner().filter_map(|request| std::future::ready(request.ok()));
+        create_settlement_client(self.channel.clone()).submit(requests).await
+    }
+
+    async fn subscribe(&self, request: Request<SubscribeRequest>) -> Answer<Self::SubscribeStream> {
+        let pages =
+            create_settlement_client(self.channel.clone()).subscribe(request.into_inner()).await?;
+        let mut wrong_replicas = self.wrong_replicas.lock();
+        if wrong_replicas.len() < self.max_wrong_count {
+            wrong_replicas.insert(self.replica);
+        }
+        let convert =
+            if wrong_replicas.contains(&self.replica) { falsify_page } else { |page| page };
+        Ok(Response::new(pages.into_inner().map_ok(convert).boxed()))
+    }
+
+    async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
+        create_settlement_client(self.channel.clone()).query(request.into_inner()).await
+    }
+
+    async fn read_history(
+        &self,
+        request: Request<ReadHistoryRequest>,
+    ) -> Answer<Self::ReadHistoryStream> {
+        create_settlement_client(self.channel.clone()).read_history(request.into_inner()).await
+    }
+}
+
+/// Makes the nodes that start from now on, which must be `member`'s, connect through proxies.
+pub fn insert_proxies(fixture: &mut Fixture, member: MemberId, max_wrong_count: usize) {
+    let cluster = &fixture.cluster;
+    let connector = cluster.create_connector("proxy", &derive_key(&get_bic(member)));
+    let wrong_replicas = Arc::new(Mutex::default());
+    for replica in &mut fixture.member_network.replicas {
+        let channel = connector.create_channel(&replica.address, replica.key);
+        let proxy = Proxy {
+            replica: replica.id,
+            channel,
+            wrong_replicas: wrong_replicas.clone(),
+            max_wrong_count,
+        };
+        replica.address = format!("proxy-{}:7400", replica.id);
+        tokio::spawn(serve(
+            cluster.network.listen(&replica.address),
+            cluster.config.compute_network_id(),
+            derive_key(&get_replica_host(replica.id)),
+            Routes::new(create_settlement_server(proxy)),
+            CancellationToken::new(),
+        ));
+    }
+}

@@ -1,0 +1,195 @@
+//! Crashes, lost disks and sequence collisions.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use kairn_member::{MemberError, Observer};
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[derive(Default)]
+struct Recorder {
+    group_sizes: Mutex<Vec<u32>>,
+    called_batches: Mutex<Vec<BatchId>>,
+}
+
+impl Observer for Recorder {
+    fn on_trades_acknowledged(&self, _: &TradeGroup, acks: &TradeAcks) {
+        self.group_sizes.lock().push(acks.row_count);
+    }
+
+    fn on_funding_called(&self, _: LogIndex, call: &FundingCall) {
+        self.called_batches.lock().push(call.batch_id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_at_once_when_idle_and_groups_the_trades_that_follow() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let recorder = Arc::new(Recorder::default());
+    let node =
+        fixture.try_start_node(BUYER, UNLIMITED_FUNDING, Some(recorder.clone())).await.unwrap();
+    for index in 0..15 {
+        node.submit_trades(create_trades(BUYER, index..index + 1)).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(BATCH_INTERVAL).await;
+    let acks = submit_trades(&node, 14..5000).await;
+    assert!(matches!(acks[..2], [TradeAck::Duplicate(_), TradeAck::Accepted(_)]));
+    assert_eq!((acks.len(), &recorder.group_sizes.lock()[..]), (4986, &[1, 14, 4096, 890][..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_the_outbox_after_a_power_loss() {
+    let mut fixture = Fixture::start(2, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    fixture.set_isolated(BUYER, true);
+    buyer.submit_trades(create_trades(BUYER, 0..100)).await.unwrap();
+    assert!(buyer.execute_command(create_withdrawal(5), Some("first")).now_or_never().is_none());
+    sleep(BATCH_INTERVAL).await;
+    fixture.cut_power(buyer);
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 1005, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn applies_each_request_once_whenever_the_power_fails() {
+    const ROUND_COUNT: u64 = 25;
+    for seed in 0..4 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::start(seed, create_parameters()).await;
+        let (mut buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        for round in 0..ROUND_COUNT {
+            let (key, indexes) = (round.to_string(), round * 10..round * 10 + 10);
+            buyer.submit_trades(create_trades(BUYER, indexes.clone())).await.unwrap();
+            buyer.execute_command(create_withdrawal(1), Some(&key)).now_or_never();
+            let max_delay_ms = if rng.random() { 20 } else { 1500 };
+            sleep(Duration::from_millis(rng.random_range(0..max_delay_ms))).await;
+            fixture.cut_power(buyer);
+            buyer = fixture.start_node(BUYER).await;
+            submit_trades(&buyer, indexes).await;
+            await_bounded(buyer.execute_command(create_withdrawal(1), Some(&key))).await.unwrap();
+        }
+        wait_for_batches(&buyer, 4).await;
+        assert_buyer_books(&buyer, ROUND_COUNT * 101, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuilds_books_and_sequence_from_the_key_alone() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    submit_trades(&buyer, 0..10).await;
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 10..20).await[0] else { panic!() };
+    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    wait_for_batches(&buyer, 8).await;
+    fixture.cut_power(buyer);
+    fixture.disks[0] = MemoryFileSystem::new(9);
+    let buyer = fixture.start_node(BUYER).await;
+    assert!(matches!(
+        submit_trades(&buyer, 19..21).await[..],
+        [TradeAck::Duplicate(_), TradeAck::Accepted(_)]
+    ));
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 200, 1).await;
+    assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_does_not_repeat_a_withdrawal_from_outside_the_sequence_window() {
+    let mut fixture = Fixture::start(4, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    fixture.set_isolated(BUYER, true);
+    buyer.execute_command(create_withdrawal(7), Some("first")).now_or_never();
+    sleep(BATCH_INTERVAL).await;
+    let old_disk = fixture.disks[0].clone_image();
+    fixture.set_isolated(BUYER, false);
+    for _ in 0..limits::SEQUENCE_WINDOW + 10 {
+        buyer.execute_command(Command::ReportReady, None).await.unwrap();
+    }
+    fixture.cut_power(buyer);
+    fixture.disks[0] = old_disk;
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn signs_again_after_another_program_took_the_sequence() {
+    let mut fixture = Fixture::start(5, create_parameters()).await;
+    let buyer = fixture.try_start_node(BUYER, Default::default(), None).await.unwrap();
+    fixture.connect(&get_bic(BUYER)).execute(&create_withdrawal(1)).await.unwrap();
+    await_bounded(buyer.execute_command(create_withdrawal(2), None)).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 3, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_reads_little_and_keeps_idempotency_keys_after_a_long_history() {
+    let mut fixture = Fixture::start(6, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    buyer.execute_command(create_withdrawal(1), Some("first")).await.unwrap();
+    for index in 0..600 {
+        submit_trades(&buyer, index..index + 1).await;
+        sleep(Duration::from_millis(30)).await;
+    }
+    wait_for_batches(&buyer, 2).await;
+    buyer.shut_down().await;
+    let recorder = Arc::new(Recorder::default());
+    let buyer =
+        fixture.try_start_node(BUYER, UNLIMITED_FUNDING, Some(recorder.clone())).await.unwrap();
+    buyer.execute_command(create_withdrawal(1), Some("first")).await.unwrap();
+    let reuse = buyer.execute_command(create_withdrawal(2), Some("first")).await;
+    assert!(matches!(reuse, Err(MemberError::IdempotencyKeyReused)));
+    wait_for_batches(&buyer, 1).await;
+    assert_buyer_books(&buyer, 6001, 0).await;
+    let called_batches = recorder.called_batches.lock();
+    assert!(called_batches[0] > BatchId(15) && called_batches.len() <= 4, "{called_batches:?}");
+    assert!(recorder.group_sizes.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_checkpoint_is_rebuilt_and_a_failed_sync_stops_the_node() {
+    let mut fixture = Fixture::start(7, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    submit_trades(&buyer, 0..3).await;
+    wait_for_batches(&buyer, 3).await;
+    fixture.cut_power(buyer);
+    fixture.disks[0].flip_bit("/member/checkpoint".as_ref(), 800).unwrap();
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    assert_buyer_books(&buyer, 30, 0).await;
+    sleep(BATCH_INTERVAL / 2).await;
+    fixture.disks[0].fail_next_sync();
+    assert!(buyer.execute_command(create_withdrawal(1), None).await.is_err());
+    assert!(matches!(buyer.wait_for_failure().await, MemberError::Storage(_)));
+    assert_buyer_books(&buyer, 30, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_a_bad_command_or_directory_and_loses_nothing() {
+    let mut fixture = Fixture::start(8, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let increments = vec![AssetAmount { asset: INSTRUMENT, amount: 1 << 60 }; 100_000];
+    let oversized = buyer.execute_command(Command::Authorise(increments), None).await;
+    assert!(
+        matches!(oversized, Err(MemberError::Rejected(Rejection::Invalid(_)))),
+        "{oversized:?}"
+    );
+    let second_node = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+    assert!(matches!(second_node, Err(MemberError::Storage(_))));
+    buyer.execute_command(create_withdrawal(1), None).await.unwrap();
+    buyer.shut_down().await;
+    fixture.disks.swap(0, 1);
+    let seller = fixture.try_start_node(SELLER, UNLIMITED_FUNDING, None).await;
+    assert!(matches!(seller, Err(MemberError::ForeignDataDirectory)));
+}

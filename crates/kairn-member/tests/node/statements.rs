@@ -1,0 +1,94 @@
+//! Daily statements and their offline verification.
+
+use kairn_member::{
+    VerificationError::{self, Mismatch},
+    api::types::*,
+    verify_daily_statement,
+};
+use kairn_protocol::{DAY_MS, Genesis, TradeDate};
+
+use crate::{fixture::*, process_fixture::*};
+
+fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
+    type Forgery = fn(&mut DailyStatement);
+    let forgeries: [(Forgery, &str); 9] = [
+        (|statement| statement.balances[0].closing.0 += 1, "closing balances"),
+        (|statement| statement.balances[0].opening.0 += 1, "opening balances"),
+        (|statement| statement.movements[0].amount.0 += 1, "movements"),
+        (|statement| statement.movements.push(statement.movements[0].clone()), "movements"),
+        (|statement| statement.balances[0].asset = "USD".to_owned(), "names"),
+        (|statement| statement.pending = Some(Vec::new()), "pending trades"),
+        (|statement| statement.pending.as_mut().unwrap()[0].roll_reason.clear(), "pending trades"),
+        (|statement| statement.last_batch += 1, "batch ids"),
+        (|statement| statement.date = "2020-01-01".to_owned(), "dates"),
+    ];
+    for (forge, section) in forgeries {
+        let mut forged = statement.clone();
+        forge(&mut forged);
+        assert_eq!(verify_daily_statement(&forged, genesis), Err(Mismatch(section)));
+    }
+    let other_member = DailyStatement { member_id: SELLER.0, ..statement.clone() };
+    assert!(matches!(
+        verify_daily_statement(&other_member, genesis),
+        Err(VerificationError::Proof(_))
+    ));
+    let other_genesis = Genesis { time_ms: 0, ..genesis.clone() };
+    assert!(matches!(
+        verify_daily_statement(statement, &other_genesis),
+        Err(VerificationError::WrongNetwork(_))
+    ));
+    let relabelled = DailyStatement {
+        network_id: other_genesis.compute_network_id().to_string(),
+        ..statement.clone()
+    };
+    assert!(matches!(
+        verify_daily_statement(&relabelled, &other_genesis),
+        Err(VerificationError::Proof(_))
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statements_of_two_dates_join_and_verify_offline() {
+    let today = TradeDate::from_time_ms(kairn_platform::Environment::from_system().get_time_ms());
+    let fixture = ProcessFixture::start(today.to_time_ms() + DAY_MS - 4000).await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (api, genesis) = (&buyer.api, &fixture.network.genesis);
+    let [first_date, second_date] = [today, TradeDate(today.0 + 1)].map(|date| date.to_string());
+    let formula = "=HYPERLINK(\"x\",1)";
+    let trades = [fixture.create_trade("first", 10), fixture.create_trade(formula, 1 << 62)];
+    seller.api.submit_trades(&trades).await.unwrap();
+    wait_for_state(api, "first", TradeState::Settled).await;
+    wait_until(async || api.get_statement(&second_date).await.ok()).await;
+    api.execute_command(&CommandRequest::Withdraw { asset: "EUR".to_owned(), amount: U64(3) }, "w")
+        .await
+        .unwrap();
+    seller.api.submit_trades(&[fixture.create_trade("second", 20)]).await.unwrap();
+    let final_batch = wait_for_state(api, "second", TradeState::Settled).await.final_batch;
+
+    let (first, second) = (
+        api.get_statement(&first_date).await.unwrap(),
+        api.get_statement(&second_date).await.unwrap(),
+    );
+    verify_daily_statement(&first, genesis).unwrap();
+    assert_eq!(verify_daily_statement(&second, genesis).unwrap().certified_balance_count, 2);
+    assert_eq!((first.balances[0].opening, first.last_batch + 1), (U64(0), second.first_batch));
+    assert_eq!(
+        (second.balances[0].opening, second.balances[0].closing),
+        (first.balances[0].closing, U64(OPENING_BALANCE - 33))
+    );
+    check_forgeries(&second, genesis);
+    let part = api.get_statement_range(&second_date, final_batch, final_batch).await.unwrap();
+    assert_eq!(verify_daily_statement(&part, genesis).unwrap().certified_balance_count, 2);
+    assert_eq!(get_error_code(api.get_statement("2020-01-01").await), "not_found");
+
+    let text = api.get_statement_csv(&second_date).await.unwrap();
+    let rows: Vec<_> =
+        csv::Reader::from_reader(text.as_bytes()).records().map(Result::unwrap).collect();
+    assert!(rows.iter().flatten().all(|field| !field.starts_with(['=', '+', '-', '@'])), "{text}");
+    assert_eq!(&rows.last().unwrap()[7], format!("'{formula}"));
+
+    let config = buyer.stop().await;
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    let rebuilt = MemberProcess::start(config).await;
+    assert_eq!(rebuilt.api.get_statement(&first_date).await.unwrap(), first);
+}
