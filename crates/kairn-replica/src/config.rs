@@ -65,7 +65,7 @@ impl Default for Tuning {
             snapshot_interval_batches: 60,
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
-            index_run_bits: 20,
+            index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
     }
 }

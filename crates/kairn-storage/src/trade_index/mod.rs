@@ -32,17 +32,19 @@ use crate::{
 /// The number of keys whose cache misses are overlapped.
 const PREFETCH_KEYS: usize = 64;
 /// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
-const MAX_FULL_MEMTABLES: usize = 3;
+const MAX_FULL_MEMTABLES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TradeIndexOptions {
     /// A run of a new date has `2^run_bits` records. It is from 6 to 20; low values are for tests.
+    /// Against the default of 19, 20 is faster beyond 134 million keys a date, and needs about
+    /// 200 MiB more for a window of seven dates (`journal/deduplication.md`).
     pub run_bits: u32,
 }
 
 impl Default for TradeIndexOptions {
     fn default() -> Self {
-        Self { run_bits: *Layout::RUN_BITS_RANGE.end() }
+        Self { run_bits: 19 }
     }
 }
 
