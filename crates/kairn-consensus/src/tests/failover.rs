@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kairn_platform::{Environment, Threading};
 use tokio::time::Instant;
 
 use super::cluster::*;
@@ -134,4 +135,29 @@ async fn transfers_leadership_to_a_responsive_voter() {
     sleep_ms(500).await;
     cluster.get_consensus(leader).transfer_leadership().await.unwrap();
     assert!(measure_failover(&mut cluster, leader).await < Duration::from_millis(100));
+}
+
+/// Runs in real time, because only a real thread can block as a slow disk does.
+#[tokio::test]
+async fn leader_with_a_stalled_disk_commits_and_hands_over() {
+    let mut cluster = Cluster::new(3, 1);
+    for id in 1..=3 {
+        let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, id);
+        environment.threading = Threading::Threads;
+        cluster.start_in(id, environment).await;
+    }
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+    let leader = cluster.wait_for_leader().await;
+    let (resume_writer, stall) = std::sync::mpsc::channel::<()>();
+    let log = &cluster.get_consensus(leader).node.log;
+    log.append(Vec::new(), Box::new(move || _ = stall.recv())).await.unwrap();
+    cluster.write(1).await;
+    measure_failover(&mut cluster, leader).await;
+    drop(resume_writer);
+    cluster.check_convergence().await;
+    // The writer threads must end before the runtime does.
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
 }

@@ -1,0 +1,397 @@
+//! An abstract Raft cluster whose replicas run the real [`Rejoin`].
+//!
+//! A call and its reply are one step, but a candidate's grants and a leader's matched indexes
+//! outlive the replier's disk, as replies in transit do. A poll reads one peer per step. Snapshots
+//! and membership changes are not modelled.
+
+use std::collections::BTreeMap;
+
+use kairn_coordinator::rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report};
+use kairn_protocol::ReplicaId;
+
+/// A part of the rule that is removed, to show that it is necessary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Mutation {
+    NoVoteFloor,
+    NoLogFloor,
+    OnePoll,
+    PollAllButOne,
+    UncommittedLeaderFloor,
+    KeepFirstFloor,
+    NoLogCopy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Current,
+    /// The last entry is missing.
+    Truncated,
+    /// The disk as it was in the initial state.
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Propose(usize),
+    Replicate { leader: usize, peer: usize },
+    Campaign(usize),
+    RequestVote { candidate: usize, peer: usize },
+    Restart(usize, Disk),
+    RestartAll,
+    Poll { id: usize, peer: usize },
+    RequestFloors { id: usize, leader: usize },
+    ReceiveFloors(usize),
+    CopyEntry(usize),
+    AbortCopy(usize),
+}
+
+/// The ballot of each entry.
+type Log = Vec<Ballot>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Follower,
+    /// A bit per replica that has granted its vote.
+    Candidate(u8),
+    /// The length of each replica's acknowledged log.
+    Leader(Vec<u8>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    rejoin: Rejoin,
+    /// The answers so far to the poll in progress.
+    reports: BTreeMap<ReplicaId, Report>,
+    /// The entry that a leader appended for this process, and whether that leader committed it.
+    pub requested_entry: Option<(LogId, bool)>,
+    pub copy_source: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub vote: Ballot,
+    pub log: Log,
+    pub role: Role,
+    incarnation: u8,
+    /// `None` once rejoined.
+    pub recovery: Option<Box<Recovery>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Cluster {
+    pub replicas: Vec<Replica>,
+    pub restart_count: u8,
+    mutation: Option<Mutation>,
+    pub committed: Log,
+    /// Per replica, the length of the committed log that was committed with its acknowledgement.
+    promised_lengths: Vec<u8>,
+    pub has_conflicting_commit: bool,
+}
+
+const FIRST_BALLOT: Ballot = Ballot { term: 1, candidate: ReplicaId(1) };
+
+fn to_replica_id(id: usize) -> ReplicaId {
+    ReplicaId(id as u64 + 1)
+}
+
+fn get_last_log_id(log: &Log) -> Option<LogId> {
+    log.last().map(|&ballot| LogId { ballot, index: log.len() as u64 - 1 })
+}
+
+/// Appends the first entry of `source` that `target` lacks, and returns their common length.
+fn copy_next_entry(source: &Log, target: &mut Log) -> usize {
+    let common_length =
+        source.iter().zip(&*target).take_while(|(left, right)| left == right).count();
+    let Some(&entry) = source.get(common_length) else { return common_length };
+    target.truncate(common_length);
+    target.push(entry);
+    target.len()
+}
+
+impl Replica {
+    fn new() -> Self {
+        let log = vec![LogId::GENESIS.ballot];
+        Self { vote: FIRST_BALLOT, log, role: Role::Follower, incarnation: 0, recovery: None }
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        get_last_log_id(&self.log)
+    }
+
+    pub fn has_floors(&self) -> bool {
+        self.recovery.as_ref().is_none_or(|recovery| recovery.rejoin.get_floors().is_some())
+    }
+
+    fn accept_ballot(&mut self, ballot: Ballot) -> bool {
+        let is_copying =
+            self.recovery.as_ref().is_some_and(|recovery| recovery.copy_source.is_some());
+        let is_accepted = self.has_floors() && !is_copying && ballot >= self.vote;
+        if is_accepted {
+            (self.vote, self.role) = (ballot, Role::Follower);
+        }
+        is_accepted
+    }
+}
+
+impl Cluster {
+    /// Returns a cluster in which the first replica leads and only the genesis entry exists.
+    pub fn new(replica_count: usize, mutation: Option<Mutation>) -> Self {
+        let mut replicas = vec![Replica::new(); replica_count];
+        replicas[0].role = Role::Leader(vec![0; replica_count]);
+        Self {
+            replicas,
+            restart_count: 0,
+            mutation,
+            committed: Log::new(),
+            promised_lengths: vec![0; replica_count],
+            has_conflicting_commit: false,
+        }
+    }
+
+    pub fn iter_peers(&self, id: usize) -> impl Iterator<Item = usize> + use<> {
+        (0..self.replicas.len()).filter(move |&peer| peer != id)
+    }
+
+    /// Returns whether every rejoined replica holds the committed entries that it acknowledged.
+    pub fn are_promises_kept(&self) -> bool {
+        self.replicas.iter().zip(&self.promised_lengths).all(|(replica, &length)| {
+            replica.recovery.is_some() || replica.log.starts_with(&self.committed[..length.into()])
+        })
+    }
+
+    pub fn is_committed_log_stored(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.log.starts_with(&self.committed))
+    }
+
+    pub fn execute(&mut self, step: Step) {
+        match step {
+            Step::Propose(leader) => self.append_entry(leader),
+            Step::Replicate { leader, peer } => self.replicate(leader, peer),
+            Step::Campaign(id) => {
+                let replica = &mut self.replicas[id];
+                replica.vote = Ballot { term: replica.vote.term + 1, candidate: to_replica_id(id) };
+                replica.role = Role::Candidate(1 << id);
+            }
+            Step::RequestVote { candidate, peer } => self.request_vote(candidate, peer),
+            Step::Restart(id, disk) => {
+                self.restart_count += 1;
+                self.restart(id, disk);
+            }
+            Step::RestartAll => {
+                self.restart_count += 1;
+                (0..self.replicas.len()).for_each(|id| self.restart(id, Disk::Current));
+            }
+            Step::Poll { id, peer } => self.poll(id, peer),
+            Step::RequestFloors { id, leader } => {
+                self.append_entry(leader);
+                let log_id = self.replicas[leader].get_last_log_id().unwrap();
+                let is_committed = self.mutation == Some(Mutation::UncommittedLeaderFloor);
+                self.get_recovery(id).requested_entry = Some((log_id, is_committed));
+            }
+            Step::ReceiveFloors(id) => {
+                let (log, _) = self.get_recovery(id).requested_entry.unwrap();
+                self.get_recovery(id).rejoin.handle_floors(Floors { vote: log.ballot, log });
+                self.get_recovery(id).reports.clear();
+                self.persist_vote_floor(id);
+            }
+            Step::CopyEntry(id) => self.copy_entry(id),
+            Step::AbortCopy(id) => self.get_recovery(id).copy_source = None,
+        }
+        (0..self.replicas.len()).for_each(|id| self.check_log_floor(id));
+    }
+
+    fn get_recovery(&mut self, id: usize) -> &mut Recovery {
+        self.replicas[id].recovery.as_mut().unwrap()
+    }
+
+    fn append_entry(&mut self, leader: usize) {
+        let replica = &mut self.replicas[leader];
+        replica.log.push(replica.vote);
+    }
+
+    fn replicate(&mut self, leader: usize, peer: usize) {
+        let majority = self.replicas.len() / 2 + 1;
+        let [source, target] = self.replicas.get_disjoint_mut([leader, peer]).unwrap();
+        let Role::Leader(matched_lengths) = &mut source.role else { return };
+        if !target.accept_ballot(source.vote) {
+            return;
+        }
+        let length = copy_next_entry(&source.log, &mut target.log);
+        matched_lengths[peer] = length as u8;
+        let holders: Vec<_> = (0..matched_lengths.len())
+            .filter(|&id| id == leader || usize::from(matched_lengths[id]) >= length)
+            .collect();
+        if holders.len() >= majority && source.log[length - 1] == source.vote {
+            let log = source.log[..length].to_vec();
+            self.commit(log, &holders);
+        }
+    }
+
+    fn commit(&mut self, log: Log, holders: &[usize]) {
+        let last_log_id = get_last_log_id(&log).unwrap();
+        for recovery in self.replicas.iter_mut().filter_map(|replica| replica.recovery.as_mut()) {
+            if let Some((log_id, is_committed)) = &mut recovery.requested_entry {
+                *is_committed |= log_id.ballot == last_log_id.ballot && *log_id <= last_log_id;
+            }
+        }
+        if log.starts_with(&self.committed) && log.len() > self.committed.len() {
+            holders.iter().for_each(|&id| self.promised_lengths[id] = log.len() as u8);
+            self.committed = log;
+        } else if !self.committed.starts_with(&log) {
+            self.has_conflicting_commit = true;
+        }
+    }
+
+    fn request_vote(&mut self, candidate: usize, peer: usize) {
+        let replica_count = self.replicas.len();
+        let [source, target] = self.replicas.get_disjoint_mut([candidate, peer]).unwrap();
+        let Role::Candidate(grants) = &mut source.role else { return };
+        // A rejoined replica forgets its floors here, so it also grants a vote equal to its floor.
+        // That only adds behaviours.
+        let is_allowed = target
+            .recovery
+            .as_ref()
+            .is_none_or(|recovery| recovery.rejoin.may_grant_vote(source.vote));
+        let is_up_to_date = get_last_log_id(&source.log) >= target.get_last_log_id();
+        if is_allowed && is_up_to_date && target.accept_ballot(source.vote) {
+            *grants |= 1 << peer;
+            if grants.count_ones() as usize > replica_count / 2 {
+                source.role = Role::Leader(vec![0; replica_count]);
+                self.append_entry(candidate);
+            }
+        }
+    }
+
+    fn restart(&mut self, id: usize, disk: Disk) {
+        let rejoin = Rejoin::new(RejoinConfig {
+            replica_id: to_replica_id(id),
+            genesis_voters: (0..self.replicas.len()).map(to_replica_id).collect(),
+            ..RejoinConfig::default()
+        });
+        let replica = &mut self.replicas[id];
+        match disk {
+            Disk::Current => {}
+            Disk::Truncated => _ = replica.log.pop(),
+            Disk::Old => (replica.vote, replica.log) = (FIRST_BALLOT, Replica::new().log),
+            Disk::Empty => (replica.vote, replica.log) = (Ballot::default(), Log::new()),
+        }
+        replica.role = Role::Follower;
+        replica.incarnation += 1;
+        let recovery =
+            Recovery { rejoin, reports: BTreeMap::new(), requested_entry: None, copy_source: None };
+        replica.recovery = Some(Box::new(recovery));
+    }
+
+    /// No disk is reported as lost, so the refusal for a lost majority never hides a failure.
+    fn build_report(&self, id: usize) -> Report {
+        let replica = &self.replicas[id];
+        let supporters =
+            self.replicas.iter().filter(|peer| peer.has_floors() && peer.vote <= replica.vote);
+        Report {
+            incarnation: replica.incarnation.into(),
+            vote: replica.vote,
+            last_log_id: replica.get_last_log_id(),
+            voter_sets: Vec::new(),
+            has_lost_disk: false,
+            is_active_leader: matches!(replica.role, Role::Leader(_))
+                && supporters.count() > self.replicas.len() / 2,
+        }
+    }
+
+    /// Reads `peer` for the second of two polls. The first poll contributes only incarnations, so
+    /// reading it all at once, just before the second, allows every outcome that it can have.
+    fn poll(&mut self, id: usize, peer: usize) {
+        let own_report = self.build_report(id);
+        let mut current: BTreeMap<_, _> = self
+            .iter_peers(id)
+            .map(|peer| (to_replica_id(peer), self.build_report(peer)))
+            .collect();
+        let (peer_count, mutation, had_floors) =
+            (current.len(), self.mutation, self.replicas[id].has_floors());
+        let recovery = self.get_recovery(id);
+        if recovery.reports.contains_key(&to_replica_id(peer))
+            || (had_floors
+                && mutation == Some(Mutation::KeepFirstFloor)
+                && !recovery.may_copy_any(&own_report, &current))
+        {
+            return;
+        }
+        if recovery.reports.is_empty() {
+            recovery.restart_polling(&own_report, &current);
+        }
+        recovery.reports.extend(current.remove_entry(&to_replica_id(peer)));
+        if mutation == Some(Mutation::PollAllButOne) && recovery.reports.len() + 1 == peer_count {
+            for (peer, report) in current {
+                let substitute = Report { incarnation: report.incarnation, ..own_report.clone() };
+                recovery.reports.entry(peer).or_insert(substitute);
+            }
+        }
+        if recovery.reports.len() < peer_count {
+            return;
+        }
+        let reports = std::mem::take(&mut recovery.reports);
+        if mutation == Some(Mutation::OnePoll) {
+            recovery.restart_polling(&own_report, &reports);
+        }
+        let result = recovery.rejoin.handle_poll(&own_report, &reports);
+        recovery.restart_polling(&own_report, &BTreeMap::new());
+        let Ok(outcome) = result else { return };
+        let copy_source = outcome.copy_source.filter(|_| mutation != Some(Mutation::NoLogCopy));
+        recovery.copy_source = copy_source.map(|source| source.to_index() - 1);
+        // The replica raises its vote only while Raft is stopped.
+        if !had_floors || copy_source.is_some() || outcome.must_write_genesis {
+            self.persist_vote_floor(id);
+        }
+        if outcome.must_write_genesis {
+            self.replicas[id].log = Replica::new().log;
+        }
+    }
+
+    fn persist_vote_floor(&mut self, id: usize) {
+        let floors = self.get_recovery(id).rejoin.get_floors().unwrap();
+        self.get_recovery(id).requested_entry = None;
+        if self.mutation != Some(Mutation::NoVoteFloor) {
+            self.replicas[id].vote = self.replicas[id].vote.max(floors.vote);
+        }
+    }
+
+    fn copy_entry(&mut self, id: usize) {
+        let own_report = self.build_report(id);
+        let source = self.get_recovery(id).copy_source.unwrap();
+        let source_log = self.replicas[source].log.clone();
+        let recovery = self.get_recovery(id);
+        if get_last_log_id(&source_log)
+            .is_some_and(|log_id| recovery.rejoin.may_copy(&own_report, log_id))
+        {
+            copy_next_entry(&source_log, &mut self.replicas[id].log);
+        } else {
+            recovery.copy_source = None;
+        }
+    }
+
+    fn check_log_floor(&mut self, id: usize) {
+        let replica = &mut self.replicas[id];
+        let is_floor_ignored = self.mutation == Some(Mutation::NoLogFloor) && replica.has_floors();
+        let Some(recovery) = &mut replica.recovery else { return };
+        recovery.rejoin.handle_flush(get_last_log_id(&replica.log));
+        if recovery.rejoin.is_rejoined() || is_floor_ignored {
+            replica.recovery = None;
+        }
+    }
+}
+
+impl Recovery {
+    /// Makes `reports` the first of two polls.
+    fn restart_polling(&mut self, own_report: &Report, reports: &BTreeMap<ReplicaId, Report>) {
+        for reports in [&BTreeMap::new(), reports] {
+            self.rejoin.handle_poll(own_report, reports).unwrap_err();
+        }
+    }
+
+    /// Returns whether some peer's log still reaches the current floor.
+    fn may_copy_any(&self, own_report: &Report, reports: &BTreeMap<ReplicaId, Report>) -> bool {
+        let mut log_ids = reports.values().filter_map(|report| report.last_log_id);
+        log_ids.any(|log_id| self.rejoin.may_copy(own_report, log_id))
+    }
+}

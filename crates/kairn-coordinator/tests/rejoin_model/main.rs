@@ -1,0 +1,230 @@
+//! Model check of Rejoin. The only assumption is that a restart never destroys the last copy of a
+//! committed entry.
+
+mod cluster;
+
+use cluster::{Cluster, Disk, Mutation, Role, Step};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Property};
+
+const AGREEMENT: &str = "no two leaders commit different entries at one index";
+const PROMISES: &str = "a rejoined replica holds the committed entries that it acknowledged";
+const PROGRESS: &str = "the cluster commits again once faults stop";
+
+#[derive(Clone, Copy, Debug)]
+struct RejoinModel {
+    replica_count: usize,
+    max_term: u64,
+    /// No proposal makes a log longer. A new leader's blank entry may.
+    max_log_length: usize,
+    max_restart_count: u8,
+    mutation: Option<Mutation>,
+}
+
+const ONE_RESTART: RejoinModel = RejoinModel {
+    replica_count: 3,
+    max_term: 2,
+    max_log_length: 3,
+    max_restart_count: 1,
+    mutation: None,
+};
+const TWO_RESTARTS: RejoinModel =
+    RejoinModel { max_term: 1, max_log_length: 2, max_restart_count: 2, ..ONE_RESTART };
+
+impl Model for RejoinModel {
+    type State = Cluster;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        vec![Cluster::new(self.replica_count, self.mutation)]
+    }
+
+    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
+        let may_propose = |id: usize| {
+            let replica = &cluster.replicas[id];
+            matches!(replica.role, Role::Leader(_)) && replica.log.len() < self.max_log_length
+        };
+        let may_restart = cluster.restart_count < self.max_restart_count;
+        steps.extend(may_restart.then_some(Step::RestartAll));
+        for (id, replica) in cluster.replicas.iter().enumerate() {
+            let peers = || cluster.iter_peers(id);
+            let disks = [Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty];
+            steps.extend(
+                disks.into_iter().filter(|_| may_restart).map(|disk| Step::Restart(id, disk)),
+            );
+            steps.extend(may_propose(id).then_some(Step::Propose(id)));
+            match (&replica.role, &replica.recovery) {
+                (Role::Leader(_), _) => {
+                    steps.extend(peers().map(|peer| Step::Replicate { leader: id, peer }))
+                }
+                (role, None) => {
+                    steps.extend((replica.vote.term < self.max_term).then_some(Step::Campaign(id)));
+                    let voters = peers().filter(|_| *role != Role::Follower);
+                    steps.extend(voters.map(|peer| Step::RequestVote { candidate: id, peer }));
+                }
+                (_, Some(recovery)) if recovery.copy_source.is_some() => {
+                    steps.extend([Step::CopyEntry(id), Step::AbortCopy(id)]);
+                }
+                (_, Some(recovery)) => {
+                    steps.extend(peers().map(|peer| Step::Poll { id, peer }));
+                    match recovery.requested_entry {
+                        Some((_, true)) => steps.push(Step::ReceiveFloors(id)),
+                        None if !replica.has_floors() => {
+                            let leaders = peers().filter(|&peer| may_propose(peer));
+                            steps.extend(leaders.map(|leader| Step::RequestFloors { id, leader }));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
+        let mut next = cluster.clone();
+        next.execute(step);
+        let is_allowed = !matches!(step, Step::Restart(..)) || next.is_committed_log_stored();
+        is_allowed.then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(AGREEMENT, |_, cluster: &Cluster| !cluster.has_conflicting_commit),
+            Property::always(PROMISES, |_, cluster: &Cluster| cluster.are_promises_kept()),
+            Property::always(PROGRESS, |_, cluster: &Cluster| can_commit(cluster.clone())),
+        ]
+    }
+}
+
+/// Runs one fair schedule without faults, and returns whether it commits a new entry.
+fn can_commit(mut cluster: Cluster) -> bool {
+    let (ids, committed_length) = (0..cluster.replicas.len(), cluster.committed.len());
+    for _ in 0..4 {
+        ids.clone().for_each(|id| advance_recovery(&mut cluster, id));
+        let rejoined = ids.clone().filter(|&id| cluster.replicas[id].recovery.is_none());
+        let Some(id) = rejoined.max_by_key(|&id| cluster.replicas[id].get_last_log_id()) else {
+            continue;
+        };
+        if matches!(cluster.replicas[id].role, Role::Leader(_)) {
+            cluster.execute(Step::Propose(id));
+        } else {
+            // A refused candidate learns the highest vote.
+            cluster.replicas[id].vote =
+                cluster.replicas.iter().map(|peer| peer.vote).max().unwrap();
+            cluster.execute(Step::Campaign(id));
+        }
+        for peer in cluster.iter_peers(id) {
+            cluster.execute(Step::RequestVote { candidate: id, peer });
+        }
+        for peer in cluster.iter_peers(id) {
+            for _ in 0..cluster.replicas[id].log.len() {
+                cluster.execute(Step::Replicate { leader: id, peer });
+            }
+        }
+        if cluster.committed.len() > committed_length {
+            return true;
+        }
+        cluster.replicas[id].role = Role::Follower;
+    }
+    false
+}
+
+fn advance_recovery(cluster: &mut Cluster, id: usize) {
+    let is_copying = |cluster: &Cluster| {
+        cluster.replicas[id].recovery.as_ref().map(|recovery| recovery.copy_source.is_some())
+    };
+    for peer in cluster.iter_peers(id) {
+        if is_copying(cluster) == Some(false) {
+            cluster.execute(Step::Poll { id, peer });
+        }
+        while is_copying(cluster) == Some(true) {
+            cluster.execute(Step::CopyEntry(id));
+        }
+    }
+}
+
+fn build_checker(model: RejoinModel) -> CheckerBuilder<RejoinModel> {
+    model
+        .checker()
+        .threads(std::thread::available_parallelism().map_or(1, |count| count.get().min(4)))
+}
+
+fn check_exhaustively(model: RejoinModel) {
+    let checker = build_checker(model).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn check_violation(model: RejoinModel, mutation: Mutation, property: &'static str) {
+    let checker = build_checker(RejoinModel { mutation: Some(mutation), ..model });
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    println!("{mutation:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn rule_holds_with_one_restart_and_competing_leaders() {
+    check_exhaustively(ONE_RESTART);
+}
+
+/// `KAIRN_MODEL_BOUNDS=REPLICAS,TERM,LOG_LENGTH,RESTARTS` selects other bounds.
+#[test]
+fn rule_holds_with_overlapping_restarts() {
+    let Ok(bounds) = std::env::var("KAIRN_MODEL_BOUNDS") else {
+        return check_exhaustively(TWO_RESTARTS);
+    };
+    let bounds: Vec<u8> = bounds.split(',').map(|bound| bound.parse().unwrap()).collect();
+    check_exhaustively(RejoinModel {
+        replica_count: bounds[0].into(),
+        max_term: bounds[1].into(),
+        max_log_length: bounds[2].into(),
+        max_restart_count: bounds[3],
+        mutation: None,
+    });
+}
+
+#[test]
+fn rule_holds_on_random_paths_with_five_replicas() {
+    let model = RejoinModel {
+        replica_count: 5,
+        max_term: 4,
+        max_log_length: 5,
+        max_restart_count: 6,
+        mutation: None,
+    };
+    let checker = model.checker().target_state_count(100_000);
+    checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
+}
+
+#[test]
+fn without_the_vote_floor_leaders_commit_different_entries() {
+    check_violation(ONE_RESTART, Mutation::NoVoteFloor, AGREEMENT);
+}
+
+#[test]
+fn without_the_log_floor_leaders_commit_different_entries() {
+    check_violation(ONE_RESTART, Mutation::NoLogFloor, AGREEMENT);
+}
+
+#[test]
+fn without_polling_every_replica_leaders_commit_different_entries() {
+    check_violation(ONE_RESTART, Mutation::PollAllButOne, AGREEMENT);
+}
+
+#[test]
+fn without_the_leaders_commit_leaders_commit_different_entries() {
+    check_violation(ONE_RESTART, Mutation::UncommittedLeaderFloor, AGREEMENT);
+}
+
+#[test]
+fn without_the_second_poll_a_replica_forgets_a_committed_entry() {
+    check_violation(TWO_RESTARTS, Mutation::OnePoll, PROMISES);
+}
+
+#[test]
+fn without_later_floors_the_cluster_stalls() {
+    check_violation(TWO_RESTARTS, Mutation::KeepFirstFloor, PROGRESS);
+}
+
+#[test]
+fn without_the_log_copy_the_cluster_stalls() {
+    check_violation(ONE_RESTART, Mutation::NoLogCopy, PROGRESS);
+}
