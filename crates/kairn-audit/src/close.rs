@@ -4,8 +4,8 @@
 //! in one chunk, so the check reads ahead.
 
 use kairn_protocol::{
-    AgreementBacklog, AssetId, BatchId, BatchReport, Event, MemberId, RollReason,
-    StatementTransfer, TradeNumber, compute_backlog_digest, compute_positions_digest,
+    AgreementBacklog, AssetId, BatchId, BatchReport, Event, MemberId, RollReason, TradeNumber,
+    compute_backlog_digest, compute_positions_digest,
 };
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     freeze::iter_member_ids,
     pending::{FrozenBatch, PendingTrade},
     statement::{MemberOutcome, StatementContext},
+    transfers::check_transfers_match,
     violation::{Check, find_mismatch, require},
 };
 
@@ -84,9 +85,7 @@ impl Auditor {
             .check_statement(streams.peek_last_event(member.into()))
         })?;
         let roll_reasons = self.check_rolled_trades(&batch, &outcomes)?;
-        self.workers.try_map_items(iter_member_ids(member_count), |member| {
-            check_transfers_match(member, &outcomes)
-        })?;
+        check_transfers_match(&outcomes, &self.workers)?;
         for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
             for draw in &outcome.standing_draws {
                 account.get_holding_mut(draw.asset).standing_cap -= draw.amount;
@@ -264,22 +263,4 @@ impl Auditor {
 fn is_shortage(reason: RollReason) -> bool {
     use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
     matches!(reason, OwnCash | OwnSecurities | CounterpartyCash | CounterpartySecurities)
-}
-
-/// Checks that each of `member`'s transfers is in its counterparty's statement, with the opposite
-/// sign. This conserves the supply of every asset.
-fn check_transfers_match(member: MemberId, outcomes: &[MemberOutcome]) -> Check {
-    let get_key = |transfer: &StatementTransfer| (transfer.asset, transfer.counterparty);
-    let mut previous_key = None;
-    for transfer in &outcomes[member.to_index()].transfers {
-        let opposite = outcomes.get(transfer.counterparty.to_index()).and_then(|outcome| {
-            let index = outcome.transfers.binary_search_by_key(&(transfer.asset, member), get_key);
-            Some(outcome.transfers[index.ok()?].amount)
-        });
-        let is_matched = transfer.amount != 0
-            && opposite.is_some_and(|amount| amount.checked_neg() == Some(transfer.amount))
-            && previous_key.replace(get_key(transfer)) != Some(get_key(transfer));
-        require(is_matched, ViolationKind::UnmatchedTransfer { member, asset: transfer.asset })?;
-    }
-    Ok(())
 }

@@ -17,6 +17,7 @@ mod pending;
 mod source;
 mod statement;
 mod trace;
+mod transfers;
 mod violation;
 mod workers;
 

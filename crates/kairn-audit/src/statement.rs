@@ -9,6 +9,7 @@ use crate::{
     ViolationKind,
     account::{Account, iter_debits, net_trades, sum_by_asset},
     pending::{FrozenBatch, MemberCall, PendingTrade, get_parties},
+    transfers::get_sort_key,
     violation::{Check, find_mismatch, require},
 };
 
@@ -18,7 +19,7 @@ pub(crate) struct MemberOutcome {
     pub(crate) rolled: Vec<(u32, RollReason)>,
     /// The net of the member's settled trades.
     pub(crate) net: Vec<Position>,
-    /// In ascending order of asset and counterparty.
+    /// In ascending order of [`get_sort_key`].
     pub(crate) transfers: Vec<StatementTransfer>,
     pub(crate) standing_draws: Vec<AssetAmount>,
     /// Whether the member could have paid its frozen debits.
@@ -54,7 +55,7 @@ impl StatementContext<'_> {
             net_trades(member, settled.map(|index| &batch.trades[*index as usize].trade))
         };
         let mut transfers = statement.transfers;
-        transfers.sort_unstable_by_key(|transfer| (transfer.asset, transfer.counterparty));
+        transfers.sort_unstable_by_key(get_sort_key);
         let transferred = sum_by_asset(transfers.iter().map(|it| (it.asset, it.amount.into())));
         require(transferred == net, ViolationKind::WrongTransfers(member))?;
 

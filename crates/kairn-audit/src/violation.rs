@@ -63,7 +63,7 @@ pub enum ViolationKind {
     WrongPhase { step: &'static str, batch_id: BatchId },
     #[error("the transfers of member {0} differ from the net of its settled trades")]
     WrongTransfers(MemberId),
-    #[error("a transfer of asset {asset} by member {member} has no equal and opposite transfer")]
+    #[error("a transfer of asset {asset} to or from member {member} is in only one statement")]
     UnmatchedTransfer { member: MemberId, asset: AssetId },
     #[error("the {field} in the statement of member {member} differs from the recomputed value")]
     WrongStatement { member: MemberId, field: &'static str },
