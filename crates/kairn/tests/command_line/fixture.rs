@@ -53,7 +53,7 @@ impl Workspace {
         fs::write(self.get_path(name), text).unwrap();
     }
 
-    fn create_command(&self, arguments: &str) -> Command {
+    pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_kairn"));
         command.args(arguments.split_whitespace()).current_dir(&self.directory).env_clear();
         command

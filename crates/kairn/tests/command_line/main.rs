@@ -1,7 +1,9 @@
 //! The `kairn` binary, used as the documentation describes, on real processes.
 
+mod cluster;
 mod fixture;
 mod keys;
 mod member;
 mod offline;
 mod operator;
+mod runs;

@@ -1,0 +1,157 @@
+//! `simulate`, `bench`, `demo` and `load`, on real replica processes.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use serde_json::Value;
+
+use crate::fixture::{Workspace, allocate_address};
+
+const SMALL_WORKLOAD: &str = "--rate 400 --members 8 --instruments 30 --batch-interval-ms 1000";
+const FAULT_KINDS: &str = "kill-leader,kill-leader-at-freeze,delay-settle,kill,pause,partition,\
+                           empty-disk,old-disk,corrupt-disk,restart-all,kill-member";
+
+/// Runs a command with its nodes' data inside `workspace`, and returns the report on its last line.
+#[track_caller]
+fn get_report(workspace: &Workspace, arguments: &str) -> Value {
+    let text = workspace.get_text(&format!("{arguments} --data-directory scratch"));
+    assert_eq!(fs::read_dir(workspace.get_path("scratch")).unwrap().count(), 0);
+    serde_json::from_str(text.lines().last().unwrap()).unwrap()
+}
+
+fn read_rows(workspace: &Workspace, name: &str) -> Vec<String> {
+    workspace.read_file(name).lines().skip(1).map(str::to_owned).collect()
+}
+
+/// Writes a scenario whose results do not depend on timing: all trades can settle, and rows that
+/// share a trade id come from one submitter.
+fn write_scenario(workspace: &Workspace) {
+    fs::create_dir(workspace.get_path("scenario")).unwrap();
+    let write_file =
+        |name: &str, text: &str| workspace.write_file(&format!("scenario/{name}"), text);
+    write_file("scenario.toml", "batch_interval_ms = 2000\ndrain_batches = 2\n");
+    write_file("members.csv", "member,batch_cash_limit\nBUYRDEFF,1000\nSELLFRPP,0\nIDLEITMM,\n");
+    write_file("instruments.csv", "isin\nUS0378331005\n");
+    write_file(
+        "balances.csv",
+        "member,asset,amount\nBUYRDEFF,EUR,1000\nSELLFRPP,US0378331005,50\n",
+    );
+    write_file(
+        "trades.csv",
+        "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount\n\
+         0,A,BUYRDEFF,BUYRDEFF,SELLFRPP,US0378331005,10,100\n\
+         0,A,BUYRDEFF,BUYRDEFF,SELLFRPP,US0378331005,10,100\n\
+         10,A,BUYRDEFF,BUYRDEFF,SELLFRPP,US0378331005,11,100\n\
+         20,B,BUYRDEFF,BUYRDEFF,NONEDEFF,US0378331005,1,1\n\
+         30,B,SELLFRPP,BUYRDEFF,SELLFRPP,US0378331005,5,70\n",
+    );
+    write_file(
+        "events.csv",
+        "time_ms,action,member,asset,amount\n\
+         0,deposit,IDLEITMM,EUR,30\n0,withdraw,IDLEITMM,EUR,20\n0,withdraw,IDLEITMM,EUR,20\n",
+    );
+}
+
+#[test]
+fn simulate_writes_the_results_that_replay_computes() {
+    let workspace = Workspace::new();
+    write_scenario(&workspace);
+    let report = get_report(&workspace, "simulate scenario --output real --replicas 3 --speed 2");
+    workspace.get_text("replay scenario --output replayed");
+
+    assert_eq!(
+        report,
+        serde_json::from_str::<Value>(&workspace.read_file("real/report.json")).unwrap()
+    );
+    assert_eq!([&report["accepted"], &report["settled"], &report["pending"]], [2, 2, 0]);
+    let read_results = |directory: &str| {
+        let acks = read_rows(&workspace, &format!("{directory}/acks.csv"));
+        // A slow machine may acknowledge a trade in a later batch, so the batch ids are left out.
+        let statuses: Vec<_> =
+            acks.iter().map(|row| row.split(',').take(3).collect::<String>()).collect();
+        (statuses, read_rows(&workspace, &format!("{directory}/balances.csv")))
+    };
+    assert_eq!(read_results("real"), read_results("replayed"));
+    let batch_count = read_rows(&workspace, "real/batches.csv").len();
+    assert!(batch_count >= 3);
+    assert_eq!(read_rows(&workspace, "real/replica_digests.csv").len(), 3 * batch_count);
+}
+
+#[test]
+fn simulate_refuses_a_malformed_scenario_before_it_starts_anything() {
+    let workspace = Workspace::new();
+    write_scenario(&workspace);
+    let trades = workspace.read_file("scenario/trades.csv");
+    workspace.write_file("scenario/trades.csv", &trades.replace("30,B", "soon,B"));
+    workspace.expect_error("simulate scenario --output results", 1, "trades.csv, line 6");
+    assert!(!workspace.get_path("results").exists());
+}
+
+#[test]
+fn bench_refuses_impossible_options() {
+    let workspace = Workspace::new();
+    let bench = "bench --members 2 --instruments 1";
+    workspace.expect_error(&format!("{bench} --faults flood"), 2, "kill-leader");
+    workspace.expect_error(
+        &format!("{bench} --faults kill --replicas 2"),
+        1,
+        "at least 3 replicas",
+    );
+    workspace.expect_error(&format!("{bench} --speed 0"), 1, "speed is 0");
+    workspace.expect_error(&format!("{bench} --replicas 10"), 1, "from 1 to 9");
+}
+
+#[test]
+fn bench_keeps_every_promise_under_every_fault() {
+    let workspace = Workspace::new();
+    let arguments =
+        format!("bench {SMALL_WORKLOAD} --batches 30 --faults {FAULT_KINDS} --output results");
+    let report = get_report(&workspace, &arguments);
+    assert_eq!([&report["accepted"], &report["settled"]], [12_000, 12_000]);
+    assert_eq!(report["max_batches_in_flight"], 3);
+    let faults = report["faults"].as_array().unwrap();
+    let kinds: BTreeSet<_> = faults.iter().map(|fault| fault["kind"].as_str().unwrap()).collect();
+    assert_eq!(kinds, FAULT_KINDS.split(',').collect());
+    let acks = read_rows(&workspace, "results/acks.csv");
+    assert_eq!(acks.iter().filter(|row| row.contains(",accepted,")).count(), 12_000);
+}
+
+#[test]
+fn demo_shows_a_default_and_its_recovery() {
+    let text = Workspace::new().get_text("demo --speed 4");
+    for expected in ["batch 1 frozen", "members excluded", "funds again", " 0 pending", "passed"] {
+        assert!(text.contains(expected), "{expected:?} is missing from:\n{text}");
+    }
+}
+
+#[test]
+fn spread_out_run_passes_only_with_every_summary() {
+    let mut workspace = Workspace::new();
+    let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
+    workspace.write_file("hosts", &hosts.join("\n"));
+    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} --batches 4"));
+    for id in 1..=3 {
+        let name = format!("network/replicas/{id}/replica.toml");
+        workspace.write_file(&name, &workspace.read_file(&name).replace("0.0.0.0", "127.0.0.1"));
+        workspace.start_replica(id);
+    }
+    // Each member's directory must be enough by itself.
+    fs::rename(workspace.get_path("network/members"), workspace.get_path("machines")).unwrap();
+    let machines = fs::read_dir(workspace.get_path("machines")).unwrap();
+    let names = machines.map(|entry| Path::new("machines").join(entry.unwrap().file_name()));
+    let directories: Vec<_> = names.map(|path| path.display().to_string()).collect();
+    let commands = [
+        "load provision".to_owned(),
+        format!("load members {} --output summaries/a --crash-at-ms 1000", directories[0]),
+        format!("load members {} --output summaries/b", directories[1..].join(" ")),
+    ];
+    std::thread::scope(|scope| {
+        for command in &commands {
+            scope.spawn(|| workspace.get_text(command));
+        }
+    });
+
+    let report = workspace.get_json("load merge summaries --output results");
+    assert_eq!([&report["accepted"], &report["settled"]], [1600, 1600]);
+    workspace.expect_error("load merge summaries/b --output results", 1, "has 0 summaries");
+    workspace.expect_error("load provision", 1, "already run");
+}
