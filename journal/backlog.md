@@ -1,0 +1,55 @@
+# The backlog of rolled trades
+
+## Problem
+
+With the 30% dealer out for 60 batches at peak, 7 million trades are pending. Retrying them all would make each batch 18 times
+larger. A retry must be bounded, keep each leg whole, vary, starve no trade, and drain the backlog within 15 batches once the dealer
+funds. Holds and status queries must still find any trade by number.
+
+## Choosing a slice
+
+The first three options were rejected by reasoning, and not built.
+
+| option | verdict |
+|---|---|
+| The oldest trades first | Trades that cannot settle are retried for ever, and the rest starve. |
+| A queue by age | Splits legs: a purchase and the sale that funds it land in different slices. |
+| Hash each leg | Legs stay whole, but a dealer's purchase from one member and its sale to another do not. |
+| Hash each instrument into 4,096 buckets, and pass a cursor over them | Every leg, chain and cycle of an instrument stays together. Chosen. |
+
+Each pass takes the buckets in another order. A bucket larger than a slice is split between legs, and such a leg by age. A leg that
+grows faster than it is retried would hold the cursor for ever, so a split leg is cut off at the newest trade that existed when its
+split began.
+
+Slices are nearly full: in batches 56 to 64 of the run below, seven of nine held more than 990,000 of the 1,000,000 allowed, and the
+smallest 523,450 (the next bucket was a very popular instrument).
+
+The cost of this choice: while the backlog exceeds a slice, an ordinary member's rolled trade also waits for its bucket, about one
+batch per million pending trades. Cash is not kept together, so a slice can need more cash than the whole backlog would.
+
+## Storage
+
+Storing trades by bucket would make a slice free to select, but it needs a sort by number for each batch and a second index for holds.
+Instead trades stay in order of number, one segment per batch, with a two-byte tag each: the bucket and four flags. Selection scans only
+the tags (14 MB for 7 million trades), and its output is already sorted. Totals per agreement are updated trade by trade.
+
+We guessed that the scans would cost 1 ns a trade. The first version cost much more: matches are scattered, so each mispredicted a branch,
+and ending a retry read the stored trades to compare numbers. Now a 64-bit mask is built per chunk, and the tag names the batch (two flags,
+since at most two frozen batches are unsettled).
+
+`ledger_cost --workload dealer-default --batches 64 --outage-batches 60`, one thread, the two versions side by side in one run on a heavily
+shared 32-core EPYC. Batches 57 to 61: 1.4 million trades each, and a backlog of 6.7 to 7.2 million.
+
+| version | `Freeze` | `CloseFunding` | `Settle` |
+|---|--:|--:|--:|
+| a branch per tag, numbers compared | 139 to 257 ms | 167 to 278 ms | 56 to 74 ms |
+| masks, batch in the tag | 100 to 116 ms | 151 to 167 ms | 15 to 20 ms |
+
+`CloseFunding` did not change; its difference is noise. The size of the backlog is not entirely free: selection is still linear in the tags,
+and gathering a slice misses the cache more often in a larger backlog.
+
+## Result
+
+In a run of 76 batches with the first version (the slices are the same in both), the backlog peaked at 7,221,698 trades and the process at
+0.9 GB. It drained in 8 batches, in each of which every new trade settled too. A snapshot with 4.3 million pending trades has 96 MB, and
+took 0.3 s to write and 0.5 s to read.
