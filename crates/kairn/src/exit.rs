@@ -8,10 +8,11 @@ use crate::output::Output;
 
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 
-/// Marks an error after which the command may have been applied.
-#[derive(Debug, thiserror::Error)]
-#[error("the outcome is unknown")]
-pub struct OutcomeUnknown;
+/// Marks an error after which the command may have been applied. It holds the option with which a
+/// repeat applies nothing twice.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the outcome is unknown (to finish safely, repeat the command with {0})")]
+pub struct OutcomeUnknown(pub String);
 
 /// Prints `error` on standard error, and returns its exit code.
 pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {

@@ -4,17 +4,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use kairn_client::{Client, ClientError, Directory, DirectoryCache};
-use kairn_protocol::{Command, Deposit, IssuerId, Principal, limits::MAX_COMMAND_ITEMS};
+use kairn_protocol::{
+    Command, Deposit, IssuerId, Principal, is_valid_isin, limits::MAX_COMMAND_ITEMS,
+};
 use kairn_scenario::Table;
 use serde_json::json;
 
 use crate::{
+    exit::OutcomeUnknown,
     names::{parse_amount, resolve_asset, resolve_member},
     output::Output,
     session::SessionArgs,
 };
-
-const COLUMNS: [&str; 3] = ["member", "asset", "amount"];
 
 #[derive(Debug, clap::Args)]
 pub struct DepositArgs {
@@ -36,68 +37,77 @@ pub struct DepositArgs {
     session: SessionArgs,
 }
 
+/// A deposit as the user named it.
+struct DepositRow {
+    bic: String,
+    asset: String,
+    amount: u64,
+    line: Option<u64>,
+}
+
 pub fn run(args: DepositArgs, output: Output) -> anyhow::Result<()> {
+    let rows = match (args.member, args.asset, args.amount) {
+        (Some(bic), Some(asset), Some(amount)) => {
+            vec![DepositRow { bic, asset, amount, line: None }]
+        }
+        _ => read_rows(args.file.as_ref().context("name a deposit, or pass --file")?)?,
+    };
+    // In a test network, the central bank issues cash and the depository issues all instruments.
+    let is_instrument = rows.first().is_some_and(|row| is_valid_isin(&row.asset));
+    let default_role = if is_instrument { "depository" } else { "central-bank" };
     crate::block_on(async {
-        let client = args.session.create_client(choose_default_role(&args)?)?;
+        let client = args.session.create_client(default_role)?;
         let principal = client.get_principal().await?;
         let Principal::Issuer(issuer) = principal else {
             bail!("only an issuer can deposit, and the key is that of {principal}");
         };
+        // Every row is resolved first, so that a bad one stops the command before any is applied.
         let directory = DirectoryCache::default().refresh(&client).await?;
-        let deposits = match (&args.file, &args.member, &args.asset, args.amount) {
-            (None, Some(bic), Some(asset), Some(amount)) => {
-                vec![resolve_deposit(&directory, issuer, bic, asset, amount)?]
+        let resolve_row = |row: &DepositRow| match (
+            resolve_deposit(&directory, issuer, row),
+            &args.file,
+            row.line,
+        ) {
+            (Err(error), Some(file), Some(line)) => {
+                Err(error.context(format!("{}, line {line}", file.display())))
             }
-            (file, ..) => read_deposits(file.as_ref().context("no deposit")?, &directory, issuer)?,
+            (result, ..) => result,
         };
+        let deposits = rows.iter().map(resolve_row).collect::<anyhow::Result<Vec<_>>>()?;
         let sequence = apply_deposits(&client, &deposits, args.sequence).await?;
         let result = json!({ "deposit_count": deposits.len(), "sequence": sequence.to_string() });
         output.print(&result, || format!("deposits applied: {}", deposits.len()))
     })
 }
 
-/// In a test network, the central bank issues cash and the depository issues all instruments.
-fn choose_default_role(args: &DepositArgs) -> anyhow::Result<&'static str> {
-    let first_asset = match &args.file {
-        Some(path) if !args.session.has_explicit_key() => {
-            let mut table = Table::open(path, &COLUMNS, &[])?;
-            table.read_row()?.map(|row| row.get_text(1).map(str::to_owned)).transpose()?
-        }
-        _ => args.asset.clone(),
-    };
-    Ok(if first_asset.is_some_and(|name| name.len() > 3) { "depository" } else { "central-bank" })
+fn read_rows(path: &Path) -> anyhow::Result<Vec<DepositRow>> {
+    let mut table = Table::open(path, &["member", "asset", "amount"], &[])?;
+    let mut rows = Vec::new();
+    while let Some(row) = table.read_row()? {
+        rows.push(DepositRow {
+            bic: row.get_text(0)?.to_owned(),
+            asset: row.get_text(1)?.to_owned(),
+            amount: row.parse_amount(2)?,
+            line: Some(row.get_line()),
+        });
+    }
+    Ok(rows)
 }
 
 fn resolve_deposit(
     directory: &Directory,
     issuer: IssuerId,
-    bic: &str,
-    asset_name: &str,
-    amount: u64,
+    row: &DepositRow,
 ) -> anyhow::Result<Deposit> {
-    let (member, asset) = (resolve_member(directory, bic)?, resolve_asset(directory, asset_name)?);
+    let member = resolve_member(directory, &row.bic)?;
+    let asset = resolve_asset(directory, &row.asset)?;
     ensure!(
         directory.get_issuer(asset) == Some(issuer),
-        "issuer {issuer} does not issue {asset_name}"
+        "issuer {issuer} does not issue {}",
+        row.asset
     );
-    ensure!(amount > 0, "amount must be at least 1");
-    Ok(Deposit { member, asset, amount })
-}
-
-/// Reads the whole file first, so that a bad row stops the command before anything is applied.
-fn read_deposits(
-    path: &Path,
-    directory: &Directory,
-    issuer: IssuerId,
-) -> anyhow::Result<Vec<Deposit>> {
-    let mut table = Table::open(path, &COLUMNS, &[])?;
-    let mut deposits = Vec::new();
-    while let Some(row) = table.read_row()? {
-        let (bic, asset, amount) = (row.get_text(0)?, row.get_text(1)?, row.parse_amount(2)?);
-        let deposit = resolve_deposit(directory, issuer, bic, asset, amount);
-        deposits.push(deposit.map_err(|error| row.build_error(error))?);
-    }
-    Ok(deposits)
+    ensure!(row.amount > 0, "amount must be at least 1");
+    Ok(Deposit { member, asset, amount: row.amount })
 }
 
 /// Applies `deposits` in order, under consecutive sequences, and returns the first sequence.
@@ -119,16 +129,15 @@ async fn apply_deposits(
         let result = client.execute_with_sequence(&command, first_sequence + index as u64).await;
         if let Err(error) = result {
             let applied_count = index * MAX_COMMAND_ITEMS;
-            let context = match error {
-                ClientError::Rejected(_) if index == 0 => "no deposit was applied".to_owned(),
+            return match error {
+                ClientError::Rejected(_) if index == 0 => {
+                    Err(error).context("no deposit was applied")
+                }
                 ClientError::Rejected(_) => {
-                    format!("only the first {applied_count} rows were applied")
+                    Err(error).context(format!("only the first {applied_count} rows were applied"))
                 }
-                _ => {
-                    format!("to finish safely, repeat the command with --sequence {first_sequence}")
-                }
+                _ => Err(error).context(OutcomeUnknown(format!("--sequence {first_sequence}"))),
             };
-            return Err(error).context(context);
         }
     }
     Ok(first_sequence)

@@ -10,6 +10,7 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 pub struct DirectoryArgs {
+    /// What to list
     #[arg(default_value = "members")]
     list: List,
     #[command(flatten)]

@@ -95,3 +95,12 @@ fn a_lost_replica_is_replaced_while_batches_settle() {
     let same_batch = format!("batch {} --replica 1", batch["batch_id"]);
     workspace.wait_until(&same_batch, |it| it["settlement_digest"] == batch["settlement_digest"]);
 }
+
+#[test]
+fn a_replica_without_a_majority_takes_no_deposit() {
+    let mut workspace = Workspace::start_network();
+    workspace.kill_node("replicas/1");
+    workspace.kill_node("replicas/2");
+    workspace.expect_error(&format!("deposit {BUYER} EUR 5 --timeout-ms 1000"), 1, "unavailable");
+    workspace.expect_error("status", 1, "no majority");
+}

@@ -63,9 +63,7 @@ impl IdempotencyArgs {
         check_node_is_reachable(client).await?;
         match client.execute_command(request, &key).await {
             Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
-            result => result.context(OutcomeUnknown).with_context(|| {
-                format!("to finish safely, repeat the command with --idempotency-key {key}")
-            }),
+            result => result.context(OutcomeUnknown(format!("--idempotency-key {key}"))),
         }
     }
 }

@@ -11,8 +11,9 @@ const PAGE_SIZE: usize = 10_000;
 
 #[derive(Debug, clap::Args)]
 pub struct TradeArgs {
+    /// The id under which either party submitted the trade
     pub trade_id: String,
-    /// [default: any date of the retention window]
+    /// The trade's date [default: any date of the retention window]
     #[arg(long, value_name = "YYYY-MM-DD")]
     pub trade_date: Option<TradeDate>,
 }
@@ -26,6 +27,7 @@ pub struct PendingArgs {
 
 #[derive(Debug, clap::Args)]
 pub struct FundingArgs {
+    /// A change to make first
     action: Option<FundingAction>,
 }
 

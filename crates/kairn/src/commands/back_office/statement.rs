@@ -11,7 +11,7 @@ use crate::{output::Output, session::NetworkArgs};
 
 #[derive(Debug, clap::Args)]
 pub struct StatementArgs {
-    /// [default: today, in UTC]
+    /// The day [default: today, in UTC]
     #[arg(value_name = "YYYY-MM-DD")]
     date: Option<TradeDate>,
     /// With --json: start at this batch, to split a day that is too large for one statement

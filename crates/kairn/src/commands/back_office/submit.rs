@@ -47,11 +47,10 @@ pub async fn submit_trades(
 ) -> anyhow::Result<()> {
     // A trade is identified by its date and id, so a repeat after midnight must name the same date.
     let default_date = args.trade_date.unwrap_or_else(get_current_date);
-    let hint = format!("to finish safely, repeat the command with --trade-date {default_date}");
+    let unknown = OutcomeUnknown(format!("--trade-date {default_date}"));
     let (lines, trades) = read_trades(&args.file, default_date)?;
     check_node_is_reachable(client).await?;
-    let results = client.submit_trades(&trades).await;
-    let results = results.context(OutcomeUnknown).context(hint.clone())?;
+    let results = client.submit_trades(&trades).await.context(unknown.clone())?;
 
     let mut report = SubmissionReport::default();
     for result in &results {
@@ -65,7 +64,7 @@ pub async fn submit_trades(
     report.results = results;
     output.print(&report, || format_report(&report, &lines))?;
     if report.unknown > 0 {
-        return Err(OutcomeUnknown).context(hint);
+        return Err(unknown.into());
     }
     ensure!(report.rejected == 0, "{} of {} trades were rejected", report.rejected, trades.len());
     Ok(())

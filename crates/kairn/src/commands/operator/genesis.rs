@@ -17,8 +17,10 @@ pub struct CreateNetworkArgs {
     /// The ISO 4217 code of the cash asset
     #[arg(long, default_value = "EUR")]
     currency: String,
+    /// The operator's key, as `kairn keygen` printed it
     #[arg(long, value_name = "PUBLIC_KEY")]
     operator_key: PublicKey,
+    /// The key of the issuer of cash
     #[arg(long, value_name = "PUBLIC_KEY")]
     central_bank_key: PublicKey,
     /// Once per replica. They get the ids 1, 2, ... in this order

@@ -31,6 +31,7 @@ pub struct AddReplicaArgs {
 
 #[derive(Debug, clap::Args)]
 pub struct RemoveReplicaArgs {
+    /// The replica to remove
     id: u64,
     #[command(flatten)]
     guard: MajorityGuard,
