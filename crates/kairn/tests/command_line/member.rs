@@ -93,3 +93,26 @@ fn a_command_with_an_idempotency_key_applies_once() {
     workspace.kill_node(&format!("members/{BUYER}"));
     workspace.expect_error(&format!("withdraw EUR 1 --as {BUYER}"), 1, "no answer");
 }
+
+#[test]
+fn an_auditor_recomputes_the_history_from_the_cluster_and_from_files() {
+    let workspace = start_trading_network();
+    let key = workspace.generate_key("auditor");
+    workspace.get_text(&format!("operator admit-auditor {key}"));
+    write_trades(&workspace, &[("T1", "10", "1000"), ("SHORT", "500", "10")]);
+    workspace.get_text(&format!("submit trades.csv --as {BUYER}"));
+    workspace.start_batches();
+
+    for source in ["", "--directory network/replicas/2/data"] {
+        let summary = workspace.wait_until(&format!("audit {source}"), |it| it["settled"] == 1);
+        assert_eq!([&summary["accepted"], &summary["pending"]], [2, 1]);
+        let history = workspace.get_text(&format!("audit trade T1 {source}"));
+        for expected in ["accepted in batch 1", "signature ", "settled in batch", " signed "] {
+            assert!(history.contains(expected), "{history}");
+        }
+    }
+    assert_eq!(workspace.get_json("audit trade SHORT")[2]["step"], "rolled");
+    workspace.expect_error("audit trade T9", 1, "is not in the history");
+    workspace.expect_error(&format!("audit --as {BUYER}"), 1, "permission denied");
+    workspace.expect_error("audit --directory network", 1, "batch 1 is missing");
+}

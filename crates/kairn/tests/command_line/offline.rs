@@ -36,3 +36,14 @@ fn an_amount_that_is_not_a_positive_whole_number_is_a_usage_error() {
         Workspace::new().expect_error(&format!("deposit {BUYER} EUR {amount}"), 2, "minor units");
     }
 }
+
+#[test]
+fn replay_writes_the_results_of_the_example_scenario() {
+    let workspace = Workspace::new();
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/dealer-default");
+    std::os::unix::fs::symlink(example, workspace.get_path("example")).unwrap();
+    let totals = workspace.get_json("replay example --output results");
+    assert_eq!(totals, serde_json::json!({ "accepted": 7, "settled": 7, "pending": 0 }));
+    assert!(workspace.read_file("results/report.json").contains("\"settled\": 7"));
+    workspace.expect_error("replay absent --output results", 1, "absent/scenario.toml");
+}
