@@ -1,5 +1,7 @@
 //! Edges: the pairs of members that traded, with their net cash.
 
+use std::hint::select_unpredictable;
+
 use kairn_protocol::{MemberId, Trade};
 
 use crate::Parallelism;
@@ -30,7 +32,8 @@ pub(crate) fn count_pairs(member_count: usize) -> usize {
 /// Returns the index of an unordered pair of distinct members in a triangular matrix.
 #[inline]
 pub(crate) fn get_pair_index(first: MemberId, second: MemberId) -> usize {
-    count_pairs(first.0.max(second.0).into()) + usize::from(first.0.min(second.0))
+    let (low, high) = select_unpredictable(first < second, (first, second), (second, first));
+    count_pairs(high.to_index()) + low.to_index()
 }
 
 /// The cash of a part of a batch.
@@ -51,7 +54,8 @@ impl CashMatrix {
         for trade in trades {
             let pair = get_pair_index(trade.buyer, trade.seller);
             let amount = trade.amount as i64;
-            cash[pair] += i128::from(if trade.seller < trade.buyer { amount } else { -amount });
+            let receipt = select_unpredictable(trade.seller < trade.buyer, amount, -amount);
+            cash[pair] += i128::from(receipt);
             traded_bits[pair / 64] |= 1 << (pair % 64);
             gross_purchases[trade.buyer.to_index()] += u128::from(trade.amount);
         }

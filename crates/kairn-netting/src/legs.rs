@@ -1,5 +1,7 @@
 //! Legs: each edge's net in one instrument. Exclusion reads these, and never a trade.
 
+use std::hint::select_unpredictable;
+
 use kairn_protocol::MemberId;
 
 use crate::{
@@ -59,11 +61,11 @@ pub(crate) fn build_legs(
     for trade in trades {
         let edge = edge_index.edge_by_pair[get_pair_index(trade.buyer, trade.seller)];
         let quantity = trade.quantity as i64;
-        let (quantity, low_slot, high_slot) = if trade.buyer < trade.seller {
-            (quantity, trade.buyer_slot, trade.seller_slot)
-        } else {
-            (-quantity, trade.seller_slot, trade.buyer_slot)
-        };
+        let (quantity, low_slot, high_slot) = select_unpredictable(
+            trade.buyer < trade.seller,
+            (quantity, trade.buyer_slot, trade.seller_slot),
+            (-quantity, trade.seller_slot, trade.buyer_slot),
+        );
         let latest_leg = &mut latest_legs[edge as usize];
         if latest_leg.0 == high_slot {
             legs[latest_leg.1 as usize].1.quantity += i128::from(quantity);
@@ -74,7 +76,10 @@ pub(crate) fn build_legs(
     }
     assert_eq!(legs.len(), leg_count, "the leg count differs from the one at freeze");
     for &(_, Leg { quantity, low_slot, high_slot }) in &legs {
-        record_debit(if quantity < 0 { low_slot } else { high_slot }, quantity.unsigned_abs());
+        record_debit(
+            select_unpredictable(quantity < 0, low_slot, high_slot),
+            quantity.unsigned_abs(),
+        );
     }
     Grouped::new(edge_index.edge_count, legs.iter().map(|&(edge, leg)| (edge as usize, leg)))
 }

@@ -1,6 +1,6 @@
 //! Times each step, from the trades to the transfers.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
@@ -22,6 +22,9 @@ pub struct Options {
     threads: usize,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
     runs: u16,
+    /// Sleeps before each run, as between real batches, so that the allocator can release memory.
+    #[arg(long, default_value_t = 0)]
+    pause_ms: u64,
 }
 
 const COLUMNS: [&str; 7] =
@@ -42,6 +45,7 @@ pub fn print_timings(options: &Options) -> Result<()> {
         let expected = resolve_batch(&problem.batch, &funding, Parallelism::CurrentPool, |_| ());
         let mut samples = Vec::new();
         for _ in 0..options.runs {
+            std::thread::sleep(Duration::from_millis(options.pause_ms));
             let trades = problem.batch.trades().to_vec();
             let mut sample = [0.0; COLUMNS.len()];
             let (_batch, resolution) = pool.install(|| {
@@ -64,7 +68,7 @@ pub fn print_timings(options: &Options) -> Result<()> {
         let timings = (0..COLUMNS.len()).map(|column| {
             let mut times = Vec::from_iter(samples.iter().map(|sample| sample[column]));
             times.sort_by(f64::total_cmp);
-            format!("{:.1} ({:.1})", times[times.len() / 2], times[times.len() - 1])
+            format!("{:.2} ({:.2})", times[times.len() / 2], times[times.len() - 1])
         });
         let counts = expected.counts;
         let counts = [

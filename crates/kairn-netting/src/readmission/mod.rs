@@ -51,7 +51,7 @@ pub(crate) enum Role {
     Survivor,
     /// Excluded, and its trades may be readmitted.
     Candidate,
-    /// Excluded, and none of its trades is readmitted or read.
+    /// Excluded, and none of its trades is readmitted. They leave by edge, and are never ranked.
     StaysOut,
 }
 

@@ -7,3 +7,4 @@ mod problem;
 mod random_batches;
 mod readmission;
 mod transfers;
+mod worked_example;
