@@ -51,7 +51,7 @@ Where that leaves each stage, in the third batch of the `peak` workload, over th
 | 10,000,000 (final, load above 50) | 8 | 224 to 286 ns | 79 to 102 ns | 57 to 83 ns | 83 to 448 ms | 61 to 152 ms | 15 to 19 ms |
 
 Both serial stages meet the aim at high rates. `prepare` does not, at about half a core for 2 million trades a second, but it is
-parallel. With 2% of deliveries short, the three control entries took 115 to 150 ms for 400,000 trades on one thread (two runs), most
+parallel. With 2% of deliveries short, the three control entries took 115 to 152 ms for 400,000 trades on one thread (two runs), most
 of it in `CloseFunding`.
 
 The first batch is slower than later ones, at times several times so: a fifth of all samples were in the kernel, clearing fresh pages.
