@@ -6,7 +6,6 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-
 from settlement_bound import CASH, Account, Trade, compute_bound, main
 
 
