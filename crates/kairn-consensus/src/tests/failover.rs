@@ -151,7 +151,10 @@ async fn leader_with_a_stalled_disk_commits_and_hands_over() {
     let leader = cluster.wait_for_leader().await;
     let (resume_writer, stall) = std::sync::mpsc::channel::<()>();
     let log = &cluster.get_consensus(leader).node.log;
-    log.append(Vec::new(), Box::new(move || _ = stall.recv())).await.unwrap();
+    let (report_stall, has_stalled) = tokio::sync::oneshot::channel();
+    let block_writer = move || _ = (report_stall.send(()), stall.recv());
+    log.append(Vec::new(), Box::new(block_writer)).await.unwrap();
+    has_stalled.await.unwrap();
     cluster.write(1).await;
     measure_failover(&mut cluster, leader).await;
     drop(resume_writer);

@@ -8,7 +8,7 @@ use std::sync::{
 use bytes::Bytes;
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
-use openraft::raft::{AppendEntriesRequest, AppendResult};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest};
 use rand::{RngExt, SeedableRng};
 use tonic::{Code, Status};
 
@@ -164,23 +164,70 @@ async fn entries_recovered_from_the_page_cache_survive_a_power_loss() {
     }
 }
 
-/// Accepts a call and refuses its first message, so every append stream ends without a reply.
+/// Makes a replica answer calls, but never make one.
 #[derive(Default)]
-struct AlternatingPeers {
+struct PassivePeers {
     peers: TestPeers,
+    /// Accepts a call and refuses its first message, so every append stream ends without a reply.
+    is_alternating: bool,
     check_count: AtomicUsize,
 }
 
-impl Peers for AlternatingPeers {
+impl Peers for PassivePeers {
     fn get_endpoint(&self, _: ReplicaId) -> Option<crate::PeerEndpoint> {
         None
     }
 
     fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId> {
-        self.peers
-            .authorize_caller(key)
-            .filter(|_| self.check_count.fetch_add(1, SeqCst).is_multiple_of(2))
+        let is_even = self.check_count.fetch_add(1, SeqCst).is_multiple_of(2);
+        self.peers.authorize_caller(key).filter(|_| is_even || !self.is_alternating)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_below_its_log_floor_grants_no_vote_and_keeps_its_vote_floor() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.erase_disk(FOLLOWER).await;
+    for id in [2, 3] {
+        cluster.cut_power(id).await;
+        cluster.get_replica(id).peers_override = Some(Arc::new(PassivePeers::default()));
+    }
+    cluster.start_all([2, 3]).await;
+    sleep_ms(10).await;
+    // Replica 3 reports a high vote and leadership, so the follower waits for it and copies nothing.
+    let node = cluster.get_consensus(3).node.clone();
+    node.log.save_vote(Ballot { term: 9, candidate: ReplicaId(3) }, false).await.unwrap();
+    node.status
+        .send_modify(|status| (status.role, status.has_majority) = (crate::Role::Leader, true));
+    cluster.start(FOLLOWER).await;
+    wait_until("Raft runs", || cluster.get_consensus(FOLLOWER).node.get_raft().is_ok()).await;
+
+    let result = send_append(&cluster, create_append(8, LogId::GENESIS, &[])).await.unwrap();
+    assert!(matches!(result, Err(AppendError::HigherVote(_))), "{result:?}");
+    let vote = to_raft_vote(create_log_id(10, 0).ballot, false);
+    let request = Envelope::from_header(&VoteRequest::<Types>::new(vote, None));
+    let mut client = create_client(&cluster, SENDER);
+    assert_eq!(
+        client.pre_vote(request.clone()).await.unwrap_err().code(),
+        Code::FailedPrecondition
+    );
+    assert_eq!(client.vote(request).await.unwrap_err().code(), Code::FailedPrecondition);
+}
+
+/// openraft 0.10.2 refuses to start in this state, which a crash during an installation leaves.
+#[tokio::test(start_paused = true)]
+async fn restarts_with_a_log_that_conflicts_with_its_snapshot() {
+    let (mut cluster, point) = launch_follower().await;
+    let tail = [1, 2, 3].map(|offset| create_log_id(7, point.log_id.index + offset));
+    send_append(&cluster, create_append(7, point.log_id, &tail)).await.unwrap().unwrap();
+    cluster.kill(FOLLOWER).await;
+    let log_id = create_log_id(8, tail[1].index);
+    let descriptor = encode(&cluster.acknowledged).into();
+    let snapshot = SnapshotPoint { point: ApplyPoint { log_id, ..point }, descriptor };
+    cluster.lock_machine(FOLLOWER).snapshot = Some(snapshot);
+    cluster.start(FOLLOWER).await;
+    wait_until("it rejoins", || cluster.get_status(FOLLOWER).is_rejoined).await;
+    assert_eq!(get_last_log_id(&cluster), log_id);
 }
 
 /// openraft 0.10.2 reconnects in a busy loop when a reply stream ends early.
@@ -189,7 +236,7 @@ async fn backs_off_when_a_reply_stream_ends_early() {
     let mut cluster = Cluster::launch(3).await;
     let follower = cluster.list_followers(cluster.wait_for_leader().await)[0];
     cluster.kill(follower).await;
-    let peers = Arc::new(AlternatingPeers::default());
+    let peers = Arc::new(PassivePeers { is_alternating: true, ..Default::default() });
     cluster.get_replica(follower).peers_override = Some(peers.clone());
     cluster.start(follower).await;
     cluster.write(1).await;
