@@ -5,12 +5,13 @@ use std::{
     collections::BinaryHeap,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use kairn_api::Validate;
 use kairn_member::{FundingDecision, FundingRule};
-use kairn_protocol::{BatchId, Digest, MemberId, Parameters};
+use kairn_protocol::{BatchId, DAY_MS, Digest, MemberId, Parameters};
 use kairn_scenario::{
     InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow, Workload, WorkloadSpec,
 };
@@ -20,6 +21,9 @@ use serde::{Deserialize, Serialize};
 /// much later (at most a tenth of the interval), so that the last trades, which are still on their
 /// way at that instant, do not add a nearly empty batch to the measured time.
 const MAX_CLOSE_OFFSET_MS: u64 = 200;
+
+/// Far longer than any repair.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The contents of `plan.toml`. Every machine derives the same trades from it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +93,10 @@ impl RunPlan {
     pub fn with_speed(mut self, speed: f64) -> Result<Self> {
         ensure!(speed.is_finite() && speed > 0.0, "speed is {speed}, but must be above 0");
         let interval_ms = self.scenario.settings.batch_interval_ms as f64 / speed;
-        self.parameters.batch_interval_ms = (interval_ms.round() as u64).max(1);
+        let batch_interval_ms = (interval_ms.round() as u64).max(1);
+        ensure!(batch_interval_ms <= DAY_MS, "speed {speed} makes the batch interval exceed a day");
+        let max_clock_step_ms = self.parameters.max_clock_step_ms.max(batch_interval_ms);
+        self.parameters = Parameters { batch_interval_ms, max_clock_step_ms, ..self.parameters };
         Ok(self)
     }
 
@@ -150,6 +157,12 @@ impl RunPlan {
             TradeSource::Generated(_) => self.compute_last_active_batch(),
             TradeSource::Files { .. } => self.compute_last_batch(),
         }
+    }
+
+    /// Returns the time without any progress that fails a run.
+    pub(crate) fn compute_stall_timeout(&self) -> Duration {
+        let Parameters { batch_interval_ms, funding_timeout_ms, .. } = self.parameters;
+        MIN_STALL_TIMEOUT + Duration::from_millis(3 * batch_interval_ms + funding_timeout_ms)
     }
 
     /// Returns a generated workload's trades per second of real time.
@@ -221,5 +234,37 @@ impl RunPlan {
             next_times.extend(sources[index].peek().map(|next| Reverse((next.time_us, index))));
             Some(Ok(TradeRecordRow::Valid(trade)))
         })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_scenario::WorkloadKind;
+
+    use super::*;
+
+    fn build_plan() -> RunPlan {
+        let defaults = WorkloadSpec::new(WorkloadKind::Ordinary);
+        let workload =
+            WorkloadSpec { member_count: 5, instrument_count: 5, batch_count: 2, ..defaults };
+        RunPlan::from_workload(&WorkloadPlan { is_readmission_enabled: true, workload }).unwrap()
+    }
+
+    #[test]
+    fn rounded_speed_keeps_each_time_in_its_batch() {
+        let plan = build_plan().with_speed(3.0).unwrap();
+        assert_eq!(plan.parameters.batch_interval_ms, 3333);
+        assert_eq!(plan.parameters.funding_timeout_ms, 2000);
+        let compute_batch_index = |time_ms: u64| plan.scale_time_us(time_ms * 1000) / 3_333_000;
+        assert_eq!([9_999_999, 10_000_000].map(compute_batch_index), [999, 1000]);
+    }
+
+    #[test]
+    fn rows_of_a_workload_are_all_members_trades_in_time_order() {
+        let plan = build_plan();
+        let times: Vec<_> =
+            plan.iter_rows().unwrap().map(|row| row.unwrap().get_time_us()).collect();
+        assert_eq!(times.len() as u64, plan.count_trades());
+        assert!(times.is_sorted());
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesOrdered};
 use kairn_member::{MemberNode, NewTrade};
-use kairn_protocol::TradeDate;
+use kairn_protocol::{TradeAck, TradeDate};
 use kairn_scenario::ScheduledTrade;
 
 use super::{AckRecord, Incarnation, SimulatedMember};
@@ -24,6 +24,7 @@ const MAX_SUBMISSION_TRADES: usize = 4096;
 /// Totals over all members of a process.
 #[derive(Default)]
 pub struct LoadCounters {
+    pub submitted_count: AtomicU64,
     pub answered_count: AtomicU64,
     /// The highest latency since a reader last reset it.
     pub max_ack_us: AtomicU64,
@@ -96,9 +97,7 @@ impl<Trades: Iterator<Item = ScheduledTrade>> Driver<'_, Trades> {
                     resubmission_count = resubmission_count.saturating_sub(1);
                 }
                 () = clock.sleep_until(next_tick_us.unwrap_or(0)), if next_tick_us.is_some() => {
-                    let time_us = clock.get_time_us().max(next_tick_us.unwrap_or(0));
-                    let due = std::iter::from_fn(|| self.trades.next_if(|trade| trade.time_us <= time_us));
-                    self.unanswered.push_back(due.take(MAX_SUBMISSION_TRADES).collect());
+                    self.queue_due_trades(clock.get_time_us().max(next_tick_us.unwrap_or(0)));
                     tokio::task::consume_budget().await;
                 }
                 else => return Ok(()),
@@ -106,11 +105,14 @@ impl<Trades: Iterator<Item = ScheduledTrade>> Driver<'_, Trades> {
         }
     }
 
-    fn record_answer(
-        &mut self,
-        acks: &[kairn_protocol::TradeAck],
-        is_resubmission: bool,
-    ) -> Result<()> {
+    fn queue_due_trades(&mut self, time_us: u64) {
+        let due = std::iter::from_fn(|| self.trades.next_if(|trade| trade.time_us <= time_us));
+        let trades: Vec<_> = due.take(MAX_SUBMISSION_TRADES).collect();
+        self.counters.submitted_count.fetch_add(trades.len() as u64, Relaxed);
+        self.unanswered.push_back(trades);
+    }
+
+    fn record_answer(&mut self, acks: &[TradeAck], is_resubmission: bool) -> Result<()> {
         let trades = self.unanswered.pop_front().expect("each answer has a submission");
         ensure!(acks.len() == trades.len(), "{} trades got {} answers", trades.len(), acks.len());
         let time_us = self.clock.get_time_us();

@@ -8,12 +8,17 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
+use kairn_client::Client;
 use kairn_member::MemberError;
-use kairn_protocol::{AssetId, MemberId, Principal, limits::MAX_AMOUNT};
+use kairn_protocol::{AssetId, BatchId, MemberId, Principal, limits::MAX_AMOUNT};
 use kairn_scenario::{Action, Scenario, ScenarioEvent};
 
 use super::SimulatedMember;
-use crate::{RunPlan, clock::RunClock, network::Issuers};
+use crate::{
+    RunPlan,
+    clock::RunClock,
+    network::{Issuers, fetch_current_status},
+};
 
 /// The state that an event reads and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,13 +59,18 @@ fn group_events(scenario: &Scenario) -> BTreeMap<Scope, Vec<usize>> {
     groups
 }
 
-/// Returns once every event has been applied or rejected. `members` is indexed by member id.
+/// Applies every event, and returns the batch that was collecting after the last, or batch 0
+/// without events. `members` is indexed by member id.
 pub async fn play_events(
     plan: &RunPlan,
     members: &[Arc<SimulatedMember>],
     issuers: &Issuers,
+    auditor: &Client,
     clock: RunClock,
-) -> Result<()> {
+) -> Result<BatchId> {
+    if plan.scenario.events.is_empty() {
+        return Ok(BatchId(0));
+    }
     let play_sequence = async |indexes: Vec<usize>| {
         for index in indexes {
             let event = &plan.scenario.events[index];
@@ -71,8 +81,9 @@ pub async fn play_events(
         anyhow::Ok(())
     };
     let sequences: FuturesUnordered<_> =
-        group_events(&plan.scenario).into_values().map(|indexes| play_sequence(indexes)).collect();
-    sequences.try_collect().await
+        group_events(&plan.scenario).into_values().map(play_sequence).collect();
+    sequences.try_collect::<()>().await?;
+    Ok(fetch_current_status(auditor).await?.pipeline.collecting_batch())
 }
 
 async fn play_event(

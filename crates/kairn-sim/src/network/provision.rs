@@ -11,8 +11,9 @@ use kairn_client::Client;
 use kairn_protocol::{Command, IssuerId, Outcome, Principal, SignedCommand};
 
 use super::{
-    NetworkLayout,
+    NetworkLayout, ReplicaMonitor,
     create::Admissions,
+    fetch_current_status,
     layout::{CENTRAL_BANK, DEPOSITORY, OPERATOR},
 };
 use crate::{
@@ -50,23 +51,16 @@ pub struct Provisioner<'a> {
 }
 
 impl<'a> Provisioner<'a> {
-    pub fn new(layout: &'a NetworkLayout, plan: &'a RunPlan) -> Result<Self> {
-        Ok(Self { layout, plan, operator: layout.create_role_client(OPERATOR)? })
-    }
-
-    pub fn get_operator(&self) -> &Client {
-        &self.operator
+    /// Returns once every replica serves.
+    pub async fn connect(layout: &'a NetworkLayout, plan: &'a RunPlan) -> Result<Self> {
+        let operator = layout.create_role_client(OPERATOR)?;
+        ReplicaMonitor::new(operator.clone()).wait_until_healthy().await?;
+        Ok(Self { layout, plan, operator })
     }
 
     /// Returns whether the last step, [`Self::start_schedule`], has been applied.
     pub async fn is_schedule_set(&self) -> Result<bool> {
-        let log_index = self.operator.get_identity().await?.log_index;
-        loop {
-            let status = self.operator.get_status().await?;
-            if status.applied_index >= log_index {
-                return Ok(status.pipeline.next_close_ms.is_some());
-            }
-        }
+        Ok(fetch_current_status(&self.operator).await?.pipeline.next_close_ms.is_some())
     }
 
     /// Admits every principal, lists the instruments and credits the opening balances.
@@ -137,5 +131,5 @@ async fn submit_commands(client: &Client, commands: &[Command], depth: usize) ->
         Outcome::Refused(cause) => bail!("command {sequence} of {signer} was refused: {cause}"),
     };
     let remaining = stream::iter((1..).zip(commands).skip(applied_count));
-    remaining.map(|item| submit_command(item)).buffered(depth).try_collect().await
+    remaining.map(submit_command).buffered(depth).try_collect().await
 }

@@ -109,6 +109,19 @@ impl ReplicaMonitor {
     }
 }
 
+/// Returns the status of a replica that has applied every command that was applied before the call.
+pub async fn fetch_current_status(client: &Client) -> Result<ReplicaStatus> {
+    let log_index = client.get_identity().await?.log_index;
+    let poller = Poller::new("a replica has caught up", RECOVERY_TIMEOUT);
+    loop {
+        let status = client.get_status().await?;
+        if status.applied_index >= log_index {
+            return Ok(status);
+        }
+        poller.wait_for_retry().await?;
+    }
+}
+
 fn describe_status(status: &ReplicaStatus) -> String {
     let ReplicaStatus { replica, role, term, applied_index, is_serving, .. } = status;
     format!("{replica}: {role:?} in term {term} at index {applied_index}, serving: {is_serving}")

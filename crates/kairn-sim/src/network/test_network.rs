@@ -10,7 +10,7 @@ use kairn_protocol::{MemberId, ReplicaInfo};
 use serde::Serialize;
 
 use super::{
-    CoreAssignment, LocalCluster, MEMBER_CONFIG_FILE, NetworkLayout, Provisioner, ReplicaMonitor,
+    CoreAssignment, LocalCluster, MEMBER_CONFIG_FILE, NetworkLayout, Provisioner,
     cluster::SUPERVISION_INTERVAL, process::NodeProcess,
 };
 use crate::{Progress, ProgressSink, RunPlan, clock::Poller, run::run_until_signal};
@@ -91,8 +91,7 @@ async fn provision_once(
     plan: &RunPlan,
     progress: &ProgressSink,
 ) -> Result<()> {
-    let provisioner = Provisioner::new(layout, plan)?;
-    ReplicaMonitor::new(provisioner.get_operator().clone()).wait_until_healthy().await?;
+    let provisioner = Provisioner::connect(layout, plan).await?;
     if provisioner.is_schedule_set().await? {
         return Ok(());
     }
@@ -104,7 +103,7 @@ async fn provision_once(
         client.execute(&plan.scenario.build_agreements(member)).await?;
         anyhow::Ok(())
     };
-    let agreements = stream::iter(plan.scenario.iter_member_ids()).map(|id| sign_agreements(id));
+    let agreements = stream::iter(plan.scenario.iter_member_ids()).map(sign_agreements);
     agreements.buffer_unordered(MAX_CONCURRENT_AGREEMENTS).try_collect::<()>().await?;
     provisioner.start_schedule(Duration::ZERO).await.map(drop)
 }

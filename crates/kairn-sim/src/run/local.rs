@@ -183,36 +183,32 @@ impl LocalRun<'_> {
     ) -> Result<Recording> {
         let Self { plan, options, layout } = self;
         let progress = &options.progress;
-        let provisioner = Provisioner::new(layout, plan)?;
-        ReplicaMonitor::new(provisioner.get_operator().clone()).wait_until_healthy().await?;
+        let provisioner = Provisioner::connect(layout, plan).await?;
         options.report_step(plan.describe_provisioning());
         let issuers = provisioner.provision_ledger().await?;
         let group = self.start_members(files).await?;
         let clock = provisioner.start_schedule(START_DELAY).await?;
         options.report_step(plan.describe_load());
 
-        let follower =
-            NetworkFollower::new(monitor.client.clone(), plan.parameters.batch_interval_ms);
+        let follower = NetworkFollower::new(monitor.client.clone(), plan);
         let injector =
             FaultInjector { cluster, monitor, members: &group.members, plan, clock, progress };
-        let play_load = async {
-            let trades = group.play_trades(clock, files.is_some());
-            let (records, ()) =
-                tokio::try_join!(trades, play_events(plan, &group.members, &issuers, clock))?;
+        let record_run = async {
+            let (records, last_event_batch, faults) = tokio::try_join!(
+                group.play_trades(clock, files.is_some()),
+                play_events(plan, &group.members, &issuers, &monitor.client, clock),
+                injector.inject_faults(&options.faults, options.fault_seed),
+            )?;
             let last_batch = if plan.get_workload().is_some() {
                 group.wait_for_workload_end(&monitor.client).await?
             } else {
-                let last_active =
-                    records.iter().map(|record| record.last_batch).max().unwrap_or_default();
+                let trade_batches = records.iter().map(|record| record.last_batch);
+                let last_active = trade_batches.fold(last_event_batch, BatchId::max);
                 BatchId(last_active.0 + plan.scenario.settings.drain_batches)
             };
-            anyhow::Ok((records, last_batch.max(plan.compute_min_last_batch())))
-        };
-        let record_run = async {
-            let faults = injector.inject_faults(&options.faults, options.fault_seed);
-            let ((records, last_batch), faults) = tokio::try_join!(play_load, faults)?;
-            group.wait_for_batch(last_batch).await?;
+            let last_batch = last_batch.max(plan.compute_min_last_batch());
             let network = follower.wait_for_batch(last_batch).await?;
+            group.wait_for_batch(last_batch).await?;
             options.report_step("checking every member's record".to_owned());
             anyhow::Ok(Recording {
                 members: group.summarise_members(records).await?,

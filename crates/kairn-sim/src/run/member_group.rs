@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use kairn_client::Client;
 use kairn_protocol::{BatchId, TradeAck};
@@ -88,7 +88,7 @@ impl MemberGroup {
         .await
     }
 
-    /// Reports the load's progress. Returns only if a node fails, or with [`Overloaded`].
+    /// Reports the load's progress. Returns only if a node fails, on a stall, or with [`Overloaded`].
     pub async fn supervise_members(
         &self,
         clock: RunClock,
@@ -100,6 +100,7 @@ impl MemberGroup {
         let has_all_members = self.members.len() == self.plan.scenario.members.len();
         let trade_count = has_all_members.then(|| self.plan.count_trades());
         let mut reported_count = 0;
+        let mut stall_time = Duration::ZERO;
         loop {
             tokio::select! {
                 Some(error) = failures.next() => return Err(error),
@@ -107,7 +108,17 @@ impl MemberGroup {
             }
             let answered_count = self.counters.answered_count.load(Relaxed);
             let max_ack_ms = self.counters.max_ack_us.swap(0, Relaxed) / 1000;
-            if std::mem::replace(&mut reported_count, answered_count) < answered_count {
+            let has_new_answers =
+                std::mem::replace(&mut reported_count, answered_count) < answered_count;
+            let is_stalled =
+                !has_new_answers && answered_count < self.counters.submitted_count.load(Relaxed);
+            stall_time =
+                if is_stalled { stall_time + LOAD_REPORT_INTERVAL } else { Duration::ZERO };
+            ensure!(
+                stall_time < self.plan.compute_stall_timeout(),
+                "no trade was answered for {stall_time:?}"
+            );
+            if has_new_answers {
                 progress(&Progress::Load {
                     time_ms: clock.get_time_ms(),
                     answered_count,
@@ -123,10 +134,16 @@ impl MemberGroup {
         }
     }
 
+    /// Waits until every member has booked `batch_id`, which has settled or is about to.
     pub async fn wait_for_batch(&self, batch_id: BatchId) -> Result<()> {
-        try_join_all(self.members.iter().map(|member| member.wait_for_batch(batch_id)))
-            .await
-            .map(drop)
+        let timeout = self.plan.compute_stall_timeout();
+        let waits = self.members.iter().map(|member| async move {
+            let wait = tokio::time::timeout(timeout, member.wait_for_batch(batch_id));
+            let describe =
+                || format!("member {} did not book batch {batch_id} within {timeout:?}", member.id);
+            wait.await.with_context(describe)?
+        });
+        try_join_all(waits).await.map(drop)
     }
 
     /// Waits for the end of a generated workload, after this group's own trades, and returns its

@@ -8,10 +8,7 @@ use kairn_protocol::{BatchId, BatchReport, BatchTimings, Event, StreamId, decode
 use tokio::sync::watch;
 
 use super::EventSender;
-use crate::{Progress, ProgressSink, clock::RunClock};
-
-/// The time without any entry in the network stream, beyond three batch intervals, that fails a run.
-const STALL_TIMEOUT: Duration = Duration::from_secs(300);
+use crate::{Progress, ProgressSink, RunPlan, clock::RunClock};
 
 #[derive(Clone, Debug, Default)]
 pub struct NetworkRecord {
@@ -29,9 +26,9 @@ pub struct NetworkFollower {
 }
 
 impl NetworkFollower {
-    pub fn new(auditor: Client, batch_interval_ms: u64) -> Self {
+    pub fn new(auditor: Client, plan: &RunPlan) -> Self {
         let record = NetworkRecord { max_batches_in_flight: 1, ..NetworkRecord::default() };
-        let stall_timeout = STALL_TIMEOUT + Duration::from_millis(3 * batch_interval_ms);
+        let stall_timeout = plan.compute_stall_timeout();
         Self { auditor, record: watch::Sender::new(record), stall_timeout }
     }
 

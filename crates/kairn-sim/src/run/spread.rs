@@ -41,9 +41,8 @@ pub async fn provision_network(
     timeout: Duration,
     progress: &ProgressSink,
 ) -> Result<u64> {
-    let provisioner = Provisioner::new(layout, plan)?;
     progress(&Progress::Step("waiting for the replicas".to_owned()));
-    ReplicaMonitor::new(provisioner.get_operator().clone()).wait_until_healthy().await?;
+    let provisioner = Provisioner::connect(layout, plan).await?;
     ensure!(
         !provisioner.is_schedule_set().await?,
         "this network has already run: empty every node's data directory, or create a new network"
@@ -184,7 +183,7 @@ pub async fn merge_run(
     let monitor = ReplicaMonitor::new(layout.create_auditor_client()?);
     // Fails clearly if the replicas have been stopped.
     monitor.client.with_timeout(Duration::from_secs(10)).get_identity().await?;
-    let follower = NetworkFollower::new(monitor.client.clone(), plan.parameters.batch_interval_ms);
+    let follower = NetworkFollower::new(monitor.client.clone(), plan);
     let network_record = tokio::select! {
         record = follower.wait_for_batch(last_batch) => record?,
         Err(error) = follower.follow_stream(None, None) => return Err(error),
