@@ -9,6 +9,10 @@ use kairn_ledger::{Ledger, SettlementOptions, SignatureCheck, prepare_entry};
 use kairn_protocol::*;
 use kairn_scenario::{DEPOSITORY, Scenario, Workload, WorkloadSpec};
 
+/// The allocator of the `kairn` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TRADE_DATE: TradeDate = TradeDate(20_000);
 /// A member node sends at most one group in this time.
 const GROUP_INTERVAL_US: u64 = 20_000;
