@@ -143,6 +143,7 @@ fn main() {
             cancelled: TradeNumberSet::default(),
             shortfalls: Vec::new(),
             movements_digest,
+            salt: Digest::ZERO,
         };
         if batch_id.0 <= 2 {
             for Position { asset, net } in positions.iter().copied() {

@@ -16,6 +16,8 @@ use crate::{
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
 const INLINE_PAGE_BYTES: usize = 16 << 10;
+/// The most batches between checkpoints, for large books with a quiet stream.
+const MAX_CHECKPOINT_BATCHES: usize = 360;
 const REREAD_DELAY: Duration = Duration::from_millis(50);
 
 /// The batches that one page settled, for the disk.
@@ -146,8 +148,9 @@ pub(crate) async fn archive_batches(
     context: &Context,
     mut jobs: mpsc::Receiver<ArchiveJob>,
 ) -> Result<(), MemberError> {
-    let (mut checkpoint_bytes, mut unsaved_bytes) = (0, 0);
+    let (mut checkpoint_bytes, mut unsaved_bytes, mut unsaved_batches) = (0, 0, 0);
     while let Some(ArchiveJob { days, statements, checkpoint, stream_bytes }) = jobs.recv().await {
+        unsaved_batches += statements.len();
         let stored = context.disk.run(move |disk| {
             days.iter().try_for_each(|opening| disk.write_opening(opening))?;
             statements.iter().try_for_each(|record| disk.write_statement(record))
@@ -155,13 +158,13 @@ pub(crate) async fn archive_batches(
         stored.await?;
         context.archived_batch.send_replace(checkpoint.settled_batch);
         unsaved_bytes += stream_bytes;
-        if unsaved_bytes >= checkpoint_bytes {
+        if unsaved_bytes >= checkpoint_bytes || unsaved_batches >= MAX_CHECKPOINT_BATCHES {
             // A restart does not read the stream before the checkpoint, so the outbox must already
             // know the outcome of every command recorded there.
             context.flush_outbox().await?;
             checkpoint_bytes =
                 context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
-            unsaved_bytes = 0;
+            (unsaved_bytes, unsaved_batches) = (0, 0);
         }
     }
     Ok(())

@@ -140,7 +140,8 @@ impl MemberNode {
         &self.0.context
     }
 
-    /// Queues `trades` behind all earlier ones. It waits only while [`MAX_QUEUED_TRADES`] are queued.
+    /// Queues `trades` behind all earlier ones. It waits only while [`MAX_QUEUED_TRADES`] are
+    /// queued.
     pub async fn submit_trades(&self, trades: Vec<NewTrade>) -> Result<Submission, MemberError> {
         let permit_count = trades.len().min(MAX_QUEUED_TRADES) as u32;
         let permit = self.0.queue_permits.clone().acquire_many_owned(permit_count).await;
@@ -186,9 +187,11 @@ impl MemberNode {
 
     /// Waits until the statement of `batch_id` is verified and booked.
     pub async fn wait_for_batch(&self, batch_id: BatchId) -> Result<(), MemberError> {
+        let booked =
+            self.0.context.wait_for_progress(|progress| progress.settled_batch >= batch_id);
         tokio::select! {
             biased;
-            () = self.0.context.wait_for_progress(|progress| progress.settled_batch >= batch_id) => Ok(()),
+            () = booked => Ok(()),
             error = self.wait_for_failure() => Err(error),
         }
     }

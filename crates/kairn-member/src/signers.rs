@@ -41,7 +41,8 @@ impl SignerHistory {
         Ok(chain.verify_next(certificate)?.digest)
     }
 
-    /// Like [`Self::verify`], and checks that `certificate` follows `previous`, a batch with its digest.
+    /// Like [`Self::verify`], and checks that `certificate` follows `previous`, a batch with its
+    /// digest.
     pub fn verify_link(
         &self,
         certificate: &Certificate,

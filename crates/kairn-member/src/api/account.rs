@@ -52,8 +52,10 @@ pub(super) async fn get_balances(State(state): State<Arc<ApiState>>) -> ApiResul
     Ok(Json(state.convert(&node, holdings, describe).await?))
 }
 
-/// Lists the funding calls of the unsettled batches. Each equals the net of the member's own trades.
-#[utoipa::path(get, path = "/v1/funding-calls", responses((status = OK, body = Vec<FundingCallView>)))]
+/// Lists the funding calls of the unsettled batches. Each equals the net of the member's own
+/// trades.
+#[utoipa::path(get, path = "/v1/funding-calls",
+    responses((status = OK, body = Vec<FundingCallView>)))]
 pub(super) async fn list_funding_calls(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<FundingCallView>> {

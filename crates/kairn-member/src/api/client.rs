@@ -86,7 +86,8 @@ impl ApiClient {
         Self::create(&format!("https://{address}"), &token, Some(&certificate), true)
     }
 
-    /// With `is_pinned`, the certificate is the node's own, whose host names are for other machines.
+    /// With `is_pinned`, the certificate is the node's own, whose host names are for other
+    /// machines.
     fn create(
         base_url: &str,
         token: &str,
@@ -138,7 +139,8 @@ impl ApiClient {
         self.get(&["status"], &()).await
     }
 
-    /// Returns one result per trade, in order. After an error, submitting all of them again is safe.
+    /// Returns one result per trade, in order. After an error, submitting all of them again is
+    /// safe.
     pub async fn submit_trades(
         &self,
         trades: &[TradeRequest],

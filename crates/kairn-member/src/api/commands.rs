@@ -13,14 +13,17 @@ use super::{
     ApiState,
     error::{ApiError, ApiResult, JsonBody},
     names::Names,
-    state::{NETWORK_TIMEOUT, wait_for_cursor},
+    state::NETWORK_TIMEOUT,
     trades::find_trade,
     types::{
         AgreementLimitView, AgreementView, CommandRequest, CommandResult, FundingSetting,
         KeyRotation, U64,
     },
 };
-use crate::{Books, MemberNode, outbox::RequestKey};
+use crate::{
+    Books, MemberNode,
+    outbox::{Message, RequestKey},
+};
 
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,8 +64,9 @@ pub(super) async fn execute_command(
 
 /// Lets the books catch up, so that the caller's next read shows the effect of its command.
 async fn wait_for_own_commands(node: &MemberNode) {
-    if let Ok(identity) = node.client().with_timeout(CATCH_UP_TIMEOUT).get_identity().await {
-        wait_for_cursor(node, identity.log_index, CATCH_UP_TIMEOUT).await;
+    let (barrier, passed) = oneshot::channel();
+    if node.context().send_message(Message::BooksBarrier(Arc::new(barrier))).is_ok() {
+        drop(timeout(CATCH_UP_TIMEOUT, passed).await);
     }
 }
 
@@ -96,7 +100,8 @@ async fn resolve_command(
             let batch_id = BatchId(batch_id);
             let calls = node.read_books(Books::list_calls).await;
             let call = calls.iter().find(|state| state.call.batch_id == batch_id);
-            // Without a verified call, a repeat gets its stored result and anything else a rejection.
+            // Without a verified call, a repeat gets its stored result and anything else a
+            // rejection.
             let call_digest = call.map_or(Digest::ZERO, |state| state.call_digest);
             let (cash_cap, delivery_caps) = (cash_cap.0, Vec::new());
             Command::AuthoriseBatch(BatchAuthorisation {
@@ -135,7 +140,8 @@ fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, A
 }
 
 /// Stops or resumes the automatic answers to funding calls. The setting survives a restart.
-#[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting, responses((status = OK, body = FundingSetting)))]
+#[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting,
+    responses((status = OK, body = FundingSetting)))]
 pub(super) async fn set_funding(
     State(state): State<Arc<ApiState>>,
     JsonBody(setting): JsonBody<FundingSetting>,

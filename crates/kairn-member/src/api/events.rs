@@ -22,7 +22,7 @@ use super::{
     ApiState,
     error::{ApiError, Query},
     names::{Names, describe_numbers, describe_roll_reason},
-    state::{NETWORK_TIMEOUT, wait_for_cursor},
+    state::NETWORK_TIMEOUT,
     types::{EventPage, EventView, InstructionKind, RolledTrades, U64},
 };
 use crate::{
@@ -47,7 +47,8 @@ enum CheckedEvent {
 }
 
 /// Returns the next events in log order. A page may be empty while `next_cursor` advances.
-#[utoipa::path(get, path = "/v1/events", params(EventParameters), responses((status = OK, body = EventPage)))]
+#[utoipa::path(get, path = "/v1/events", params(EventParameters),
+    responses((status = OK, body = EventPage)))]
 pub(super) async fn list_events(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<EventParameters>,
@@ -57,7 +58,8 @@ pub(super) async fn list_events(
         return Err(ApiError::invalid(format!("wait_ms must be at most {MAX_WAIT_MS}")));
     }
     let node = state.get_node()?;
-    if !wait_for_cursor(&node, after.0.saturating_add(1), Duration::from_millis(wait_ms)).await {
+    let advanced = node.context().wait_for_progress(|progress| progress.cursor > after.0);
+    if tokio::time::timeout(Duration::from_millis(wait_ms), advanced).await.is_err() {
         return Ok(Json(EventPage { events: Vec::new(), next_cursor: after }).into_response());
     }
     let page = tokio::time::timeout(NETWORK_TIMEOUT, read_page(&state, &node, after.0)).await;

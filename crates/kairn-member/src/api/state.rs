@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_client::DirectoryCache;
-use kairn_protocol::{Genesis, LogIndex, PublicKey};
+use kairn_protocol::{Genesis, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -71,14 +71,4 @@ impl ApiState {
     pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {
         Ok(self.directory.refresh(node.client()).await?.parameters().retention_days)
     }
-}
-
-/// Waits until the books have read the log up to `log_index`.
-pub(super) async fn wait_for_cursor(
-    node: &MemberNode,
-    log_index: LogIndex,
-    timeout: Duration,
-) -> bool {
-    let reached = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
-    tokio::time::timeout(timeout, reached).await.is_ok()
 }

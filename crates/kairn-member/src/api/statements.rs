@@ -43,7 +43,8 @@ pub(super) struct StatementParameters {
 /// Returns the opening balances, movements, closing balances and pending trades of one UTC date.
 #[utoipa::path(get, path = "/v1/statements/{date}",
     params(("date" = String, Path, description = "YYYY-MM-DD"), StatementParameters),
-    responses((status = OK, content((DailyStatement = "application/json"), (String = "text/csv")))))]
+    responses((status = OK,
+        content((DailyStatement = "application/json"), (String = "text/csv")))))]
 pub(super) async fn get_statement(
     State(state): State<Arc<ApiState>>,
     Path(date): Path<String>,

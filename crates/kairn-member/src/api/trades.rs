@@ -201,7 +201,8 @@ pub(super) struct FoundTrade {
     status: TradeStatus,
 }
 
-/// Asks the network, then the books, which also know pending trades from before the retention window.
+/// Asks the network, then the books, which also know pending trades from before the retention
+/// window.
 pub(super) async fn find_trade(
     state: &ApiState,
     node: &MemberNode,
@@ -242,7 +243,8 @@ pub(super) async fn find_trade(
             "trade_id {trade_id:?} exists on several dates; pass trade_date"
         ))),
         None => Err(ApiError::not_found(format!(
-            "the member has no trade with trade_id {trade_id:?} that is pending or within the retention window"
+            "the member has no trade with trade_id {trade_id:?} that is pending or \
+             within the retention window"
         ))),
     }
 }
@@ -285,7 +287,8 @@ pub(super) struct TradeParameters {
 }
 
 /// Looks up a trade. It is `settled` or `cancelled` only once this node has verified the statement.
-#[utoipa::path(get, path = "/v1/trade", params(TradeParameters), responses((status = OK, body = TradeDetails)))]
+#[utoipa::path(get, path = "/v1/trade", params(TradeParameters),
+    responses((status = OK, body = TradeDetails)))]
 pub(super) async fn get_trade(
     State(state): State<Arc<ApiState>>,
     Query(TradeParameters { trade_id, trade_date }): Query<TradeParameters>,
@@ -344,7 +347,8 @@ pub(super) struct PendingParameters {
 }
 
 /// Lists the unsettled trades, oldest first, each with the reason for which it last rolled.
-#[utoipa::path(get, path = "/v1/pending", params(PendingParameters), responses((status = OK, body = PendingPage)))]
+#[utoipa::path(get, path = "/v1/pending", params(PendingParameters),
+    responses((status = OK, body = PendingPage)))]
 pub(super) async fn list_pending(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<PendingParameters>,

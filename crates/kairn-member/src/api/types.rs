@@ -177,7 +177,8 @@ pub struct PendingPage {
     /// The value of `after` for the next page, if there is one.
     pub next: Option<U64>,
     pub total_count: u64,
-    /// The further cover with which no trade would have rolled for the member's own shortage.
+    /// The further cover with which no trade would have rolled for the member's own shortage, in
+    /// the last batch that had a shortage or retried a trade.
     pub shortfalls: Vec<AssetTotal>,
 }
 
@@ -246,7 +247,8 @@ pub enum CommandRequest {
         asset: String,
         amount: U64,
     },
-    /// Answers a funding call, replacing an earlier answer. It authorises all the batch's deliveries.
+    /// Answers a funding call, replacing an earlier answer. It authorises all the batch's
+    /// deliveries.
     AuthoriseBatch {
         batch_id: u64,
         cash_cap: U64,

@@ -125,7 +125,8 @@ impl Books {
         let signed = &recorded.command;
         let member = self.checkpoint.member;
         match (signed.decode_command()?, receipt) {
-            // The signature of a group is not verified: the certified call digest covers its trades.
+            // The signature of a group is not verified: the certified call digest covers its
+            // trades.
             (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
                 self.add_group(&group, acks, signed.sequence)
             }

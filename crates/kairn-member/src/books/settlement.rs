@@ -105,6 +105,7 @@ impl Books {
                 &SettledBatch { call, certified, statement, books: self, outcomes },
             );
         }
+        let has_earlier_trades = !verified.outcomes.earlier.is_empty();
         let batch = self.frozen.pop_front().expect("the batch was verified");
         self.update_backlog(batch.call.batch_id, batch.period.trades, verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
@@ -119,7 +120,10 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        checkpoint.shortfalls = verified.statement.shortfalls;
+        // A batch that froze before the previous one settled says nothing about its rolled trades.
+        if has_earlier_trades || !verified.statement.shortfalls.is_empty() {
+            checkpoint.shortfalls = verified.statement.shortfalls;
+        }
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);
@@ -150,7 +154,10 @@ impl Books {
         let later_periods = self.frozen.iter().skip(1).map(|batch| &batch.period);
         let mut later_changes =
             later_periods.chain([&self.collecting]).flat_map(|period| &period.changes).peekable();
-        let is_before_close = |change: &&AccountChange| !matches!(change, AccountChange::FundingClosed(closed) if *closed == batch_id);
+        let is_before_close = |change: &&AccountChange| match change {
+            AccountChange::FundingClosed(closed) => *closed != batch_id,
+            _ => true,
+        };
         let mut account = frozen_account.clone();
         while let Some(change) = later_changes.next_if(is_before_close) {
             account.apply_change(change)?;

@@ -47,7 +47,8 @@ impl Books {
         self.account.missed_batch
     }
 
-    /// Returns the further cover per asset that the last statement asked for.
+    /// Returns the further cover per asset that the last batch with rolled or retried trades
+    /// needed.
     pub fn shortfalls(&self) -> &[(AssetId, u128)] {
         &self.checkpoint.shortfalls
     }

@@ -205,7 +205,7 @@ impl Funder {
         });
         let Some(unmatched) = unmatched.await else { return Ok(false) };
         if unmatched.len() > MAX_POLICY_HOLDS {
-            tracing::warn!(%batch_id, "not authorising: over {MAX_POLICY_HOLDS} trades lack an own record");
+            tracing::warn!(%batch_id, "not authorising: too many trades lack an own record");
             return Ok(false);
         }
         if !unmatched.is_empty() {

@@ -33,7 +33,8 @@ impl FundingPolicy {
     pub fn decide_funding(&self, gross_cash: u128, committed_cash: u64) -> Option<FundingDecision> {
         let mut cash_cap = self.batch_cash_limit?.min(MAX_AMOUNT);
         if let Some(daily_limit) = self.daily_cash_limit {
-            // A cap above `gross_cash` cannot be drawn, and would take the limit from the next batch.
+            // A cap above `gross_cash` cannot be drawn, and would take the limit from the next
+            // batch.
             let gross_cash = u64::try_from(gross_cash).unwrap_or(u64::MAX);
             cash_cap = cash_cap.min(gross_cash).min(daily_limit.saturating_sub(committed_cash));
         }

@@ -9,6 +9,7 @@
 //! for the local disk would add latency and no safety. Every other command of the back office is
 //! stored first: a withdrawal has no identity but its sequence.
 
+mod attempt;
 mod log;
 mod queue;
 mod requests;

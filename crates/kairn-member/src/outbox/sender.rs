@@ -2,14 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{AbortHandle, Abortable, BoxFuture},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
-    BatchId, Command, Identity, LogIndex, Outcome, Principal, Receipt, Rejection, SignedCommand,
-    TradeAcks,
+    BatchId, Command, LogIndex, Outcome, Principal, Receipt, SignedCommand, TradeAcks,
     limits::{MAX_GROUP_TRADES, SEQUENCE_WINDOW},
 };
 use tokio::{
@@ -19,20 +14,17 @@ use tokio::{
 
 use super::{
     QueuedTrades, RecoveredOutbox,
+    attempt::{Attempt, AttemptFuture, AttemptResult, CommandReply, OpenCommand},
     log::{Record, StoredCommand},
-    queue::{GroupWaiters, TradeQueue},
+    queue::TradeQueue,
     requests::{FinishedRequest, RequestKey, RequestTable},
 };
-use crate::{
-    MemberError, Rollback, books::RecordedOutcome, context::Context, continuity::wait_for_identity,
-};
+use crate::{MemberError, Rollback, books::RecordedOutcome, context::Context};
 
 /// The least time between two groups that are not full: messages cost more than trades.
 const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
-
-type CommandReply = oneshot::Sender<Result<Receipt, MemberError>>;
 
 pub(crate) struct CommandRequest {
     pub command: Command,
@@ -53,33 +45,8 @@ pub(crate) enum Message {
     },
     /// Answered once all earlier messages are handled.
     Barrier(oneshot::Sender<()>),
-}
-
-enum Attempt {
-    /// Dropping the guard stops the client's resending.
-    Sending(#[expect(dead_code, reason = "held for its Drop")] AbortGuard),
-    /// Not being sent, so that a funding command can pass the end of the sequence window.
-    Displaced,
-    /// The sequence was rejected. Once the books have read this log index without finding the
-    /// command, it is known not to have applied.
-    AwaitingStream(LogIndex),
-}
-
-struct AbortGuard(AbortHandle);
-
-impl Drop for AbortGuard {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
-struct OpenCommand {
-    stored: StoredCommand,
-    /// `None` for a command that is not durable.
-    record_index: Option<u64>,
-    attempt: Attempt,
-    group_waiters: GroupWaiters,
-    replies: Vec<CommandReply>,
+    /// Dropped once the books hold every command with an idempotency key that has an outcome now.
+    BooksBarrier(Arc<oneshot::Sender<()>>),
 }
 
 /// A group with accepted trades, whose batch has not settled.
@@ -91,13 +58,6 @@ struct AcknowledgedGroup {
     is_in_stream: bool,
 }
 
-enum AttemptResult {
-    Final(Outcome),
-    SequenceRejected(Identity),
-}
-
-type AttemptFuture = BoxFuture<'static, (u64, Result<AttemptResult, MemberError>)>;
-
 pub(crate) struct Sender {
     context: Arc<Context>,
     queue: TradeQueue,
@@ -108,6 +68,8 @@ pub(crate) struct Sender {
     open: BTreeMap<u64, OpenCommand>,
     acknowledged: BTreeMap<u64, AcknowledgedGroup>,
     requests: RequestTable,
+    /// The answered commands with an idempotency key that the stream has not shown yet.
+    unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     attempts: FuturesUnordered<Abortable<AttemptFuture>>,
     settled_batch: BatchId,
 }
@@ -123,6 +85,7 @@ impl Sender {
             open: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             requests: recovered.requests,
+            unbooked: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
             settled_batch: BatchId(0),
         };
@@ -181,6 +144,9 @@ impl Sender {
                 self.release_settled(settled_batch)?;
             }
             Message::Barrier(reply) => drop(reply.send(())),
+            Message::BooksBarrier(barrier) => {
+                self.unbooked.values_mut().for_each(|barriers| barriers.push(barrier.clone()));
+            }
         }
         Ok(())
     }
@@ -294,6 +260,7 @@ impl Sender {
 
     fn handle_recorded(&mut self, recorded: RecordedOutcome) {
         let RecordedOutcome { sequence, signature, outcome } = recorded;
+        self.unbooked.remove(&sequence);
         if let Some(group) = self.acknowledged.get_mut(&sequence) {
             group.is_in_stream |= match &group.outcome {
                 Some(acknowledged) => *acknowledged == outcome,
@@ -307,7 +274,10 @@ impl Sender {
 
     fn sign_rejected_again(&mut self) {
         let cursor = self.cursor;
-        let is_unapplied = |_: &u64, open: &mut OpenCommand| matches!(open.attempt, Attempt::AwaitingStream(log_index) if log_index <= cursor);
+        let is_unapplied = |_: &u64, open: &mut OpenCommand| match open.attempt {
+            Attempt::AwaitingStream(log_index) => log_index <= cursor,
+            _ => false,
+        };
         let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
         for (_, mut open) in unapplied {
             let command = open.stored.command.decode_command().expect("the node encoded it");
@@ -328,6 +298,9 @@ impl Sender {
         let batch_id = get_accepted_batch(&outcome);
         let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
         request.iter().for_each(|request| self.requests.insert(request.clone()));
+        if request.is_some() && !is_in_stream {
+            self.unbooked.insert(sequence, Vec::new());
+        }
         if record_index.is_some() {
             self.context.outbox.append(Record::Completed { id: stored.id, batch_id, request });
         }
@@ -386,45 +359,5 @@ fn get_accepted_batch(outcome: &Outcome) -> Option<BatchId> {
             Some(acks.first_number.batch_id())
         }
         _ => None,
-    }
-}
-
-impl OpenCommand {
-    fn new(stored: StoredCommand, record_index: Option<u64>) -> Self {
-        let (group_waiters, replies) = Default::default();
-        Self { stored, record_index, attempt: Attempt::Displaced, group_waiters, replies }
-    }
-
-    fn send(
-        &mut self,
-        context: &Arc<Context>,
-        attempts: &FuturesUnordered<Abortable<AttemptFuture>>,
-    ) {
-        let command = self.stored.command.clone();
-        let sequence = command.sequence;
-        // A group that is signed again is stored first too, or a restart would sign it a third time.
-        let is_stored_first = self.record_index.is_some()
-            && (!command.is_trade_group() || sequence != self.stored.id);
-        let attempt = run_attempt(context.clone(), command, is_stored_first);
-        let (abort_handle, registration) = AbortHandle::new_pair();
-        let attempt = attempt.map(move |result| (sequence, result)).boxed();
-        attempts.push(Abortable::new(attempt, registration));
-        self.attempt = Attempt::Sending(AbortGuard(abort_handle));
-    }
-}
-
-async fn run_attempt(
-    context: Arc<Context>,
-    command: SignedCommand,
-    is_stored_first: bool,
-) -> Result<AttemptResult, MemberError> {
-    if is_stored_first {
-        context.outbox.flush().await?;
-    }
-    match context.client.submit_without_timeout(command).await? {
-        Outcome::Rejected(rejection) if !Rejection::is_recorded(&rejection) => {
-            Ok(AttemptResult::SequenceRejected(wait_for_identity(&context.client).await?))
-        }
-        outcome => Ok(AttemptResult::Final(outcome)),
     }
 }

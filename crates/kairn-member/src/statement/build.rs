@@ -15,7 +15,8 @@ use crate::{
     disk::Disk,
 };
 
-/// The most bytes of certified statements in one daily statement, whose JSON is about ten times that.
+/// The most bytes of certified statements in one daily statement, whose JSON is about ten times
+/// that.
 const MAX_PROOF_BYTES: usize = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]

@@ -6,6 +6,9 @@ use serde::Serialize;
 
 use crate::api::types::DailyStatement;
 
+const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
+                      trade_id,trade_date,side,quantity,amount,roll_reason\n";
+
 /// Amounts are unsigned and split into `debit` and `credit`, so that no field starts with a minus.
 #[derive(Default, Serialize)]
 struct Row<'a> {
@@ -85,5 +88,3 @@ pub fn format_csv(statement: &DailyStatement) -> Vec<u8> {
     }
     writer.into_inner().expect("the output is memory")
 }
-
-const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,trade_id,trade_date,side,quantity,amount,roll_reason\n";

@@ -61,7 +61,8 @@ impl fmt::Display for VerificationReport {
             (self.certified_balance_count, self.uncertified_assets.len());
         writeln!(
             formatter,
-            "A majority of replicas certified {movement_count} movements and the balances of {certified} assets."
+            "A majority of replicas certified {movement_count} movements and the \
+             balances of {certified} assets."
         )?;
         write!(
             formatter,

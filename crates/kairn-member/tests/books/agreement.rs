@@ -192,3 +192,31 @@ fn checkpoint_does_not_grow_with_history() {
     assert_eq!((books.settled_batch(), books.count_pending()), (BatchId(100), 0));
     assert!(sizes[99] <= sizes[1] + 16, "{sizes:?}");
 }
+
+#[test]
+fn shortfall_stays_until_a_batch_retries_the_trade() {
+    let mut network = Network::new(Parameters::default());
+    let (buyer, seller, instrument) = (MemberId(0), MemberId(1), AssetId(1));
+    let mut books = Books::new(&network.genesis, buyer);
+    let mut settle_batch = |network: &mut Network| {
+        network.close_funding();
+        network.settle();
+        read_stream(&mut books, &network.streams[0], None).unwrap();
+        books.shortfalls().to_vec()
+    };
+    network.deposit(seller, instrument, 1);
+    network
+        .execute(seller, &Command::Authorise(vec![AssetAmount { asset: instrument, amount: 1 }]));
+    network.submit_trade(
+        buyer,
+        TradeTerms { side: Side::Buy, counterparty: seller, instrument, quantity: 1, amount: 9 },
+    );
+    network.freeze();
+    network.freeze();
+    assert_eq!(settle_batch(&mut network), [(AssetId::CASH, 9)]);
+    assert_eq!(settle_batch(&mut network), [(AssetId::CASH, 9)]);
+    network.deposit(buyer, AssetId::CASH, 9);
+    network.freeze();
+    network.authorise_batch(buyer, 9, Vec::new());
+    assert_eq!(settle_batch(&mut network), []);
+}

@@ -101,8 +101,9 @@ fn check_certified_refusal(edit: impl FnOnce(&mut Statement), expected: BooksErr
 }
 
 fn remove_command(stream: &mut Stream, is_target: fn(&Command) -> bool) {
-    stream.retain(|(_, event)| {
-        !matches!(event, Event::CommandRecorded(recorded) if is_target(&recorded.command.decode_command().unwrap()))
+    stream.retain(|(_, event)| match event {
+        Event::CommandRecorded(recorded) => !is_target(&recorded.command.decode_command().unwrap()),
+        _ => true,
     });
 }
 

@@ -1,6 +1,6 @@
-//! Stands between one member and each replica, and falsifies the streams of some replicas.
+//! Stands between one member and each replica, and delays or falsifies its event streams.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use kairn_api::{
@@ -24,6 +24,7 @@ struct Proxy {
     /// The first `max_wrong_count` replicas to serve a stream.
     wrong_replicas: Arc<Mutex<BTreeSet<ReplicaId>>>,
     max_wrong_count: usize,
+    subscribe_delay: Duration,
 }
 
 /// Raises the amount of each received trade, and the cash debit of each call to match.
@@ -57,6 +58,7 @@ impl Settlement for Proxy {
     }
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Answer<Self::SubscribeStream> {
+        tokio::time::sleep(self.subscribe_delay).await;
         let pages =
             create_settlement_client(self.channel.clone()).subscribe(request.into_inner()).await?;
         let mut wrong_replicas = self.wrong_replicas.lock();
@@ -81,7 +83,12 @@ impl Settlement for Proxy {
 }
 
 /// Makes the nodes that start from now on, which must be `member`'s, connect through proxies.
-pub fn insert_proxies(fixture: &mut Fixture, member: MemberId, max_wrong_count: usize) {
+pub fn insert_proxies(
+    fixture: &mut Fixture,
+    member: MemberId,
+    max_wrong_count: usize,
+    subscribe_delay: Duration,
+) {
     let cluster = &fixture.cluster;
     let connector = cluster.create_connector("proxy", &derive_key(&get_bic(member)));
     let wrong_replicas = Arc::new(Mutex::default());
@@ -92,6 +99,7 @@ pub fn insert_proxies(fixture: &mut Fixture, member: MemberId, max_wrong_count: 
             channel,
             wrong_replicas: wrong_replicas.clone(),
             max_wrong_count,
+            subscribe_delay,
         };
         replica.address = format!("proxy-{}:7400", replica.id);
         tokio::spawn(serve(

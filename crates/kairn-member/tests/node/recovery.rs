@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use crate::fixture::*;
+use crate::{fixture::*, proxy::insert_proxies};
 
 #[derive(Default)]
 struct Recorder {
@@ -117,6 +117,8 @@ async fn old_disk_does_not_repeat_a_withdrawal_from_outside_the_sequence_window(
     }
     fixture.cut_power(buyer);
     fixture.disks[0] = old_disk;
+    // The rejection of the old sequence arrives before the stream shows that it applied.
+    insert_proxies(&mut fixture, BUYER, 0, BATCH_INTERVAL);
     let buyer = fixture.start_node(BUYER).await;
     await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
     wait_for_batches(&buyer, 2).await;

@@ -14,7 +14,7 @@ use crate::{fixture::*, proxy::insert_proxies};
 async fn books_nothing_from_a_wrong_replica_and_reads_another() {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let seller = fixture.start_node(SELLER).await;
-    insert_proxies(&mut fixture, BUYER, 2);
+    insert_proxies(&mut fixture, BUYER, 2, Duration::ZERO);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
     submit_trades(&seller, 0..4).await;
@@ -26,7 +26,7 @@ async fn books_nothing_from_a_wrong_replica_and_reads_another() {
 async fn stops_if_every_replica_is_wrong() {
     let mut fixture = Fixture::start(2, create_parameters()).await;
     let seller = fixture.start_node(SELLER).await;
-    insert_proxies(&mut fixture, BUYER, 3);
+    insert_proxies(&mut fixture, BUYER, 3, Duration::ZERO);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
     submit_trades(&seller, 0..4).await;
