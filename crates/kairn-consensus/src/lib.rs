@@ -12,6 +12,7 @@
 //!
 //! No openraft type is public or stored on disk.
 
+mod backup;
 mod config;
 mod delivery;
 mod entry;
@@ -36,6 +37,7 @@ mod wire;
 #[cfg(test)]
 mod tests;
 
+pub use backup::{LogRecord, restore_log};
 pub use config::{ConsensusConfig, ConsensusTuning, MAX_PAYLOAD_BYTES};
 pub use error::{ConsensusError, FatalError};
 pub use handle::Consensus;

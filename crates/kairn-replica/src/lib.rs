@@ -5,6 +5,7 @@
 //! the member, and `Settlement` writes the events that `service` streams back. `leader` proposes
 //! the control entries, and `snapshot` and `maintenance` look after the disk.
 
+pub mod backup;
 mod batches;
 mod config;
 mod error;

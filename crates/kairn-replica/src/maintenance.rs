@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, NetworkId, ReplicaId};
-use kairn_storage::{Format, read_value, write_value};
+use kairn_protocol::{BatchId, NetworkId};
+use kairn_storage::{Format, HistoryHandle, read_value, write_value};
 
 use crate::{
     ReplicaConfig, ReplicaError,
@@ -109,7 +109,10 @@ async fn backfill_chunk(node: &Node, batch_id: BatchId) -> bool {
     // The leader's network is the scarcest.
     peer_ids.sort_by_key(|id| Some(*id) == leader);
     for peer in &peer_ids {
-        match copy_chunk(node, *peer, batch_id).await {
+        let read_chunk = |offset| async move {
+            Ok(node.peers.call(*peer, &PeerRequest::ReadChunk { batch_id, offset }).await?)
+        };
+        match copy_chunk(&node.history, batch_id, read_chunk).await {
             Ok(()) => break,
             Err(error) => tracing::debug!(%batch_id, %peer, %error, "cannot copy a history chunk"),
         }
@@ -117,12 +120,16 @@ async fn backfill_chunk(node: &Node, batch_id: BatchId) -> bool {
     !peer_ids.is_empty()
 }
 
-async fn copy_chunk(node: &Node, peer: ReplicaId, batch_id: BatchId) -> anyhow::Result<()> {
-    let mut import = node.history.begin_import(batch_id)?;
+/// Imports the chunk of `batch_id`. `read_chunk` takes an offset, and returns no bytes at the end.
+pub(crate) async fn copy_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
+    history: &HistoryHandle,
+    batch_id: BatchId,
+    read_chunk: impl Fn(u64) -> F,
+) -> anyhow::Result<()> {
+    let mut import = history.begin_import(batch_id)?;
     let mut offset = 0;
     loop {
-        let bytes: Bytes =
-            node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?;
+        let bytes = read_chunk(offset).await?;
         if bytes.is_empty() {
             return Ok(import.finish()?);
         }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
-    ReplicaConfig, ReplicaError, faults, intake,
+    ReplicaConfig, ReplicaError, backup, faults, intake,
     intake::Intake,
     leader, maintenance,
     node::Node,
@@ -93,6 +93,7 @@ pub async fn run_replica(
     let network_id = network.compute_network_id();
     environment.file_system.create_directory(&config.data_directory)?;
     let _lock = environment.file_system.lock_directory(&config.data_directory)?;
+    backup::check_restore_finished(&environment, &config)?;
     maintenance::check_directory_owner(&environment, &config, network_id)?;
 
     let (store, state) = snapshot::restore_state(&environment, &config, &network.genesis)?;
@@ -181,7 +182,9 @@ pub async fn run_replica(
         supervisor.supervise(maintenance::maintain_history(node.clone())),
     );
 
-    let routes = Routes::new(create_settlement_server(SettlementService::new(node.clone())))
+    let service = SettlementService::new(node.clone());
+    let routes = Routes::new(create_settlement_server(service.clone()))
+        .add_service(peer::proto::backup_server::BackupServer::new(service))
         .add_service(peer::create_server(node.clone()));
     let server = serve(
         listener,

@@ -55,6 +55,10 @@ pub enum Command {
     Replay(replay::ReplayArgs),
     /// Auditor: recompute the history from the signed commands, and check every promise
     Audit(audit::AuditArgs),
+    /// Auditor: copy everything acknowledged so far from the running cluster, and verify the copy
+    Backup(backup::BackupArgs),
+    /// Fill a stopped replica's empty data directory from a backup
+    Restore(backup::RestoreArgs),
 }
 
 impl Command {
@@ -78,6 +82,8 @@ impl Command {
             Self::Load(args) => run::load::run(args, output),
             Self::Replay(args) => replay::run(args, output),
             Self::Audit(args) => audit::run(args, output),
+            Self::Backup(args) => backup::run_backup(args, output),
+            Self::Restore(args) => backup::run_restore(args, output),
         }
     }
 }

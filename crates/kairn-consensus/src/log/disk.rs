@@ -16,7 +16,7 @@ const LOG_DIRECTORY_PREFIX: &str = "log-";
 const SCAN_PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Metadata {
+pub(crate) struct Metadata {
     /// Names the log's directory. It increases whenever a log is abandoned.
     generation: u64,
     pub vote: Ballot,
@@ -25,7 +25,7 @@ pub(super) struct Metadata {
     pub has_lost_disk: bool,
 }
 
-pub(super) struct Disk {
+pub(crate) struct Disk {
     environment: Environment,
     directory: PathBuf,
     pub log: Log,

@@ -16,10 +16,8 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 pub(crate) use view::{LogView, get_next_index};
 
-use self::{
-    disk::Disk,
-    writer::{Callback, Operation, Writer},
-};
+pub(crate) use self::disk::Disk;
+use self::writer::{Callback, Operation, Writer};
 use crate::{ConsensusConfig, FatalError, entry::Entry, node::Lifecycle};
 
 /// Appends wait while more than this is not yet durable.

@@ -17,6 +17,7 @@ pub(crate) mod proto {
     tonic::include_proto!("kairn.peer.v1");
 }
 
+pub(crate) const FILE_READ_BYTES: usize = 2 << 20;
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

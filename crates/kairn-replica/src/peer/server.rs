@@ -9,7 +9,7 @@ use kairn_protocol::{decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
-    MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
+    FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
     proto::{
         Encoded,
         peer_server::{Peer, PeerServer},
@@ -20,8 +20,6 @@ use crate::{
     readiness,
     service::{to_invalid_argument, to_unavailable},
 };
-
-const FILE_READ_BYTES: usize = 2 << 20;
 
 pub(crate) struct PeerService(Arc<Node>);
 

@@ -1,6 +1,7 @@
 //! The gRPC service for members, issuers, the operator and auditors.
 
 mod access;
+mod backup;
 mod history;
 mod query;
 mod submit;
@@ -16,6 +17,7 @@ use tonic::{Request, Response, Status, Streaming};
 use self::access::{Access, CallLimits};
 use crate::node::Node;
 
+#[derive(Clone)]
 pub(crate) struct SettlementService {
     node: Arc<Node>,
     limits: Arc<CallLimits>,

@@ -18,7 +18,10 @@ use tokio::{sync::Notify, time::Instant};
 
 pub(crate) use self::{
     build::build_snapshots,
-    restore::{LedgerState, download_snapshot, mark_snapshot_corrupt, restore_state},
+    restore::{
+        LedgerState, copy_snapshot, download_snapshot, load_state, mark_snapshot_corrupt,
+        restore_state, verify_snapshot,
+    },
 };
 use crate::{ReplicaError, Tuning, node::Node, peer::Subject};
 

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use kairn_consensus::SnapshotPoint;
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
-use kairn_protocol::{Genesis, LogIndex, ReplicaId, decode, is_attested_by_majority};
-use kairn_storage::{Snapshot, SnapshotStore, StoredFile, TradeIndex, TradeIndexOptions};
+use kairn_protocol::{
+    Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority,
+};
+use kairn_storage::{Manifest, Snapshot, SnapshotStore, StoredFile, TradeIndex, TradeIndexOptions};
 
 use super::{compute_snapshot_digest, decode_metadata};
-use crate::{ReplicaConfig, ReplicaError, node::Node, peer::PeerRequest};
+use crate::{ReplicaConfig, ReplicaError, Tuning, node::Node, peer::PeerRequest};
 
 /// Both stages and the trade-id index, after the entry at `index`.
 pub(crate) struct LedgerState {
@@ -43,16 +45,8 @@ pub(crate) fn restore_state(
         (&environment.file_system, config.data_directory.join("snapshots"));
     let open = || {
         let store = SnapshotStore::open(environment, &directory)?;
-        let state = match store.get_latest() {
-            Some(snapshot) => load_snapshot(environment, config, &store, &snapshot)?,
-            None => LedgerState {
-                index: 0,
-                admission: Admission::new(genesis)
-                    .map_err(|error| ReplicaError::Config(error.to_string()))?,
-                settlement: Settlement::new(genesis, SettlementOptions::default()),
-                trade_index: open_trade_index(environment, config, &store, &[])?,
-            },
-        };
+        let snapshot = store.get_latest();
+        let state = load_state(environment, &config.tuning, genesis, &store, snapshot.as_ref())?;
         Ok((store, state))
     };
     let marker = get_corruption_marker(config);
@@ -73,23 +67,43 @@ pub(crate) fn restore_state(
     open()
 }
 
+/// Loads `snapshot`, or the genesis state without one.
+pub(crate) fn load_state(
+    environment: &Environment,
+    tuning: &Tuning,
+    genesis: &Genesis,
+    store: &SnapshotStore,
+    snapshot: Option<&Snapshot>,
+) -> Result<LedgerState, ReplicaError> {
+    match snapshot {
+        Some(snapshot) => load_snapshot(environment, tuning, store, snapshot),
+        None => Ok(LedgerState {
+            index: 0,
+            admission: Admission::new(genesis)
+                .map_err(|error| ReplicaError::Config(error.to_string()))?,
+            settlement: Settlement::new(genesis, SettlementOptions::default()),
+            trade_index: open_trade_index(environment, tuning, store, &[])?,
+        }),
+    }
+}
+
 fn open_trade_index(
     environment: &Environment,
-    config: &ReplicaConfig,
+    tuning: &Tuning,
     store: &SnapshotStore,
     files: &[StoredFile],
 ) -> Result<TradeIndex, ReplicaError> {
     Ok(TradeIndex::open(
         environment,
         store,
-        TradeIndexOptions { run_bits: config.tuning.index_run_bits },
+        TradeIndexOptions { run_bits: tuning.index_run_bits },
         files,
     )?)
 }
 
 fn load_snapshot(
     environment: &Environment,
-    config: &ReplicaConfig,
+    tuning: &Tuning,
     store: &SnapshotStore,
     snapshot: &Snapshot,
 ) -> Result<LedgerState, ReplicaError> {
@@ -98,7 +112,7 @@ fn load_snapshot(
         index: snapshot.index,
         admission: Admission::read_snapshot(&mut reader)?,
         settlement: Settlement::read_snapshot(&mut reader, SettlementOptions::default())?,
-        trade_index: open_trade_index(environment, config, store, &snapshot.index_files)?,
+        trade_index: open_trade_index(environment, tuning, store, &snapshot.index_files)?,
     })
 }
 
@@ -110,12 +124,31 @@ pub(crate) async fn download_snapshot(
     sender: ReplicaId,
 ) -> anyhow::Result<LedgerState> {
     let (store, index) = (&node.snapshots.store, offer.point.get_index());
-    let mut download = store.begin_download(decode(&offer.descriptor)?)?;
+    let read_file = |digest, offset| async move {
+        let request = PeerRequest::ReadSnapshotFile { index, digest, offset };
+        Ok(node.peers.call(sender, &request).await?)
+    };
+    let snapshot = copy_snapshot(store, decode(&offer.descriptor)?, read_file).await?;
+    ensure!(
+        decode_metadata(&snapshot)?.point == offer.point && snapshot.index == index,
+        "the manifest is not that of index {index}"
+    );
+    let state = load_snapshot(&node.environment, &node.config.tuning, store, &snapshot)?;
+    verify_snapshot(&snapshot, &state, node.network_id)?;
+    node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
+    Ok(state)
+}
+
+/// Brings the files of `manifest` into `store`. `read_file` takes a digest and an offset, and is
+/// called only for the files that are absent or damaged.
+pub(crate) async fn copy_snapshot<F: Future<Output = anyhow::Result<Bytes>>>(
+    store: &SnapshotStore,
+    manifest: Manifest,
+    read_file: impl Fn(Digest, u64) -> F,
+) -> anyhow::Result<Snapshot> {
+    let mut download = store.begin_download(manifest)?;
     while let Some((file, offset)) = download.get_next_request() {
-        let bytes: Bytes = node
-            .peers
-            .call(sender, &PeerRequest::ReadSnapshotFile { index, digest: file.digest, offset })
-            .await?;
+        let bytes = read_file(file.digest, offset).await?;
         ensure!(
             !bytes.is_empty(),
             "file {} ends at {offset} of {} bytes",
@@ -124,24 +157,25 @@ pub(crate) async fn download_snapshot(
         );
         download.write(&bytes)?;
     }
-    let snapshot = download.finish()?;
-    let metadata = decode_metadata(&snapshot)?;
+    Ok(download.finish()?)
+}
+
+/// Checks that a majority signed `snapshot`, from which `state` was loaded.
+pub(crate) fn verify_snapshot(
+    snapshot: &Snapshot,
+    state: &LedgerState,
+    network_id: NetworkId,
+) -> anyhow::Result<()> {
+    let digest = compute_snapshot_digest(snapshot.index, snapshot.state.get_info().digest);
+    let (chain, attestations) = (state.admission.chain(), decode_metadata(snapshot)?.attestations);
     ensure!(
-        metadata.point == offer.point && snapshot.index == index,
-        "the manifest is not that of index {index}"
-    );
-    let state = load_snapshot(&node.environment, &node.config, store, &snapshot)?;
-    let (chain, digest) =
-        (state.admission.chain(), compute_snapshot_digest(index, snapshot.state.get_info().digest));
-    ensure!(
-        chain.network_id == node.network_id
-            && is_attested_by_majority(&digest, &metadata.attestations, &chain.signers),
+        chain.network_id == network_id
+            && is_attested_by_majority(&digest, &attestations, &chain.signers),
         "no majority of this network signed snapshot digest {digest}"
     );
     ensure!(
         state.trade_index.compute_checksums()? == *state.admission.index_checksums(),
         "the trade-id index differs from the certified checksums"
     );
-    node.snapshots.publish(snapshot, chain.batch_id)?;
-    Ok(state)
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod back_office;
+pub mod backup;
 pub mod batch;
 pub mod cluster;
 pub mod deposit;

@@ -5,7 +5,7 @@ use std::{
     fs,
     net::TcpListener,
     path::PathBuf,
-    process::{Child, Command, Output, Stdio},
+    process::{Child, Command, ExitStatus, Output, Stdio},
     sync::atomic::{AtomicU32, Ordering},
     time::{Duration, Instant},
 };
@@ -19,6 +19,9 @@ pub const BUYER: &str = "BUYRDEFF";
 pub const SELLER: &str = "SELLFRPP";
 pub const ISIN: &str = "US0378331005";
 pub const TRADES_HEADER: &str = "trade_id,buyer,seller,isin,quantity,amount";
+/// Frequent snapshots and short index runs, so that a few trades produce every kind of file.
+pub const SMALL_FILE_TUNING: &str =
+    "tuning = { snapshot_interval_batches = 3, index_run_bits = 6 }";
 
 /// Only a defect takes this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -162,8 +165,14 @@ impl Workspace {
 
     /// Starts three replicas with one instrument and two admitted members, whose nodes do not run.
     pub fn start_network() -> Self {
+        Self::start_configured_network("")
+    }
+
+    /// `settings` are added to each `replica.toml`.
+    fn start_configured_network(settings: &str) -> Self {
         let mut workspace = Self::new();
         workspace.create_network(3);
+        (1..=3).for_each(|id| workspace.prepend_config(id, settings));
         (1..=3).for_each(|id| workspace.start_replica(id));
         workspace.wait_for_replicas(3);
         let depository = workspace.generate_key("depository");
@@ -180,6 +189,68 @@ impl Workspace {
                 .get_text(&format!("operator admit-member network/members/{bic}/admission.toml"));
         }
         workspace
+    }
+
+    /// Also starts both member nodes, and admits an auditor. The buyer has 10,000 in cash and the
+    /// seller 100 units. No batch closes yet.
+    pub fn start_trading_network(settings: &str) -> Self {
+        let mut workspace = Self::start_configured_network(settings);
+        workspace.start_member(BUYER);
+        workspace.start_member(SELLER);
+        let auditor = workspace.generate_key("auditor");
+        workspace.get_text(&format!("operator admit-auditor {auditor}"));
+        workspace.get_text(&format!("deposit {BUYER} EUR 10000"));
+        workspace.get_text(&format!("deposit {SELLER} {ISIN} 100"));
+        workspace.write_file("agreements.csv", &format!("submitter,limit\n{BUYER},unlimited\n"));
+        let agreements =
+            workspace.get_json(&format!("agreements --file agreements.csv --as {SELLER}"));
+        assert_eq!(agreements[0]["submitter"], BUYER);
+        workspace
+    }
+
+    pub fn prepend_config(&self, id: usize, settings: &str) {
+        let name = format!("network/replicas/{id}/replica.toml");
+        self.write_file(&name, &format!("{settings}\n{}", self.read_file(&name)));
+    }
+
+    /// Submits, for each id, the buyer's purchase of one unit for 10, and returns the report.
+    #[track_caller]
+    pub fn submit_purchases(&self, trade_ids: &[impl AsRef<str>]) -> Value {
+        let rows: String = (trade_ids.iter())
+            .map(|id| format!("{},{BUYER},{SELLER},{ISIN},1,10\n", id.as_ref()))
+            .collect();
+        self.write_file("purchases.csv", &format!("{TRADES_HEADER}\n{rows}"));
+        self.get_json(&format!("submit purchases.csv --as {BUYER}"))
+    }
+
+    #[track_caller]
+    pub fn wait_for_trade_status(&self, trade_id: &str, status: &str) {
+        self.wait_until(&format!("trade {trade_id} --as {SELLER}"), |it| it["status"] == status);
+    }
+
+    /// Waits until every replica has a snapshot that includes all that is applied now.
+    pub fn wait_for_snapshot(&self) {
+        let list_indexes = |status: &Value, field: &str| -> Vec<_> {
+            let replicas = status["replicas"].as_array().unwrap().iter();
+            replicas.map(|replica| replica["status"][field].as_u64()).collect()
+        };
+        let applied_indexes = list_indexes(&self.get_json("status"), "applied_index");
+        self.wait_until("status", |status| {
+            list_indexes(status, "snapshot_index").iter().min() >= applied_indexes.iter().max()
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_log(&self, name: &str, expected: &str) {
+        let start = Instant::now();
+        while !self.read_file(&format!("network/{name}/log")).contains(expected) {
+            assert!(start.elapsed() < WAIT_TIMEOUT, "{name} has not logged {expected:?}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    pub fn wait_for_exit(&mut self, name: &str) -> ExitStatus {
+        self.nodes.remove(name).unwrap().wait().unwrap()
     }
 
     /// Waits until the network has `count` replicas, and all of them serve.

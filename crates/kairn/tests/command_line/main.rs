@@ -1,5 +1,6 @@
 //! The `kairn` binary, used as the documentation describes, on real processes.
 
+mod backup;
 mod cluster;
 mod fixture;
 mod keys;

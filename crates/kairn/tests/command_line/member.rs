@@ -2,19 +2,6 @@
 
 use crate::fixture::*;
 
-/// The buyer has 10,000 in cash and the seller 100 units. No batch closes yet.
-fn start_trading_network() -> Workspace {
-    let mut workspace = Workspace::start_network();
-    workspace.start_member(BUYER);
-    workspace.start_member(SELLER);
-    workspace.get_text(&format!("deposit {BUYER} EUR 10000"));
-    workspace.get_text(&format!("deposit {SELLER} {ISIN} 100"));
-    workspace.write_file("agreements.csv", &format!("submitter,limit\n{BUYER},unlimited\n"));
-    let agreements = workspace.get_json(&format!("agreements --file agreements.csv --as {SELLER}"));
-    assert_eq!(agreements[0]["submitter"], BUYER);
-    workspace
-}
-
 /// Writes trades.csv with the buyer's purchases, each a trade id, a quantity and an amount.
 fn write_trades(workspace: &Workspace, purchases: &[(&str, &str, &str)]) {
     let rows: Vec<_> = (purchases.iter())
@@ -23,13 +10,9 @@ fn write_trades(workspace: &Workspace, purchases: &[(&str, &str, &str)]) {
     workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{}\n", rows.join("\n")));
 }
 
-fn wait_for_trade_status(workspace: &Workspace, trade_id: &str, status: &str) {
-    workspace.wait_until(&format!("trade {trade_id} --as {SELLER}"), |it| it["status"] == status);
-}
-
 #[test]
 fn a_submitted_file_settles_once_and_its_statement_verifies() {
-    let workspace = start_trading_network();
+    let workspace = Workspace::start_trading_network("");
     let submit = format!("submit trades.csv --as {BUYER}");
     write_trades(&workspace, &[("T1", "10", "1000"), ("T2", "5", "12.50")]);
     workspace.expect_error(&submit, 1, "trades.csv, line 3");
@@ -42,7 +25,7 @@ fn a_submitted_file_settles_once_and_its_statement_verifies() {
     assert_eq!([&report["accepted"], &report["duplicate"]], [1, 1]);
 
     workspace.start_batches();
-    wait_for_trade_status(&workspace, "T2", "settled");
+    workspace.wait_for_trade_status("T2", "settled");
     workspace.wait_for_holding(BUYER, ISIN, "balance", "15");
     workspace.wait_for_holding(BUYER, "EUR", "balance", "8500");
     workspace.wait_for_holding(SELLER, "EUR", "balance", "1500");
@@ -59,7 +42,7 @@ fn a_submitted_file_settles_once_and_its_statement_verifies() {
 
 #[test]
 fn held_short_and_cancelled_trades_stay_pending_until_resolved() {
-    let workspace = start_trading_network();
+    let workspace = Workspace::start_trading_network("");
     write_trades(&workspace, &[("HELD", "1", "10"), ("SHORT", "150", "20"), ("VOID", "200", "30")]);
     workspace.get_text(&format!("submit trades.csv --as {BUYER}"));
     workspace.get_text(&format!("hold HELD --as {BUYER}"));
@@ -73,7 +56,7 @@ fn held_short_and_cancelled_trades_stay_pending_until_resolved() {
         let result = workspace.get_json(&format!("cancel VOID --as {bic}"));
         assert_eq!(result["is_cancellation_complete"], is_complete);
     }
-    wait_for_trade_status(&workspace, "VOID", "cancelled");
+    workspace.wait_for_trade_status("VOID", "cancelled");
     workspace.get_text(&format!("release HELD --as {BUYER}"));
     workspace.get_text(&format!("deposit {SELLER} {ISIN} 51"));
     workspace.wait_for_holding(BUYER, ISIN, "balance", "151");
@@ -82,7 +65,7 @@ fn held_short_and_cancelled_trades_stay_pending_until_resolved() {
 
 #[test]
 fn a_command_with_an_idempotency_key_applies_once() {
-    let mut workspace = start_trading_network();
+    let mut workspace = Workspace::start_trading_network("");
     for _ in 0..2 {
         workspace.get_text(&format!("withdraw EUR 100 --idempotency-key w1 --as {BUYER}"));
         workspace.get_text(&format!("authorise EUR 40 --idempotency-key a1 --as {BUYER}"));
@@ -96,9 +79,7 @@ fn a_command_with_an_idempotency_key_applies_once() {
 
 #[test]
 fn an_auditor_recomputes_the_history_from_the_cluster_and_from_files() {
-    let workspace = start_trading_network();
-    let key = workspace.generate_key("auditor");
-    workspace.get_text(&format!("operator admit-auditor {key}"));
+    let workspace = Workspace::start_trading_network("");
     write_trades(&workspace, &[("T1", "10", "1000"), ("SHORT", "500", "10")]);
     workspace.get_text(&format!("submit trades.csv --as {BUYER}"));
     workspace.start_batches();

@@ -1,0 +1,66 @@
+//! Copies of the committed log: reading one from a running replica, and restoring it to a disk.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use kairn_coordinator::rejoin::Ballot;
+use kairn_platform::Environment;
+use kairn_protocol::{DecodeError, LogIndex, ReplicaId};
+use kairn_storage::StorageError;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ApplyPoint, Consensus, ConsensusConfig,
+    entry::{Entry, EntryKind},
+    log::Disk,
+    wire::PAGE_BYTES,
+};
+
+/// A committed entry, encoded as in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogRecord(Bytes);
+
+impl LogRecord {
+    /// Returns the entry's index, and its payload unless it is one of Raft's own entries.
+    pub fn decode_entry(&self) -> Result<(LogIndex, Option<Bytes>), DecodeError> {
+        let Entry { header, payload } = Entry::decode_record(&self.0)?;
+        Ok((header.log_id.index, (header.kind == EntryKind::Payload).then_some(payload)))
+    }
+}
+
+impl Consensus {
+    /// Returns the first records of `range`, or none if they are purged. The owner must have
+    /// received all of `range`, which proves that these entries are the committed ones.
+    pub async fn read_records(&self, range: Range<LogIndex>) -> io::Result<Vec<LogRecord>> {
+        let entries = self.node.log.read_page(range, PAGE_BYTES).await?;
+        Ok(entries.iter().map(|entry| LogRecord(entry.encode_record().into())).collect())
+    }
+}
+
+/// Writes `pages`, the records that follow `snapshot`, as the log in the empty `config.directory`.
+///
+/// The log counts as a lost disk, because it may lack committed entries. Its term is at least the
+/// Unix time in seconds, so that a surviving log of the abandoned history cannot share a log id
+/// with a new entry, or win an election.
+pub fn restore_log(
+    environment: &Environment,
+    config: &ConsensusConfig,
+    snapshot: Option<&ApplyPoint>,
+    pages: impl Iterator<Item = Result<Vec<LogRecord>, StorageError>>,
+) -> Result<(), StorageError> {
+    let (mut disk, _) = Disk::open(environment, config, None)?;
+    if let Some(point) = snapshot {
+        disk.purge(point.log_id)?;
+    }
+    let mut term = snapshot.map_or(0, ApplyPoint::get_term);
+    for page in pages {
+        let records: Vec<_> = page?.into_iter().map(|record| record.0).collect();
+        disk.log.append(disk.log.get_range().end, &records)?;
+        if let Some(Ok(last)) = records.last().map(Entry::decode_record) {
+            term = last.header.log_id.ballot.term;
+        }
+    }
+    disk.log.sync()?;
+    let term = (term + 1).max(environment.get_time_ms() / 1000);
+    disk.update_metadata(|metadata| metadata.vote = Ballot { term, candidate: ReplicaId(0) })
+}

@@ -1,0 +1,157 @@
+//! `backup` and `restore`.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::fixture::*;
+
+const MEMBERS: [&str; 2] = [BUYER, SELLER];
+
+/// Starts a network that takes a snapshot every third batch, and settles the trade `EARLY`.
+fn start_settling_network() -> Workspace {
+    let workspace = Workspace::start_trading_network(SMALL_FILE_TUNING);
+    workspace.start_batches();
+    assert_eq!(workspace.submit_purchases(&["EARLY"])["accepted"], 1);
+    workspace.wait_for_trade_status("EARLY", "settled");
+    workspace.wait_for_snapshot();
+    workspace
+}
+
+fn restore_replica(workspace: &Workspace, id: usize) -> Value {
+    workspace.get_json(&format!("restore backup --config network/replicas/{id}/replica.toml"))
+}
+
+fn remove_data(workspace: &Workspace, node: &str) {
+    fs::remove_dir_all(workspace.get_path(&format!("network/{node}/data"))).unwrap();
+}
+
+fn flip_last_byte(workspace: &Workspace, directory: &str) {
+    let files = fs::read_dir(workspace.get_path(directory)).unwrap();
+    let path = files.map(|entry| entry.unwrap().path()).min().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss() {
+    let mut workspace = start_settling_network();
+    workspace.get_text("backup backup");
+    // The schedule moves away, so that `UNSETTLED` is only in the log after the last snapshot.
+    workspace.get_text("operator schedule --first-close 2100-01-01T00:00:00Z");
+    workspace.submit_purchases(&["UNSETTLED"]);
+    let backup = workspace.get_json("backup backup");
+    assert_eq!(backup["accepted_trade_count"], 2);
+
+    workspace.start_batches();
+    workspace.submit_purchases(&["LOST"]);
+    workspace.wait_for_trade_status("LOST", "settled");
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "3");
+    workspace.wait_for_snapshot();
+    workspace.get_text("backup later-backup");
+    for id in 1..=3 {
+        workspace.kill_node(&format!("replicas/{id}"));
+        remove_data(&workspace, &format!("replicas/{id}"));
+    }
+    for id in 1..=3 {
+        assert_eq!(restore_replica(&workspace, id)["settled_digest"], backup["settled_digest"]);
+        workspace.start_replica(id);
+    }
+    workspace.wait_for_log("replicas/1", "set allow_lost_majority");
+    workspace.expect_error("status", 1, "no majority");
+    for id in 1..=3 {
+        workspace.kill_node(&format!("replicas/{id}"));
+        workspace.prepend_config(id, "allow_lost_majority = true");
+        workspace.start_replica(id);
+    }
+    workspace.wait_for_replicas(3);
+    workspace.expect_error("backup later-backup", 1, "does not continue this backup");
+
+    for bic in MEMBERS {
+        let node = format!("members/{bic}");
+        workspace.wait_for_log(&node, "the cluster has gone back behind what this member holds");
+        assert!(!workspace.wait_for_exit(&node).success());
+        remove_data(&workspace, &node);
+        workspace.start_member(bic);
+    }
+    let report = workspace.submit_purchases(&["EARLY", "UNSETTLED", "LOST"]);
+    assert_eq!([&report["duplicate"], &report["accepted"]], [2, 1]);
+    workspace.start_batches();
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "3");
+    workspace.wait_for_holding(SELLER, "EUR", "balance", "30");
+    let audit = workspace.wait_until("audit", |audit| audit["settled"] == 3);
+    assert_eq!([&audit["accepted"], &audit["pending"]], [3, 0]);
+
+    // The new history passes the old one's length, and still differs from it.
+    let old_batch =
+        workspace.get_json("backup later-backup --verify-only")["settled_batch"].clone();
+    workspace.wait_until(&format!("batch {old_batch}"), |batch| !batch["certificate"].is_null());
+    workspace.wait_for_snapshot();
+    workspace.expect_error("backup later-backup", 1, "the backup failed");
+    workspace.get_text("backup later-backup --verify-only");
+}
+
+#[test]
+fn a_repeated_backup_copies_only_new_files_and_repairs_damaged_ones() {
+    use std::os::unix::fs::MetadataExt;
+
+    let workspace = start_settling_network();
+    workspace.get_text("backup backup");
+    let get_inode =
+        || workspace.get_path("backup/history/000000000001.chunk").metadata().unwrap().ino();
+    let inode = get_inode();
+    workspace.wait_for_snapshot();
+    workspace.get_text("backup backup");
+    assert_eq!(get_inode(), inode);
+    assert_eq!(workspace.get_json("audit --directory backup")["settled"], 1);
+
+    workspace.get_text("operator schedule --first-close 2100-01-01T00:00:00Z");
+    workspace.configure_replica(4);
+    for directory in ["history", "snapshots/files", "log"] {
+        workspace.submit_purchases(&[directory]);
+        workspace.get_text("backup backup");
+        workspace.get_text("backup backup --verify-only");
+        flip_last_byte(&workspace, &format!("backup/{directory}"));
+        workspace.expect_error("backup backup --verify-only", 1, "error:");
+        workspace.expect_error("restore backup --config network/replicas/4/replica.toml", 1, "");
+    }
+}
+
+#[test]
+fn one_restored_replica_catches_up_with_the_running_cluster() {
+    let mut workspace = Workspace::start_trading_network("");
+    // No snapshot exists yet, so the backup is the log from the genesis.
+    assert_eq!(workspace.get_json("backup backup")["settled_batch"], 0);
+    workspace.submit_purchases(&["LATER"]);
+    let restore = "restore backup --config network/replicas/1/replica.toml";
+    workspace.expect_error(restore, 1, "stop the replica");
+    workspace.kill_node("replicas/1");
+    workspace.expect_error(restore, 1, "is not empty");
+    remove_data(&workspace, "replicas/1");
+
+    fs::rename(workspace.get_path("backup/log"), workspace.get_path("log")).unwrap();
+    workspace.expect_error(restore, 1, "the log page is absent");
+    workspace.expect_error("replica --config network/replicas/1/replica.toml", 1, "not finished");
+    fs::rename(workspace.get_path("log"), workspace.get_path("backup/log")).unwrap();
+    restore_replica(&workspace, 1);
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(3);
+    assert_eq!(workspace.get_json("backup backup --replica 1")["accepted_trade_count"], 1);
+}
+
+#[test]
+fn a_backup_needs_an_auditor_and_a_directory_of_its_own() {
+    let workspace = Workspace::start_trading_network("");
+    for role in ["operator", BUYER] {
+        workspace.expect_error(&format!("backup backup --as {role}"), 1, "an auditor's key");
+    }
+    workspace.expect_error("backup backup --verify-only", 1, "no backup into backup has finished");
+    workspace.expect_error("backup network", 1, "is not a backup directory");
+    workspace.expect_error("backup backup --replica 9", 1, "no replica 9");
+    let other = Workspace::new();
+    other.create_network(1);
+    let directory = workspace.get_path("backup");
+    let arguments = format!("backup {} --verify-only", directory.display());
+    other.expect_error(&arguments, 1, "is a backup of network");
+}
