@@ -1,11 +1,13 @@
-//! Replaces a leader sooner than the election timeout would: one that has exited, or whose disk is
-//! slow. Safety never depends on this, since reads do not use the leader's lease.
+//! Replaces a leader sooner than the election timeout would: one that has exited or
+//! stepped down, or whose disk is slow. Safety never depends on this, since reads do not use the
+//! leader's lease.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kairn_coordinator::rejoin::Report;
+use kairn_coordinator::rejoin::{Ballot, Report};
 use kairn_protocol::ReplicaId;
-use openraft::{ServerState, raft::TransferLeaderRequest};
+use openraft::{ServerState, errors::Fatal, raft::TransferLeaderRequest};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 use tonic::Code;
 
@@ -13,7 +15,7 @@ use crate::{
     ConsensusError, FatalError,
     log::get_next_index,
     node::{Metrics, Node, read_metrics},
-    raft_types::Raft,
+    raft_types::{Raft, Types, get_ballot},
     status::{get_committed_index, iter_responsive_followers},
     transport::ControlMethod,
 };
@@ -42,52 +44,76 @@ impl Drop for StreamWatch {
     }
 }
 
-/// Campaigns when the leader's append stream closes and its process is gone.
-pub(crate) async fn elect_after_leader_exit(node: &Node, raft: &Raft) -> Result<(), FatalError> {
+/// Limits a fast campaign to the term after the lost leader's.
+///
+/// The trigger can reach Raft just after it has voted for another candidate. Raft would then
+/// campaign one term higher, and depose the leader that it has just elected.
+#[derive(Default)]
+pub(crate) struct CampaignLimit(Mutex<Option<u64>>);
+
+impl CampaignLimit {
+    pub fn allows_pre_vote(&self, term: u64) -> bool {
+        self.0.lock().is_none_or(|max_term| term <= max_term)
+    }
+}
+
+/// Campaigns when the leader's append stream closes, and it has exited or been deposed.
+pub(crate) async fn elect_after_leader_loss(node: &Node, raft: &Raft) -> Result<(), FatalError> {
     let mut changes = node.closed_streams.subscribe();
     loop {
         drop(changes.wait_for(|callers| !callers.is_empty()).await);
         let callers = node.closed_streams.send_replace(BTreeSet::new());
         let metrics = read_metrics(raft)?;
-        let Some(leader) = metrics.current_leader.map(ReplicaId) else { continue };
-        // The first failure may come from a connection that broke earlier.
-        if callers.contains(&leader)
-            && is_refusing(node, leader).await
-            && is_refusing(node, leader).await
-        {
-            tracing::info!(%leader, "the leader has exited");
-            campaign(raft, &metrics, leader).await?;
+        let ballot = get_ballot(&metrics.vote);
+        let is_suspected = metrics.vote.committed && callers.contains(&ballot.candidate);
+        if is_suspected && has_stopped_leading(node, ballot).await {
+            tracing::info!(leader = %ballot.candidate, "the leader has exited or stepped down");
+            *node.campaign_limit.0.lock() = Some(ballot.term + 1);
+            campaign(node, raft, &metrics).await.map_err(FatalError::from_raft)?;
+            *node.campaign_limit.0.lock() = None;
         }
     }
 }
 
-/// Returns whether a call to `peer` fails for a reason other than silence or a refusal by a running
-/// replica.
-async fn is_refusing(node: &Node, peer: ReplicaId) -> bool {
-    let result = node.transport.call_control::<Report>(peer, ControlMethod::Poll, &()).await;
-    result.is_err_and(|status| {
-        use Code::*;
-        matches!(status.code(), Unavailable | Aborted | Unknown | Internal | Cancelled)
-    })
+/// Returns whether the leader of `ballot` has a higher vote now, or its process is gone. Silence
+/// and a refusal by a running replica prove nothing.
+async fn has_stopped_leading(node: &Node, ballot: Ballot) -> bool {
+    use Code::{Aborted, Cancelled, Internal, Unavailable, Unknown};
+    // The first failure may come from a connection that broke earlier.
+    for _ in 0..2 {
+        let poll =
+            node.transport.call_control::<Report>(ballot.candidate, ControlMethod::Poll, &());
+        match poll.await.map_err(|status| status.code()) {
+            Ok(report) => return report.vote > ballot,
+            Err(Unavailable | Aborted | Unknown | Internal | Cancelled) => {}
+            Err(_) => return false,
+        }
+    }
+    true
 }
 
-async fn campaign(raft: &Raft, metrics: &Metrics, leader: ReplicaId) -> Result<(), FatalError> {
+async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fatal<Types>> {
+    let ballot = get_ballot(&metrics.vote);
+    let leader = ballot.candidate.0;
     // A transfer from the leader to itself only ends its lease here, which would otherwise make
     // this replica refuse votes.
-    let request = TransferLeaderRequest::new(metrics.vote, leader.0, None);
-    raft.handle_transfer_leader(request).await.map_err(FatalError::from_raft)?.ok();
+    raft.handle_transfer_leader(TransferLeaderRequest::new(metrics.vote, leader, None)).await?.ok();
 
     // The highest id goes first: its ballot wins a tie, so later campaigns cannot disrupt it.
     let candidates: Vec<_> =
-        metrics.membership_config.voter_ids().filter(|&id| id != leader.0).collect();
+        metrics.membership_config.voter_ids().filter(|&id| id != leader).collect();
     let rank = candidates.iter().filter(|&&id| id > metrics.id).count();
-    sleep(FIRST_CAMPAIGN_DELAY + CAMPAIGN_STAGGER * rank as u32).await;
-    for _ in 0..CAMPAIGN_ROUND_COUNT {
-        if read_metrics(raft)?.vote != metrics.vote {
+    sleep(FIRST_CAMPAIGN_DELAY).await;
+    for turn in 0..CAMPAIGN_ROUND_COUNT * candidates.len() {
+        if node.log.get_vote() != ballot {
             break;
         }
-        raft.trigger().elect(true).await.map_err(FatalError::from_raft)?;
-        sleep(CAMPAIGN_STAGGER * candidates.len() as u32).await;
+        if turn % candidates.len() == rank {
+            raft.trigger().elect(true).await?;
+            // The limit must outlast the trigger's wait in Raft's queue.
+            raft.with_raft_state(|_| ()).await?;
+        }
+        sleep(CAMPAIGN_STAGGER).await;
     }
     Ok(())
 }

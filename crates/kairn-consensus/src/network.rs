@@ -27,6 +27,7 @@ use tonic::{Response, Status, Streaming};
 
 use crate::{
     SnapshotPoint,
+    failover::CampaignLimit,
     raft_types::*,
     status::MajorityContact,
     transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
@@ -55,6 +56,7 @@ fn start_append_call(
 pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub majority_contact: Arc<MajorityContact>,
+    pub campaign_limit: Arc<CampaignLimit>,
 }
 
 impl Network {
@@ -210,6 +212,9 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
+        if !self.network.campaign_limit.allows_pre_vote(get_ballot(&request.vote).term) {
+            return Err(to_rpc_error(Status::cancelled("another candidate campaigned first")));
+        }
         self.call_control(ControlMethod::PreVote, &request).await
     }
 

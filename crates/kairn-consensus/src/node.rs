@@ -14,7 +14,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     ConsensusConfig, ConsensusError, FatalError, Output, Peers, SnapshotPoint, Status,
     delivery::{Delivery, StateMachine},
-    failover,
+    failover::{self, CampaignLimit},
     log::LogStore,
     maintenance,
     network::Network,
@@ -87,6 +87,7 @@ pub(crate) struct Node {
     pub delivery: Arc<Delivery>,
     pub transport: Arc<Transport>,
     pub majority_contact: Arc<MajorityContact>,
+    pub campaign_limit: Arc<CampaignLimit>,
     pub rejoin: Mutex<Rejoin>,
     pub status: watch::Sender<Status>,
     /// The replicas whose append stream has closed since the last check.
@@ -133,6 +134,7 @@ impl Node {
             log,
             transport: Arc::new(Transport::new(connector, peers, config.lost_replicas.clone())),
             majority_contact: Arc::new(MajorityContact::new(&config.tuning)),
+            campaign_limit: Arc::default(),
             rejoin: Mutex::new(rejoin),
             status: watch::Sender::default(),
             closed_streams: watch::Sender::default(),
@@ -162,7 +164,7 @@ impl Node {
         tokio::try_join!(
             biased;
             status::publish_status(self, &raft),
-            failover::elect_after_leader_exit(self, &raft),
+            failover::elect_after_leader_loss(self, &raft),
             failover::hand_over_if_disk_is_slow(self, &raft),
             maintenance::compact_log(self, &raft),
         )?;
@@ -187,6 +189,7 @@ impl Node {
         let network = Network {
             transport: self.transport.clone(),
             majority_contact: self.majority_contact.clone(),
+            campaign_limit: self.campaign_limit.clone(),
         };
         let state_machine = StateMachine::new(self.delivery.clone(), start_point);
         let (id, config) = (self.config.replica_id.0, self.raft_config.clone());

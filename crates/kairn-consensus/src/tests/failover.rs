@@ -164,3 +164,47 @@ async fn leader_with_a_stalled_disk_commits_and_hands_over() {
         cluster.kill(id).await;
     }
 }
+
+/// Two followers that campaign at once can produce this: the loser's ballot deposes the winner,
+/// while the winner's lease makes the others refuse the loser.
+#[tokio::test(start_paused = true)]
+async fn replaces_a_deposed_leader_before_its_lease_ends() {
+    let mut cluster = Cluster::launch(5).await;
+    for _ in 0..5 {
+        let leader = cluster.wait_for_leader().await;
+        let raft =
+            cluster.get_consensus(cluster.list_followers(leader)[0]).node.get_raft().unwrap();
+        raft.trigger().elect(false).await.unwrap();
+        wait_until("the leader is deposed", || {
+            drop(cluster.get_consensus(leader).propose(Bytes::new()));
+            cluster.find_leader().is_none()
+        })
+        .await;
+        let start = Instant::now();
+        cluster.write(1).await;
+        println!("deposed, 1 ms one way: {:?}", start.elapsed());
+        assert!(start.elapsed() < Duration::from_millis(100), "{:?}", start.elapsed());
+        sleep_ms(1000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_campaigns_end_before_any_election_timeout() {
+    let mut cluster = Cluster::launch(5).await;
+    cluster.network.set_default_delay(Duration::ZERO..=Duration::from_millis(15));
+    let mut durations = Vec::new();
+    for _ in 0..200 {
+        let leader = cluster.wait_for_leader().await;
+        cluster.kill(leader).await;
+        durations.push(measure_failover(&mut cluster, leader).await);
+        cluster.start(leader).await;
+        cluster.check_convergence().await;
+        sleep_ms(500).await;
+    }
+    durations.sort();
+    println!("jitter: median {:?}, maximum {:?}", durations[100], durations[199]);
+    assert!(
+        durations[199]
+            < Duration::from_millis(cluster.replicas[&1].config.tuning.election_timeout_ms)
+    );
+}
