@@ -11,7 +11,7 @@ use crate::{
     check::{AckTimeline, Evidence},
 };
 
-/// The first ten keys are defined by the scenario format.
+/// The keys through `replica_peak_rss_bytes` are a fixed contract of the scenario format.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub accepted: u64,
@@ -85,7 +85,11 @@ impl Percentiles {
 
 impl Report {
     /// Fills in what the members' summaries show. `timings` has one item per batch.
-    pub(crate) fn from_evidence(evidence: &Evidence, timings: &[BatchTimings]) -> Self {
+    pub(crate) fn from_evidence(
+        evidence: &Evidence,
+        timings: &[BatchTimings],
+        mut faults: Vec<FaultRecord>,
+    ) -> Self {
         let summaries = &evidence.summaries;
         let iter_views =
             |index: usize| summaries.iter().filter_map(move |summary| summary.batches.get(index));
@@ -103,6 +107,10 @@ impl Report {
 
         let mut timeline = AckTimeline::default();
         summaries.iter().for_each(|summary| timeline.merge(&summary.ack_timeline));
+        for fault in &mut faults {
+            fault.longest_ack_gap_ms =
+                timeline.compute_longest_gap_ms(fault.time_ms..fault.repaired_ms);
+        }
         let ack_samples =
             summaries.iter().flat_map(|summary| summary.ack_latencies.iter().copied());
         let finality_samples = batch_indexes.flat_map(iter_views).map(|view| (view.finality_us, 1));
@@ -122,7 +130,8 @@ impl Report {
             },
             ack_ms: Percentiles::from_samples(ack_samples),
             finality_ms: Percentiles::from_samples(finality_samples),
-            longest_ack_gap_ms: timeline.compute_longest_gap_ms(),
+            longest_ack_gap_ms: timeline.compute_longest_gap_ms(0..u64::MAX),
+            faults,
             settled_in_first_batch: evidence.sum_counts(|batch| batch.first_attempt_count),
             member_count: evidence.member_count,
             batches: batches.collect(),

@@ -1,5 +1,7 @@
 //! When trades were waiting and when acknowledgements arrived, at one bit per millisecond.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,13 +45,15 @@ impl AckTimeline {
         self.last_ack_ms = self.last_ack_ms.max(other.last_ack_ms);
     }
 
-    /// Returns the longest time in which trades were waiting and no acknowledgement arrived.
-    pub fn compute_longest_gap_ms(&self) -> u64 {
-        let gaps = (0..self.last_ack_ms).scan(0, |gap_ms, time_ms| {
-            let earlier_ms = if self.acknowledged.contains(time_ms) { 0 } else { *gap_ms };
-            *gap_ms = if self.waiting.contains(time_ms) { earlier_ms + 1 } else { 0 };
-            Some(*gap_ms)
-        });
+    /// Returns the longest time within `period_ms` in which trades were waiting and no
+    /// acknowledgement arrived.
+    pub fn compute_longest_gap_ms(&self, period_ms: Range<u64>) -> u64 {
+        let gaps =
+            (period_ms.start..period_ms.end.min(self.last_ack_ms)).scan(0, |gap_ms, time_ms| {
+                let earlier_ms = if self.acknowledged.contains(time_ms) { 0 } else { *gap_ms };
+                *gap_ms = if self.waiting.contains(time_ms) { earlier_ms + 1 } else { 0 };
+                Some(*gap_ms)
+            });
         gaps.max().unwrap_or(0)
     }
 }
@@ -66,14 +70,18 @@ mod tests {
 
     #[test]
     fn idle_time_is_not_a_gap() {
-        assert_eq!(build_timeline(&[(0, 10), (5000, 5030)]).compute_longest_gap_ms(), 30);
+        assert_eq!(
+            build_timeline(&[(0, 10), (5000, 5030)]).compute_longest_gap_ms(0..u64::MAX),
+            30
+        );
     }
 
     #[test]
     fn acknowledgement_at_another_member_ends_a_gap() {
         let mut timeline = build_timeline(&[(100, 1100)]);
-        assert_eq!(timeline.compute_longest_gap_ms(), 1000);
+        assert_eq!(timeline.compute_longest_gap_ms(0..u64::MAX), 1000);
         timeline.merge(&build_timeline(&[(390, 400)]));
-        assert_eq!(timeline.compute_longest_gap_ms(), 700);
+        assert_eq!(timeline.compute_longest_gap_ms(0..u64::MAX), 700);
+        assert_eq!(timeline.compute_longest_gap_ms(0..500), 300);
     }
 }

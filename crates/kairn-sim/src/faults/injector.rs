@@ -67,8 +67,13 @@ impl FaultInjector<'_> {
             for (time_ms, detail) in
                 inject_and_repair.await.with_context(|| format!("fault {kind} failed"))?
             {
-                let record =
-                    FaultRecord { kind, time_ms, repaired_ms: self.clock.get_time_ms(), detail };
+                let record = FaultRecord {
+                    kind,
+                    time_ms,
+                    repaired_ms: self.clock.get_time_ms(),
+                    longest_ack_gap_ms: 0,
+                    detail,
+                };
                 (self.progress)(&Progress::FaultRepaired(record.clone()));
                 records.push(record);
             }

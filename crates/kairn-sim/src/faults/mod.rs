@@ -90,6 +90,8 @@ pub struct FaultRecord {
     pub time_ms: u64,
     /// When every node was serving again.
     pub repaired_ms: u64,
+    /// The longest gap between `time_ms` and `repaired_ms`, which is known only after the run.
+    pub longest_ack_gap_ms: u64,
     pub detail: String,
 }
 

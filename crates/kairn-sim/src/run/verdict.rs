@@ -72,7 +72,7 @@ impl FinishedRun<'_> {
             kairn_scenario::write_replica_digests(directory, &evidence.replica_views)?;
         }
         let mut failures = evidence.find_failures();
-        let mut report = Report::from_evidence(&evidence, &network_record.timings);
+        let mut report = Report::from_evidence(&evidence, &network_record.timings, faults);
         report.is_audited = audit_mode == AuditMode::Always
             || (audit_mode == AuditMode::Auto && report.accepted <= MAX_AUTO_AUDIT_TRADES);
         if report.is_audited {
@@ -83,7 +83,6 @@ impl FinishedRun<'_> {
         }
         Ok(Report {
             max_batches_in_flight: network_record.max_batches_in_flight,
-            faults,
             replica_cpu_seconds: usage.iter().map(|usage| usage.get_cpu_seconds()).collect(),
             replica_peak_rss_bytes: usage.iter().map(|usage| usage.peak_rss_bytes).collect(),
             offered_rate: plan.compute_offered_rate(),
