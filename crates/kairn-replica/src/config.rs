@@ -51,6 +51,9 @@ pub struct Tuning {
     pub min_free_disk_bytes: u64,
     /// The number of recent batches whose history stays out of the archive.
     pub local_history_batches: u64,
+    /// The most heap memory that is touched ahead of use, so that a first large batch does not wait
+    /// for page faults.
+    pub prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
 }
@@ -65,6 +68,7 @@ impl Default for Tuning {
             snapshot_interval_batches: 60,
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
+            prefault_bytes: 512 << 20,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
     }

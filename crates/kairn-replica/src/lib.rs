@@ -13,6 +13,7 @@ mod faults;
 mod intake;
 mod leader;
 mod maintenance;
+mod memory;
 mod node;
 mod peer;
 mod pipeline;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use kairn_api::{Connector, Listener, NetworkConfig, create_settlement_server, serve};
 use kairn_consensus::{Consensus, ConsensusConfig};
-use kairn_platform::Environment;
+use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +15,7 @@ use tonic::service::Routes;
 use crate::{
     ReplicaConfig, ReplicaError, backup, faults, intake,
     intake::Intake,
-    leader, maintenance,
+    leader, maintenance, memory,
     node::Node,
     peer::{self, PeerTable},
     pipeline, readiness,
@@ -181,6 +181,13 @@ pub async fn run_replica(
         "maintenance",
         supervisor.supervise(maintenance::maintain_history(node.clone())),
     );
+
+    if node.environment.threading == Threading::Threads {
+        node.environment.spawn_background_worker(
+            "prefault",
+            supervisor.supervise(memory::prefault_heap(node.clone())),
+        );
+    }
 
     let service = SettlementService::new(node.clone());
     let routes = Routes::new(create_settlement_server(service.clone()))

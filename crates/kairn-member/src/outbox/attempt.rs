@@ -38,6 +38,8 @@ pub(super) struct OpenCommand {
     /// `None` for a command that is not durable.
     pub record_index: Option<u64>,
     pub attempt: Attempt,
+    /// Set for a group that this process signed.
+    pub signed_at: Option<tokio::time::Instant>,
     pub group_waiters: GroupWaiters,
     pub replies: Vec<CommandReply>,
 }
@@ -52,7 +54,7 @@ pub(super) type AttemptFuture = BoxFuture<'static, (u64, Result<AttemptResult, M
 impl OpenCommand {
     pub fn new(stored: StoredCommand, record_index: Option<u64>) -> Self {
         let (group_waiters, replies) = Default::default();
-        Self { stored, record_index, attempt: Attempt::Displaced, group_waiters, replies }
+        Self { stored, record_index, attempt: Attempt::Displaced, signed_at: None, group_waiters, replies }
     }
 
     pub fn send(

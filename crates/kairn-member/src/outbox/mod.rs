@@ -11,6 +11,7 @@
 
 mod attempt;
 mod log;
+mod pacing;
 mod queue;
 mod requests;
 mod sender;

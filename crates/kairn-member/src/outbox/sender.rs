@@ -1,11 +1,11 @@
 //! The task that owns the member's sequence numbers and its unfinished commands.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
     BatchId, Command, LogIndex, Outcome, Principal, Receipt, SignedCommand, TradeAcks,
-    limits::{MAX_GROUP_TRADES, SEQUENCE_WINDOW},
+    limits::SEQUENCE_WINDOW,
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -16,13 +16,12 @@ use super::{
     QueuedTrades, RecoveredOutbox,
     attempt::{Attempt, AttemptFuture, AttemptResult, CommandReply, OpenCommand},
     log::{Record, StoredCommand},
+    pacing::Pacer,
     queue::TradeQueue,
     requests::{FinishedRequest, RequestKey, RequestTable},
 };
 use crate::{MemberError, Rollback, books::RecordedOutcome, context::Context};
 
-/// The least time between two groups that are not full: messages cost more than trades.
-const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
 
@@ -61,7 +60,7 @@ struct AcknowledgedGroup {
 pub(crate) struct Sender {
     context: Arc<Context>,
     queue: TradeQueue,
-    next_group_time: Instant,
+    pacer: Pacer,
     next_sequence: u64,
     cursor: LogIndex,
     /// By sequence, like `acknowledged`.
@@ -79,7 +78,7 @@ impl Sender {
         let mut sender = Self {
             context,
             queue: TradeQueue::default(),
-            next_group_time: Instant::now(),
+            pacer: Pacer::default(),
             next_sequence: next_sequence.max(recovered.highest_sequence + 1),
             cursor: 0,
             open: BTreeMap::new(),
@@ -116,7 +115,7 @@ impl Sender {
             self.resume_displaced();
             self.sign_groups();
             self.context.metrics.set_outbox_size(self.queue.trade_count(), self.open.len());
-            let is_group_waiting = self.queue.trade_count() > 0 && self.has_room_for_group();
+            let group_deadline = self.get_group_deadline();
             tokio::select! {
                 biased;
                 Some(attempt) = self.attempts.next() => {
@@ -128,14 +127,19 @@ impl Sender {
                     Some(message) => self.handle_message(message)?,
                     None => return Ok(()),
                 },
-                () = sleep_until(self.next_group_time), if is_group_waiting => {}
+                () = sleep_until(group_deadline.unwrap_or_else(Instant::now)), if group_deadline.is_some() => {}
             }
         }
     }
 
     fn handle_message(&mut self, message: Message) -> Result<(), MemberError> {
         match message {
-            Message::Trades(trades) => self.queue.push(trades),
+            Message::Trades(trades) => {
+                self.queue.push(trades);
+                if self.queue.trade_count() > 0 {
+                    self.pacer.note_trades_queued(Instant::now());
+                }
+            }
             Message::Command(request) => self.handle_request(*request),
             Message::Stream { recorded, cursor, settled_batch } => {
                 recorded.into_iter().for_each(|recorded| self.handle_recorded(recorded));
@@ -156,15 +160,18 @@ impl Sender {
         oldest.is_none_or(|(oldest, _)| self.next_sequence - oldest < TRADE_WINDOW)
     }
 
+    /// Returns when the next group is due, if there is one and the sequence window has room.
+    fn get_group_deadline(&self) -> Option<Instant> {
+        self.pacer.get_deadline(self.queue.trade_count()).filter(|_| self.has_room_for_group())
+    }
+
     fn sign_groups(&mut self) {
         let now = Instant::now();
-        let is_due = now >= self.next_group_time;
-        while self.has_room_for_group() && (is_due || self.queue.trade_count() >= MAX_GROUP_TRADES)
-        {
+        while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
             let Some((group, group_waiters)) = self.queue.take_group() else { return };
-            self.open_command(&Command::SubmitTrades(group), None, true).group_waiters =
-                group_waiters;
-            self.next_group_time = now + GROUP_INTERVAL;
+            let open = self.open_command(&Command::SubmitTrades(group), None, true);
+            (open.group_waiters, open.signed_at) = (group_waiters, Some(now));
+            self.pacer.note_group_signed(self.queue.trade_count(), now);
         }
     }
 
@@ -294,7 +301,8 @@ impl Sender {
             Outcome::Refused(_) => return,
         };
         let Some(open) = self.open.remove(&sequence) else { return };
-        let OpenCommand { stored, record_index, group_waiters, replies, .. } = open;
+        let OpenCommand { stored, record_index, group_waiters, replies, signed_at, .. } = open;
+        signed_at.into_iter().for_each(|start| self.pacer.note_round_trip(start.elapsed()));
         let batch_id = get_accepted_batch(&outcome);
         let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
         request.iter().for_each(|request| self.requests.insert(request.clone()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_consensus::ApplyPoint;
 use kairn_ledger::{Admission, PreparedEntry};
-use kairn_protocol::{LogIndex, TradeRecord};
+use kairn_protocol::{LogIndex, RULES_VERSION, TradeRecord};
 use kairn_storage::TradeIndex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -86,6 +86,13 @@ impl AdmissionStage {
         self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
         let mut admission = node.admission.lock();
         let output = admission.apply(entry, &self.matches);
+        let rules_version =
+            admission.directory().get_rules_version(admission.pipeline().collecting_batch());
+        if rules_version > RULES_VERSION {
+            return Err(ReplicaError::Config(format!(
+                "the network uses rules version {rules_version}, and this build implements {RULES_VERSION}: upgrade it"
+            )));
+        }
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
         node.intake.deliver_replies(output.replies);

@@ -12,7 +12,7 @@ use super::{ResponseStream, access::Access, to_unavailable};
 
 /// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
 /// delayed.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const PAGE_BYTES: usize = 1 << 20;
 

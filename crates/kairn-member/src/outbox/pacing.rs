@@ -1,0 +1,98 @@
+//! When to sign the next group of trades.
+//!
+//! A group costs every replica a signature check and its follower two packets, which is as much as
+//! about 50 trades. So trades wait briefly for others, and small groups wait longer while the
+//! replicas are congested. See `journal/grouping.md`.
+
+use std::time::Duration;
+
+use kairn_protocol::limits::MAX_GROUP_TRADES;
+use tokio::time::Instant;
+
+/// How long the oldest queued trade waits while the replicas keep up.
+const MIN_DELAY: Duration = Duration::from_millis(20);
+const MAX_DELAY: Duration = Duration::from_millis(250);
+/// The first trade after this long without a group is sent at once.
+const IDLE_TIME: Duration = Duration::from_secs(1);
+/// A group of this size is worth its cost, so congestion does not delay it.
+const LARGE_GROUP_TRADES: usize = 16;
+/// The delay per unit of the round trip's excess over its minimum and `NORMAL_JITTER`.
+const CONGESTION_GAIN: u32 = 4;
+const NORMAL_JITTER: Duration = Duration::from_millis(6);
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    last_group: Option<Instant>,
+    /// When the oldest queued trade arrived.
+    queued_since: Option<Instant>,
+    /// The smoothed and the minimum time from signing a group to its acknowledgement.
+    round_trip: Option<(Duration, Duration)>,
+}
+
+impl Pacer {
+    pub fn note_trades_queued(&mut self, now: Instant) {
+        self.queued_since.get_or_insert(now);
+    }
+
+    pub fn note_group_signed(&mut self, remaining_count: usize, now: Instant) {
+        self.last_group = Some(now);
+        self.queued_since = self.queued_since.filter(|_| remaining_count > 0);
+    }
+
+    pub fn note_round_trip(&mut self, sample: Duration) {
+        let (smoothed, minimum) = self.round_trip.unwrap_or((sample, sample));
+        // One stall, such as a failover, must not slow the member for long. The minimum drifts up,
+        // so that a more distant leader stops counting as congestion.
+        let capped = sample.min(smoothed * 2);
+        let minimum = sample.min(minimum + Duration::from_micros(20));
+        self.round_trip = Some(((smoothed * 7 + capped) / 8, minimum));
+    }
+
+    /// Returns when the next group is due, or `None` if no trade is queued.
+    pub fn get_deadline(&self, queued_count: usize) -> Option<Instant> {
+        let queued_since = self.queued_since.filter(|_| queued_count > 0)?;
+        let was_idle = self.last_group.is_none_or(|last| queued_since >= last + IDLE_TIME);
+        let delay = if was_idle || queued_count >= MAX_GROUP_TRADES {
+            Duration::ZERO
+        } else if queued_count >= LARGE_GROUP_TRADES {
+            MIN_DELAY
+        } else {
+            let (smoothed, minimum) = self.round_trip.unwrap_or_default();
+            let queueing = smoothed.saturating_sub(minimum + NORMAL_JITTER);
+            (queueing * CONGESTION_GAIN).clamp(MIN_DELAY, MAX_DELAY)
+        };
+        Some(queued_since + delay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay of `queued_count` trades after round trips of these milliseconds.
+    fn get_delay(round_trips_ms: impl IntoIterator<Item = u64>, queued_count: usize) -> Duration {
+        let (mut pacer, now) = (Pacer::default(), Instant::now());
+        pacer.note_group_signed(0, now);
+        round_trips_ms.into_iter().for_each(|ms| pacer.note_round_trip(Duration::from_millis(ms)));
+        pacer.note_trades_queued(now);
+        pacer.get_deadline(queued_count).unwrap() - now
+    }
+
+    #[test]
+    fn sends_a_first_trade_and_a_full_group_at_once() {
+        let (mut pacer, now) = (Pacer::default(), Instant::now());
+        assert_eq!(pacer.get_deadline(0), None);
+        pacer.note_trades_queued(now);
+        assert_eq!(pacer.get_deadline(1), Some(now));
+        assert_eq!(get_delay([], MAX_GROUP_TRADES), Duration::ZERO);
+    }
+
+    #[test]
+    fn only_congestion_delays_small_groups_further() {
+        let congested = || [10].into_iter().chain([200; 50]);
+        assert_eq!(get_delay(congested(), 1), MAX_DELAY);
+        assert_eq!(get_delay(congested(), LARGE_GROUP_TRADES), MIN_DELAY);
+        assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
+        assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
+    }
+}

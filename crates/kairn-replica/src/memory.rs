@@ -1,0 +1,33 @@
+//! Touches heap memory before batches need it.
+//!
+//! The first touch of a page costs up to 2 ms per megabyte on a virtual machine, which made a new
+//! process's first batch take seconds. The binary's allocator keeps what is freed here. See
+//! `journal/memory.md`.
+
+use std::{sync::Arc, time::Duration};
+
+use crate::{ReplicaError, node::Node};
+
+/// A batch needs memory for its positions, so a small network needs next to none.
+const BYTES_PER_POSITION: u64 = 32;
+const BLOCK_BYTES: u64 = 1 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Runs on a worker, and follows the network's growth up to `tuning.prefault_bytes`.
+pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let (max_count, mut touched_count) = (node.config.tuning.prefault_bytes / BLOCK_BYTES, 0);
+    while touched_count < max_count {
+        crate::node::wait_until(&node.is_serving, |is_serving| *is_serving).await;
+        let directory = node.get_directory();
+        let position_count = (directory.member_count() * directory.asset_count()) as u64;
+        let block_count = (position_count * BYTES_PER_POSITION / BLOCK_BYTES).min(max_count);
+        if block_count > touched_count {
+            let blocks: Vec<_> =
+                (0..block_count).map(|_| vec![1u8; BLOCK_BYTES as usize]).collect();
+            drop(std::hint::black_box(blocks));
+            touched_count = block_count;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
