@@ -54,7 +54,14 @@ pub(super) type AttemptFuture = BoxFuture<'static, (u64, Result<AttemptResult, M
 impl OpenCommand {
     pub fn new(stored: StoredCommand, record_index: Option<u64>) -> Self {
         let (group_waiters, replies) = Default::default();
-        Self { stored, record_index, attempt: Attempt::Displaced, signed_at: None, group_waiters, replies }
+        Self {
+            stored,
+            record_index,
+            attempt: Attempt::Displaced,
+            signed_at: None,
+            group_waiters,
+            replies,
+        }
     }
 
     pub fn send(
