@@ -1,0 +1,58 @@
+//! The model of one member's account.
+
+use std::{
+    collections::HashMap,
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+use kairn_protocol::{AssetId, Holding};
+
+/// Sums of these compare large multisets without keeping them.
+pub fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Signed, so that a wrong history shows as a negative number and not as an overflow.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct ModelHolding {
+    pub balance: i128,
+    pub reserved: i128,
+    pub standing_cap: i128,
+}
+
+#[derive(Default)]
+pub struct Account {
+    holdings: HashMap<AssetId, ModelHolding>,
+    /// The sum of the hashes of the non-zero holdings.
+    pub fingerprint: u64,
+}
+
+impl Account {
+    pub fn from_holdings(holdings: &[Holding]) -> Self {
+        let mut account = Self::default();
+        for holding in holdings {
+            account.update_holding(holding.asset, |model| {
+                model.balance += i128::from(holding.balance);
+                model.reserved += i128::from(holding.reserved);
+                model.standing_cap += i128::from(holding.standing_cap);
+            });
+        }
+        account
+    }
+
+    pub fn get_holding(&self, asset: AssetId) -> ModelHolding {
+        self.holdings.get(&asset).copied().unwrap_or_default()
+    }
+
+    pub fn update_holding(&mut self, asset: AssetId, update: impl FnOnce(&mut ModelHolding)) {
+        let hash_holding = |holding: &ModelHolding| {
+            if *holding == ModelHolding::default() { 0 } else { compute_hash((asset, holding)) }
+        };
+        let holding = self.holdings.entry(asset).or_default();
+        self.fingerprint = self.fingerprint.wrapping_sub(hash_holding(holding));
+        update(holding);
+        self.fingerprint = self.fingerprint.wrapping_add(hash_holding(holding));
+    }
+}

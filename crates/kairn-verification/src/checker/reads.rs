@@ -1,0 +1,223 @@
+//! Compares what single replicas and member nodes reported with the replayed histories.
+
+use std::collections::HashMap;
+
+use kairn_protocol::{
+    AccountView, Answer, BatchId, BatchResult, LogIndex, MemberId, Query, TradeId, TradeStatus,
+    TradeView, limits::MAX_BATCHES_IN_FLIGHT,
+};
+
+use super::{
+    Isolation,
+    account::Account,
+    member::MemberHistory,
+    requests::AcceptedTrade,
+    verdict::{Verdict, check},
+};
+use crate::{Exchange, Record};
+
+/// The highest value that the recorder had seen by each time.
+struct HighWaterMarks(Vec<(u64, u64)>);
+
+impl HighWaterMarks {
+    fn new(records: &[Record], get_value: impl Fn(&Exchange) -> Option<u64>) -> Self {
+        let marks =
+            records.iter().filter_map(|record| Some((record.end_us, get_value(&record.exchange)?)));
+        let mut marks: Vec<_> = marks.collect();
+        marks.sort_unstable();
+        for index in 1..marks.len() {
+            marks[index].1 = marks[index].1.max(marks[index - 1].1);
+        }
+        Self(marks)
+    }
+
+    fn get_value_before(&self, time_us: u64) -> u64 {
+        self.0[..self.0.partition_point(|mark| mark.0 < time_us)].last().map_or(0, |mark| mark.1)
+    }
+}
+
+/// Returns whether the account was as in `view` at `min_index` or later.
+fn is_account_current(history: &MemberHistory, view: &AccountView, min_index: LogIndex) -> bool {
+    // Nothing moves in the empty batches after the end of the record.
+    let last_settled = view.last_settled.min(BatchId(history.batches.len() as u64));
+    let fingerprint = Account::from_holdings(&view.holdings).fingerprint;
+    let first =
+        history.states.partition_point(|state| state.log_index <= min_index).saturating_sub(1);
+    let mut states = history.states[first..].iter();
+    states.any(|state| (state.last_settled, state.fingerprint) == (last_settled, fingerprint))
+}
+
+/// Returns whether `view` is right for a read that began at `start_us`, when `min_settled` had settled.
+fn is_trade_current(
+    accepted: Option<&AcceptedTrade>,
+    view: Option<TradeView>,
+    start_us: u64,
+    min_settled: u64,
+) -> bool {
+    let Some(view) = view else {
+        return accepted.is_none_or(|accepted| accepted.acknowledged_us >= start_us);
+    };
+    accepted.is_some_and(|AcceptedTrade { trade, final_status, .. }| {
+        let may_be_pending = !matches!(final_status,
+            TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) if batch_id.0 <= min_settled);
+        (view.number, view.buyer, view.seller) == (trade.number, trade.buyer, trade.seller)
+            && (view.status == *final_status || (view.status == TradeStatus::Pending && may_be_pending))
+    })
+}
+
+fn get_by_batch<T>(items: &[T], batch_id: BatchId) -> Option<&T> {
+    items.get(batch_id.to_index().checked_sub(1)?)
+}
+
+pub fn check_reads(
+    records: &[Record],
+    histories: &[MemberHistory],
+    results: &[BatchResult],
+    trades: &HashMap<TradeId, AcceptedTrade>,
+    verdict: &mut Verdict,
+) {
+    let log_indexes = HighWaterMarks::new(records, |exchange| match exchange {
+        Exchange::Page { through_index, .. } => Some(*through_index),
+        _ => None,
+    });
+    let settled_batches = HighWaterMarks::new(records, |exchange| match exchange {
+        Exchange::Booked { batch_id, .. } => Some(batch_id.0),
+        _ => None,
+    });
+    let get_history = |member: &MemberId| &histories[member.to_index()];
+    let is_certified = |batch_id, digest| {
+        get_by_batch(results, batch_id).is_none_or(|result| result.compute_digest() == digest)
+    };
+    let mut max_in_flight = 0;
+    for &Record { start_us, ref exchange, .. } in records {
+        let (replica, query, answer) = match exchange {
+            Exchange::Read { replica, query, answer: Ok(answer) } => (replica, &**query, &**answer),
+            Exchange::Read { .. } => {
+                verdict.add_count("probe_reads_failed", 1);
+                continue;
+            }
+            Exchange::Booked { member, batch_id, settlement_digest } => {
+                check!(
+                    verdict,
+                    OrderedFinality,
+                    is_certified(*batch_id, *settlement_digest),
+                    "member {member} booked another result of batch {batch_id}"
+                );
+                continue;
+            }
+            Exchange::Books { member, holdings } => {
+                let expected = get_history(member).states.last().map(|state| state.fingerprint);
+                check!(
+                    verdict,
+                    Balances,
+                    expected == Some(Account::from_holdings(holdings).fingerprint),
+                    "member {member}: its node's final books differ from its movements"
+                );
+                continue;
+            }
+            _ => continue,
+        };
+        match (query, answer) {
+            (Query::Status, Answer::Status(status)) => {
+                max_in_flight = max_in_flight.max(status.max_batches_in_flight);
+                let is_valid = is_certified(status.pipeline.last_settled, status.settled_digest)
+                    && status.max_batches_in_flight <= MAX_BATCHES_IN_FLIGHT;
+                check!(verdict, OrderedFinality, is_valid, "at {start_us} us: {status:?}");
+            }
+            (Query::Account { member }, Answer::Account(view)) => {
+                let min_index = log_indexes.get_value_before(start_us);
+                check!(
+                    verdict,
+                    LinearizableReads,
+                    is_account_current(get_history(member), view, min_index),
+                    "replica {replica} at {start_us} us: the account of member {member} after batch {} is none since log index {min_index}",
+                    view.last_settled
+                );
+            }
+            (Query::Trade { trade_id, .. }, Answer::Trade(view)) => {
+                let min_settled = settled_batches.get_value_before(start_us);
+                check!(
+                    verdict,
+                    LinearizableReads,
+                    is_trade_current(trades.get(trade_id), *view, start_us, min_settled),
+                    "replica {replica} at {start_us} us: trade {trade_id} read as {view:?}"
+                );
+            }
+            (&Query::Batch { batch_id }, Answer::Batch(Some(view))) => {
+                let Some(result) = get_by_batch(results, batch_id) else { continue };
+                check!(
+                    verdict,
+                    FrozenPositions,
+                    view.positions_digest == result.positions_digest,
+                    "replica {replica} at {start_us} us: other positions in batch {batch_id}"
+                );
+                let is_same_result =
+                    view.settlement_digest.is_none_or(|digest| is_certified(batch_id, digest))
+                        && view
+                            .certificate
+                            .as_ref()
+                            .is_none_or(|certificate| certificate.result == *result);
+                check!(
+                    verdict,
+                    OrderedFinality,
+                    is_same_result,
+                    "replica {replica} at {start_us} us: another result of batch {batch_id}"
+                );
+            }
+            (Query::Statement { batch_id, member }, Answer::Statement(Some(view))) => {
+                let Some(batch) = get_by_batch(&get_history(member).batches, *batch_id) else {
+                    continue;
+                };
+                let is_same = view.call == batch.call
+                    && view
+                        .statement
+                        .as_ref()
+                        .is_none_or(|statement| *statement == batch.certified);
+                check!(
+                    verdict,
+                    FrozenPositions,
+                    is_same,
+                    "replica {replica} at {start_us} us: another call or statement for member {member} in batch {batch_id}"
+                );
+            }
+            _ => {}
+        }
+    }
+    verdict.add_count("max_batches_in_flight", max_in_flight);
+}
+
+pub fn check_isolation(records: &[Record], isolation: &Isolation, verdict: &mut Verdict) {
+    let period = isolation.start_ms * 1000..isolation.end_ms * 1000;
+    let (mut first_settled, mut probe_count) = (None, 0);
+    for Record { start_us, end_us, exchange } in records {
+        let (Exchange::Trades { replica: Some(replica), is_repeat: false, .. }
+        | Exchange::Read { replica, .. }) = exchange
+        else {
+            continue;
+        };
+        if *replica != isolation.replica || !period.contains(start_us) || !period.contains(end_us) {
+            continue;
+        }
+        let is_allowed = match exchange {
+            Exchange::Trades { answer, .. } => answer.is_err(),
+            Exchange::Read { answer: Ok(answer), .. } => match &**answer {
+                Answer::Account(_) | Answer::Trade(_) => false,
+                // It may still apply what had committed: at most two frozen batches.
+                Answer::Status(status) => {
+                    let first = *first_settled.get_or_insert(status.pipeline.last_frozen);
+                    status.pipeline.last_settled <= first
+                }
+                _ => true,
+            },
+            _ => true,
+        };
+        check!(
+            verdict,
+            MinorityRefusal,
+            is_allowed,
+            "at {start_us} us, while isolated: {exchange:?}"
+        );
+        probe_count += 1;
+    }
+    check!(verdict, MinorityRefusal, probe_count > 0, "no probe lies within {isolation:?}");
+}
