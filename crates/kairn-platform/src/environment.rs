@@ -1,8 +1,11 @@
 //! A node's handle on its file system, wall clock, randomness and threads.
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    task::ready,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
@@ -14,6 +17,9 @@ use crate::{FileSystem, LocalFileSystem, MemoryFileSystem};
 
 /// Returns the Unix time in milliseconds. It may jump in either direction.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+/// Returns the time that the next step of a simulated thread waits for its core or its disk.
+pub type ThreadDelay = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// Where blocking work runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +35,8 @@ pub struct Environment {
     pub file_system: Arc<dyn FileSystem>,
     pub wall_clock: WallClock,
     pub threading: Threading,
+    /// Applies to [`Threading::Inline`] only. Without it, blocking work takes no simulated time.
+    pub thread_delay: Option<ThreadDelay>,
     rng: Arc<Mutex<ChaCha20Rng>>,
 }
 
@@ -40,7 +48,7 @@ impl Environment {
         seed: [u8; 32],
     ) -> Self {
         let rng = Arc::new(Mutex::new(ChaCha20Rng::from_seed(seed)));
-        Self { file_system, wall_clock, threading, rng }
+        Self { file_system, wall_clock, threading, thread_delay: None, rng }
     }
 
     /// Returns the real machine, with a generator seeded by the operating system.
@@ -74,7 +82,7 @@ impl Environment {
     /// Runs `worker`, which may block and compute between its awaits, on its own thread.
     pub fn spawn_worker(&self, name: &str, worker: impl Future<Output = ()> + Send + 'static) {
         match self.threading {
-            Threading::Inline => drop(tokio::spawn(worker)),
+            Threading::Inline => drop(tokio::spawn(delay_polls(self.thread_delay.clone(), worker))),
             Threading::Threads => {
                 let runtime = Handle::current();
                 let builder = std::thread::Builder::new().name(name.to_owned());
@@ -114,7 +122,7 @@ impl Environment {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self.threading {
-            Threading::Inline => job(),
+            Threading::Inline => delay_polls(self.thread_delay.clone(), async { job() }).await,
             Threading::Threads => match tokio::task::spawn_blocking(job).await {
                 Ok(value) => value,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -123,4 +131,23 @@ impl Environment {
             },
         }
     }
+}
+
+/// Runs `future`, with a pause from `thread_delay` before each poll.
+async fn delay_polls<T>(thread_delay: Option<ThreadDelay>, future: impl Future<Output = T>) -> T {
+    let Some(thread_delay) = thread_delay else { return future.await };
+    let mut future = pin!(future);
+    let mut pause = None;
+    poll_fn(|context| {
+        if pause.is_none() {
+            let delay = thread_delay();
+            pause = (!delay.is_zero()).then(|| Box::pin(tokio::time::sleep(delay)));
+        }
+        if let Some(sleep) = &mut pause {
+            ready!(sleep.as_mut().poll(context));
+            pause = None;
+        }
+        future.as_mut().poll(context)
+    })
+    .await
 }

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_api::{Connector, MemoryNetwork, NetworkConfig};
-use kairn_platform::{Environment, FileSystem, MemoryFileSystem, WallClock};
+use kairn_platform::{Environment, FileSystem, MemoryFileSystem, ThreadDelay, WallClock};
 use kairn_protocol::{Digest, Genesis, Parameters, ReplicaId, ReplicaInfo, ReplicaKey, SecretKey};
 use tokio::time::Instant;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -17,7 +17,7 @@ use crate::{
 /// The Unix time at which a [`MemoryCluster`] is created: noon on 2027-01-08.
 pub const START_TIME_MS: u64 = 1_799_409_600_000;
 pub const DATA_DIRECTORY: &str = "/data";
-const CONTROL_FILE: &str = "/faults.toml";
+pub const CONTROL_FILE: &str = "/faults.toml";
 const RESUME_FILE: &str = "/resume";
 
 /// Returns the key of `name`, such as `operator`, `central-bank` or `replica-1`.
@@ -39,6 +39,7 @@ pub fn describe_replica(id: ReplicaId) -> ReplicaInfo {
 pub struct Machine {
     pub disk: MemoryFileSystem,
     pub wall_clock: WallClock,
+    pub thread_delay: Option<ThreadDelay>,
     pub config: ReplicaConfig,
     process: Option<AbortOnDropHandle<Result<(), ReplicaError>>>,
 }
@@ -97,7 +98,13 @@ impl MemoryCluster {
         let disk = MemoryFileSystem::new(self.generate_seed());
         self.machines.insert(
             id,
-            Machine { disk, wall_clock: self.wall_clock.clone(), config, process: None },
+            Machine {
+                disk,
+                wall_clock: self.wall_clock.clone(),
+                thread_delay: None,
+                config,
+                process: None,
+            },
         );
         self.config.replicas.push(replica);
     }
@@ -136,6 +143,7 @@ impl MemoryCluster {
             (machine.disk.clone(), machine.wall_clock.clone(), machine.config.clone());
         let mut environment = self.create_environment(&disk);
         environment.wall_clock = wall_clock;
+        environment.thread_delay = self.get_machine(id).thread_delay.clone();
         let host = get_replica_host(id);
         let key = derive_key(&host);
         let setup = ReplicaSetup {
