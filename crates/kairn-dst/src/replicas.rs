@@ -102,6 +102,7 @@ impl World {
         wait_until(async || get_pipeline().await.filter(|state| state.last_settled >= last_batch))
             .await;
         for batch_id in (1..=last_batch.0).map(BatchId) {
+            tracing::debug!("reading the history of batch {batch_id} from replica {id}");
             wait_until(async || self.get_probe(id)?.read_history(batch_id).await.ok()?).await;
         }
     }

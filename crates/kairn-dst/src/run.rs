@@ -123,7 +123,7 @@ fn run_in_runtime(seed: u64) -> Verdict<Report> {
             result = run_phases(&world) => result,
         };
         if verdict.is_err() {
-            world.list_statuses().await.iter().for_each(|status| tracing::info!(?status));
+            world.list_statuses().await.iter().for_each(|status| tracing::info!("{status:?}"));
         }
         verdict?;
         let trace = (world.trace_digest.get(), poll_count.load(Ordering::Relaxed));

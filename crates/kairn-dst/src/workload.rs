@@ -1,10 +1,13 @@
 //! What the members' back offices, the issuers and the operator send.
 
-use std::cell::{Cell, RefCell};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+};
 
 use futures::future::try_join_all;
 use kairn_client::Client;
-use kairn_member::{MemberError, NewTrade};
+use kairn_member::{MemberError, NewTrade, PendingTrade};
 use kairn_protocol::*;
 use kairn_replica::testing::{START_TIME_MS, derive_key};
 
@@ -28,6 +31,8 @@ pub(crate) struct Workload<'a> {
     depository: Client,
     /// Every trade that was sent, with its submitter.
     sent_trades: RefCell<Vec<(MemberId, NewTrade)>>,
+    /// Every hold that was sent.
+    holds: RefCell<BTreeSet<(MemberId, TradeNumber)>>,
     last_serial: Cell<u64>,
 }
 
@@ -35,8 +40,8 @@ impl<'a> Workload<'a> {
     pub fn new(world: &'a World) -> Self {
         let [operator, central_bank, depository] =
             ["operator", "central-bank", "depository"].map(|name| world.create_client(name, name));
-        let (sent_trades, last_serial) = Default::default();
-        Self { world, operator, central_bank, depository, sent_trades, last_serial }
+        let (sent_trades, holds, last_serial) = Default::default();
+        Self { world, operator, central_bank, depository, sent_trades, holds, last_serial }
     }
 
     pub async fn provision_network(&self) -> Verdict {
@@ -111,18 +116,22 @@ impl<'a> Workload<'a> {
                 return Ok(());
             }
             tracing::debug!(member = %member.id, ?pending);
-            let held = pending.iter().filter(|item| item.roll_reason == Some(RollReason::OwnHold));
-            let held: Vec<_> = held.map(|item| item.trade).collect();
-            if policy.requires_own_record && !held.is_empty() {
-                let records = held.iter().map(|trade| NewTrade {
-                    trade_date: trade.trade_date,
-                    trade_id: trade.trade_id,
-                    terms: trade.terms,
-                });
-                self.submit_trades(member, records.collect()).await?;
-            }
-            let releases = held.iter().map(|trade| Command::Release { trade: trade.number });
-            try_join_all(releases.map(|command| self.execute_on_node(member, command))).await?;
+            let unrecorded =
+                pending.iter().filter(|item| policy.requires_own_record && !item.has_own_record);
+            let records = unrecorded.map(|PendingTrade { trade, .. }| NewTrade {
+                trade_date: trade.trade_date,
+                trade_id: trade.trade_id,
+                terms: trade.terms,
+            });
+            self.submit_trades(member, records.collect()).await?;
+            let releases = pending
+                .iter()
+                .map(|item| item.trade.number)
+                .filter(|trade| self.holds.borrow().contains(&(member.id, *trade)));
+            try_join_all(
+                releases.map(|trade| self.execute_on_node(member, Command::Release { trade })),
+            )
+            .await?;
         }
     }
 
@@ -246,6 +255,9 @@ impl<'a> Workload<'a> {
             [(member.id, Command::Hold { trade }), (counterparty, Command::Cancel { trade })],
         ]);
         for (sender, command) in steps {
+            if let Command::Hold { trade } = command {
+                self.holds.borrow_mut().insert((sender, trade));
+            }
             self.execute_on_node(&self.world.members[&sender], command).await?;
             self.world.sleep_randomly(1_500).await;
         }
