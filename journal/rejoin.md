@@ -1,0 +1,82 @@
+# Rejoin: restarting from an old or empty disk
+
+## Problem
+
+Raft assumes that a disk never goes backwards, and a replica cannot tell a current disk from an old
+one. In the library evaluation, an erased replica that voted at once lost 10 acknowledged entries in
+50 of 50 seeds, and one that accepted appends at once let two leaders commit in 50 of 50.
+
+## The rule
+
+A starting replica refuses Raft messages until it has a vote floor and a log floor: from a leader
+that commits an entry for it, or from two consecutive polls of every other voter. It votes only once
+its durable log reaches the log floor. With no leader, it copies the log from the best replica.
+`kairn_coordinator::rejoin` decides, and `kairn-consensus` does the I/O.
+
+## Choices
+
+- **Keep the lowest log floor, not the newest.** The first design replaced the floor at every poll.
+  Under a busy leader that floor moves as fast as the log. Any one floor is sufficient, so the lowest
+  is kept.
+- **Copy page by page, not atomically.** A page replaces only entries that conflict with it, as a
+  leader's append does, so an interrupted copy loses nothing and no second log is needed. The model
+  copies one entry per step and restarts between steps.
+- **No nonce.** gRPC over TLS binds a response to its request.
+- **No voting by floor.** A replica could vote at once for any candidate whose log reaches its floor,
+  which would remove the copy. It was not built: a replica must catch up before it votes.
+- **A corrupt log is a lost disk.** The whole log is abandoned, and its files stay until the next such
+  event. The flag is durable until the replica has rejoined, so a half-filled disk still counts
+  towards the refusal for a lost majority.
+- **The resume file.** Without it, restarting three processes while another replica is dead needs an
+  operator. A rejoined replica writes its vote and last log id to tmpfs after each fsync, before it
+  replies. The disk must *contain* that entry. Equality fails whenever a kill leaves the disk ahead of
+  the record, and "at least as up to date" accepts an old disk whose tail was later replaced.
+- **Operator overrides, both off.** `lost_replicas` stops the wait for a dead replica after a power
+  loss everywhere. `allow_lost_majority` starts from the best remaining log, as after restoring a
+  backup; acknowledged entries may then be missing.
+
+## Model check
+
+`cargo test -p kairn-coordinator --test rejoin_model` runs the real `Rejoin` in an abstract Raft. A
+restart gives a current, truncated, old or empty disk, and may not destroy the last copy of a
+committed entry; a restart of every replica counts as one. Every state must have agreement on
+committed entries, no rejoined replica without an entry that it acknowledged, and a fault-free
+schedule that commits again.
+
+| replicas, term, log length, restarts (`KAIRN_MODEL_BOUNDS`) | states | result |
+|---|--:|---|
+| 3, 2, 3, 1 (in the tests) | 168,551 | holds |
+| 3, 1, 2, 2 (in the tests) | 53,760 | holds |
+| 3, 3, 3, 1 | 1,237,488 | holds |
+| 3, 2, 2, 2 | 1,880,888 | holds |
+| 3, 1, 3, 3 | 5,062,404 | holds |
+| 5, 1, 2, 2 | | not finished in 240 s |
+| 5, 4, 5, 6, random paths (in the tests) | 100,000 | holds |
+
+| part removed | result | steps |
+|---|---|--:|
+| vote floor | two leaders commit different entries | 9 |
+| log floor | the same | 9 |
+| one replica's answer | the same | 7 |
+| the leader's commit | the same | 7 |
+| second poll | a rejoined replica lacks an entry that it acknowledged | 7 |
+| later floors | stall | 6 |
+| log copy | stall | 4 |
+
+The model omits snapshots, membership changes, the resume file and the refusal for a lost majority.
+Cluster tests on the real crate cover each. Those also run random kills, power losses, disk failures,
+old and empty disks, partitions and snapshots under load: 2,000 seeds of 60 steps passed
+(`KAIRN_CONSENSUS_SEEDS=1000..1500`, and the same from 2000, 3000 and 4000).
+
+`--test pipeline_model` checks the real scheduler and ledger across one leader change, with a stale
+view and a skewed clock: 68,346 states. Letting the new leader inherit the timers fails it.
+
+**Wrong guess:** that the cluster tests showed the vote floor and the vote gate to be necessary. They
+passed with either removed, so a test now sends single messages to a replica below its floor.
+
+## Limits
+
+- If every disk is erased, the replicas start a new cluster. Only members can detect that.
+- A majority of *old* disks is undetectable.
+- A resume file that is stale but survives, for example after running the replica on another machine
+  without rebooting this one, can vouch for an old disk.
