@@ -132,9 +132,32 @@ pub enum Rejection {
     TradeNotPending(TradeNumber),
     #[error("trade {0} is in a batch whose funding has closed, and will settle")]
     TradeReserved(TradeNumber),
+    #[error("the standing cap on asset {0} would exceed 2^63 - 1")]
+    StandingCapExceeded(AssetId),
 }
 
 impl Rejection {
+    /// Returns the message with an asset's or a trade's name in place of its internal number.
+    /// `trade_id` is that of the command's trade, if it has one.
+    pub fn describe<'a>(
+        &self,
+        get_asset_name: impl FnOnce(AssetId) -> Option<&'a str>,
+        trade_id: Option<&str>,
+    ) -> String {
+        let (number, name) = match *self {
+            Self::NotIssuer(asset)
+            | Self::SupplyExceeded(asset)
+            | Self::StandingCapExceeded(asset) => {
+                (format!("asset {asset}"), get_asset_name(asset).map(str::to_owned))
+            }
+            Self::TradeNotPending(trade) | Self::TradeReserved(trade) => {
+                (format!("trade {trade}"), trade_id.map(|id| format!("trade {id:?}")))
+            }
+            _ => return self.to_string(),
+        };
+        self.to_string().replacen(&number, name.as_ref().unwrap_or(&number), 1)
+    }
+
     /// Returns whether the command's sequence was consumed, so that the signer's stream records it.
     pub fn is_recorded(&self) -> bool {
         !matches!(

@@ -3,6 +3,7 @@
 use std::io;
 
 use kairn_consensus::FatalError;
+use kairn_protocol::BatchId;
 use kairn_storage::StorageError;
 
 /// A local failure. It never becomes the result of a command: the replica stops instead.
@@ -18,6 +19,11 @@ pub enum ReplicaError {
     Consensus(#[from] FatalError),
     #[error("this replica's state differs from the majority's: {0}")]
     Diverged(String),
+    #[error(
+        "batch {batch_id} needs rules version {required}, and this build implements only version \
+         {supported}; install a newer release"
+    )]
+    UnsupportedRules { batch_id: BatchId, required: u32, supported: u32 },
     #[error("stopped by the fault injection control file")]
     InjectedCrash,
 }

@@ -21,6 +21,8 @@ pub struct Faults {
     pub crash_at_freeze: Option<CrashPoint>,
     /// The replica computes wrong batch results.
     pub wrong_result: bool,
+    /// The replica acts as a build whose newest settlement rules have this version.
+    pub rules_version: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

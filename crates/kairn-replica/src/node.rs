@@ -100,6 +100,11 @@ impl Node {
         wait_until(&self.settlement_progress, |progress| progress.index >= index).await;
     }
 
+    /// Returns the version of the newest settlement rules that this replica implements.
+    pub fn get_supported_rules(&self) -> u32 {
+        self.faults.borrow().rules_version.unwrap_or(kairn_protocol::RULES_VERSION)
+    }
+
     pub fn get_settlement_options(&self) -> SettlementOptions {
         SettlementOptions {
             is_parallel: self.core_count > 1,

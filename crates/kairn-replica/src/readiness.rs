@@ -3,9 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_consensus::{Role, Status};
-use kairn_protocol::{
-    Command, Principal, RULES_VERSION, ReplicaRole, ReplicaStatus, SignedCommand,
-};
+use kairn_protocol::{Command, Principal, ReplicaRole, ReplicaStatus, SignedCommand};
 
 use crate::{ReplicaError, node::Node};
 
@@ -53,15 +51,13 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
 
 /// Tells the ledger which rules this build implements, unless it knows.
 async fn report_rules(node: &Arc<Node>) {
-    if node
-        .get_directory()
-        .get_reported_rules(node.id)
-        .is_some_and(|version| version != RULES_VERSION)
+    let version = node.get_supported_rules();
+    if node.get_directory().get_reported_rules(node.id).is_some_and(|reported| reported != version)
     {
         let signer = Principal::Replica(node.id);
         let sequence =
             node.run_blocking(move |node| node.admission.lock().get_next_sequence(signer)).await;
-        let command = Command::ReportRules { version: RULES_VERSION };
+        let command = Command::ReportRules { version };
         node.intake.send_unanswered(SignedCommand::sign(
             node.network_id,
             signer,

@@ -58,9 +58,8 @@ impl Account {
 
     pub fn raise_standing_caps(&mut self, increments: &[AssetAmount]) -> Result<(), Rejection> {
         let increments = increments.iter().map(|increment| (increment.asset, increment.amount));
-        add_amounts(Arc::make_mut(&mut self.standing_caps), increments).map_err(|asset| {
-            Rejection::Invalid(format!("the standing cap on asset {asset} would exceed 2^63 - 1"))
-        })
+        add_amounts(Arc::make_mut(&mut self.standing_caps), increments)
+            .map_err(Rejection::StandingCapExceeded)
     }
 
     /// Returns the amount that was revoked.

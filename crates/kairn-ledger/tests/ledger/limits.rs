@@ -60,7 +60,8 @@ fn supply_and_standing_caps_stop_at_the_largest_amount() {
     assert_eq!(network.deposit(BOB, CASH, 1), DONE);
 
     let increment = AssetAmount { asset: CASH, amount: 1 };
-    assert_invalid(network.send(ALICE, Command::Authorise(vec![increment; 2])));
+    let exceeded = Outcome::Rejected(Rejection::StandingCapExceeded(CASH));
+    assert_eq!(network.send(ALICE, Command::Authorise(vec![increment; 2])), exceeded);
     assert_eq!(network.send(ALICE, Command::Authorise(vec![increment])), DONE);
 }
 

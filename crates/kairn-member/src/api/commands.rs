@@ -21,7 +21,7 @@ use super::{
     },
 };
 use crate::{
-    Books, MemberNode,
+    Books, MemberError, MemberNode,
     outbox::{Message, RequestKey},
 };
 
@@ -44,12 +44,13 @@ pub(super) async fn execute_command(
     let key = key.ok_or_else(|| ApiError::invalid("the Idempotency-Key header is required"))?;
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
-    let command = resolve_command(&state, &node, request).await?;
+    let command = resolve_command(&state, &node, request.clone()).await?;
     let receipt =
         timeout(NETWORK_TIMEOUT, node.context().execute_command(command, Some(key), true));
     let receipt = receipt.await.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
-    })??;
+    })?;
+    let receipt = receipt.map_err(|error| describe_error(error, &request))?;
     wait_for_own_commands(&node).await;
     Ok(Json(match receipt {
         Receipt::Revoked { amount } => {
@@ -60,6 +61,20 @@ pub(super) async fn execute_command(
         }
         _ => CommandResult::default(),
     }))
+}
+
+/// Names the asset or the trade of a rejection as `request` does.
+fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
+    use CommandRequest::*;
+    let MemberError::Rejected(rejection) = error else { return error.into() };
+    let (asset, trade_id) = match request {
+        Authorise { asset, .. } | Revoke { asset } | Withdraw { asset, .. } => (Some(asset), None),
+        Hold { trade_id, .. } | Release { trade_id, .. } | Cancel { trade_id, .. } => {
+            (None, Some(trade_id.as_str()))
+        }
+        AuthoriseBatch { .. } | SetAgreements { .. } => (None, None),
+    };
+    ApiError::rejected(rejection.describe(|_| asset.map(String::as_str), trade_id))
 }
 
 /// Lets the books catch up, so that the caller's next read shows the effect of its command.

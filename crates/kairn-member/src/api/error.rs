@@ -34,6 +34,10 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
     }
 
+    pub fn rejected(message: impl Display) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, "rejected", message)
+    }
+
     pub fn not_found(message: impl Display) -> Self {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
     }
@@ -65,9 +69,7 @@ impl IntoResponse for ApiError {
 impl From<MemberError> for ApiError {
     fn from(error: MemberError) -> Self {
         match error {
-            MemberError::Rejected(_) => {
-                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "rejected", error)
-            }
+            MemberError::Rejected(_) => Self::rejected(error),
             MemberError::IdempotencyKeyReused => {
                 Self::new(StatusCode::CONFLICT, "idempotency_key_reused", error)
             }

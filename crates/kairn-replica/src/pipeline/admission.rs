@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_consensus::ApplyPoint;
 use kairn_ledger::{Admission, PreparedEntry};
-use kairn_protocol::{LogIndex, RULES_VERSION, TradeRecord};
+use kairn_protocol::{LogIndex, TradeRecord};
 use kairn_storage::TradeIndex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -86,13 +86,7 @@ impl AdmissionStage {
         self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
         let mut admission = node.admission.lock();
         let output = admission.apply(entry, &self.matches);
-        let rules_version =
-            admission.directory().get_rules_version(admission.pipeline().collecting_batch());
-        if rules_version > RULES_VERSION {
-            return Err(ReplicaError::Config(format!(
-                "the network uses rules version {rules_version}, and this build implements {RULES_VERSION}: upgrade it"
-            )));
-        }
+        check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
         node.intake.deliver_replies(output.replies);
@@ -132,6 +126,17 @@ impl AdmissionStage {
         publish_directory(&self.node, &current);
         publish_progress(&self.node, &current, index);
     }
+}
+
+/// Stops a build that would collect a batch under older rules than the log demands.
+fn check_rules_supported(node: &Node, admission: &Admission) -> Result<(), ReplicaError> {
+    let batch_id = admission.pipeline().collecting_batch();
+    let (required, supported) =
+        (admission.directory().get_rules_version(batch_id), node.get_supported_rules());
+    if required > supported {
+        return Err(ReplicaError::UnsupportedRules { batch_id, required, supported });
+    }
+    Ok(())
 }
 
 fn publish_directory(node: &Node, admission: &Admission) {

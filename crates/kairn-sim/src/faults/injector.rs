@@ -16,7 +16,7 @@ use crate::{
     Progress, ProgressSink, RunPlan,
     clock::{Poller, RunClock},
     member::SimulatedMember,
-    network::{LocalCluster, ReplicaMonitor},
+    network::{LocalCluster, NodeProcess, ReplicaMonitor},
 };
 
 /// Longer than an election, so that every outage of a leader causes one.
@@ -96,6 +96,7 @@ impl FaultInjector<'_> {
             FaultKind::KillLeader => self.kill_replicas(&[leader], outage).await?,
             FaultKind::Kill => self.kill_replicas(&follower_minority, outage).await?,
             FaultKind::RestartAll => self.restart_all_replicas(rng.random())?,
+            FaultKind::RollingRestart => self.restart_replicas_in_turn().await?,
             FaultKind::Pause => self.pause_replicas(&leader_minority, outage).await?,
             FaultKind::Partition => self.cut_off_replicas(&leader_minority, outage).await?,
             FaultKind::EmptyDisk => self.erase_disk(any_replica)?,
@@ -146,6 +147,15 @@ impl FaultInjector<'_> {
             "every replica killed and restarted{}",
             if is_reboot { " as after a reboot" } else { "" }
         ))
+    }
+
+    async fn restart_replicas_in_turn(&self) -> Result<String> {
+        for replica in &self.cluster.replicas {
+            NodeProcess::stop_all(vec![self.cluster.take_process(*replica)?]).await?;
+            self.cluster.start_replica(*replica)?;
+            self.monitor.wait_until_healthy().await?;
+        }
+        Ok(format!("{} stopped and restarted in turn", format_replicas(&self.cluster.replicas)))
     }
 
     async fn pause_replicas(&self, replicas: &[ReplicaId], outage: Duration) -> Result<String> {

@@ -40,9 +40,12 @@ pub enum FaultKind {
     RestartAll,
     /// The first member, which is a workload's dealer, and a tenth of the others crash.
     KillMember,
+    /// SIGTERM and a restart for each replica in turn, as in an upgrade.
+    RollingRestart,
 }
 
 impl FaultKind {
+    /// Every failure. [`Self::RollingRestart`] is planned maintenance, and not among them.
     pub const ALL: [Self; 11] = [
         Self::KillLeader,
         Self::KillLeaderAtFreeze,

@@ -74,7 +74,7 @@ pub fn run(args: DepositArgs, output: Output) -> anyhow::Result<()> {
             (result, ..) => result,
         };
         let deposits = rows.iter().map(resolve_row).collect::<anyhow::Result<Vec<_>>>()?;
-        let sequence = apply_deposits(&client, &deposits, args.sequence).await?;
+        let sequence = apply_deposits(&client, &directory, &deposits, args.sequence).await?;
         let result = json!({ "deposit_count": deposits.len(), "sequence": sequence.to_string() });
         output.print(&result, || format!("deposits applied: {}", deposits.len()))
     })
@@ -113,6 +113,7 @@ fn resolve_deposit(
 /// Applies `deposits` in order, under consecutive sequences, and returns the first sequence.
 async fn apply_deposits(
     client: &Client,
+    directory: &Directory,
     deposits: &[Deposit],
     first_sequence: Option<u64>,
 ) -> anyhow::Result<u64> {
@@ -129,15 +130,12 @@ async fn apply_deposits(
         let result = client.execute_with_sequence(&command, first_sequence + index as u64).await;
         if let Err(error) = result {
             let applied_count = index * MAX_COMMAND_ITEMS;
-            return match error {
-                ClientError::Rejected(_) if index == 0 => {
-                    Err(error).context("no deposit was applied")
-                }
-                ClientError::Rejected(_) => {
-                    Err(error).context(format!("only the first {applied_count} rows were applied"))
-                }
-                _ => Err(error).context(OutcomeUnknown(format!("--sequence {first_sequence}"))),
+            let ClientError::Rejected(rejection) = error else {
+                return Err(error).context(OutcomeUnknown(format!("--sequence {first_sequence}")));
             };
+            let cause = rejection.describe(|asset| directory.get_asset_name(asset), None);
+            ensure!(index > 0, "no deposit was applied: {cause}");
+            bail!("only the first {applied_count} rows were applied: {cause}");
         }
     }
     Ok(first_sequence)

@@ -58,8 +58,10 @@ fn cluster_settles_a_trade_across_a_restart_and_leaves_no_process() {
     let [buyer, seller] =
         [0, 1].map(|index| cluster.1["members"][index]["bic"].as_str().unwrap().to_owned());
     let isin = cluster.1["isins"][0].as_str().unwrap();
-    workspace
-        .write_file("trades.csv", &format!("{TRADES_HEADER}\nT1,{buyer},{seller},{isin},10,500\n"));
+    workspace.write_file(
+        "trades.csv",
+        &format!("{TRADES_HEADER}\nT1,{buyer},{seller},{isin},10,500,{}\n", workspace.trade_date),
+    );
     workspace.get_text(&format!("submit trades.csv --as {buyer}"));
     assert!(cluster.stop(Signal::INT));
     assert_eq!(cluster.count_listening_nodes(), 0);

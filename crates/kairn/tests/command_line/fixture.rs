@@ -11,14 +11,15 @@ use std::{
 };
 
 use kairn_api::NetworkConfig;
-use kairn_protocol::{ReplicaId, limits::MAX_REPLICAS};
+use kairn_platform::Environment;
+use kairn_protocol::{ReplicaId, TradeDate, limits::MAX_REPLICAS};
 use kairn_replica::get_resume_file;
 use serde_json::Value;
 
 pub const BUYER: &str = "BUYRDEFF";
 pub const SELLER: &str = "SELLFRPP";
 pub const ISIN: &str = "US0378331005";
-pub const TRADES_HEADER: &str = "trade_id,buyer,seller,isin,quantity,amount";
+pub const TRADES_HEADER: &str = "trade_id,buyer,seller,isin,quantity,amount,trade_date";
 /// Frequent snapshots and short index runs, so that a few trades produce every kind of file.
 pub const SMALL_FILE_TUNING: &str =
     "tuning = { snapshot_interval_batches = 3, index_run_bits = 6 }";
@@ -29,6 +30,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Workspace {
     directory: tempfile::TempDir,
     nodes: BTreeMap<String, Child>,
+    /// The day on which the test started.
+    pub trade_date: TradeDate,
 }
 
 /// Returns a free loopback address. Its port is below the ephemeral range, so no outgoing connection
@@ -44,7 +47,8 @@ pub fn allocate_address() -> String {
 
 impl Workspace {
     pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), nodes: BTreeMap::new() }
+        let trade_date = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+        Self { directory: tempfile::tempdir().unwrap(), nodes: BTreeMap::new(), trade_date }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -217,7 +221,7 @@ impl Workspace {
     #[track_caller]
     pub fn submit_purchases(&self, trade_ids: &[impl AsRef<str>]) -> Value {
         let rows: String = (trade_ids.iter())
-            .map(|id| format!("{},{BUYER},{SELLER},{ISIN},1,10\n", id.as_ref()))
+            .map(|id| format!("{},{BUYER},{SELLER},{ISIN},1,10,{}\n", id.as_ref(), self.trade_date))
             .collect();
         self.write_file("purchases.csv", &format!("{TRADES_HEADER}\n{rows}"));
         self.get_json(&format!("submit purchases.csv --as {BUYER}"))

@@ -8,3 +8,4 @@ mod member;
 mod offline;
 mod operator;
 mod runs;
+mod upgrades;

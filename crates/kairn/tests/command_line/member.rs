@@ -5,7 +5,9 @@ use crate::fixture::*;
 /// Writes trades.csv with the buyer's purchases, each a trade id, a quantity and an amount.
 fn write_trades(workspace: &Workspace, purchases: &[(&str, &str, &str)]) {
     let rows: Vec<_> = (purchases.iter())
-        .map(|(id, quantity, amount)| format!("{id},{BUYER},{SELLER},{ISIN},{quantity},{amount}"))
+        .map(|(id, quantity, amount)| {
+            format!("{id},{BUYER},{SELLER},{ISIN},{quantity},{amount},{}", workspace.trade_date)
+        })
         .collect();
     workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{}\n", rows.join("\n")));
 }
@@ -96,4 +98,34 @@ fn an_auditor_recomputes_the_history_from_the_cluster_and_from_files() {
     workspace.expect_error("audit trade T9", 1, "is not in the history");
     workspace.expect_error(&format!("audit --as {BUYER}"), 1, "permission denied");
     workspace.expect_error("audit --directory network", 1, "batch 1 is missing");
+}
+
+#[test]
+fn a_trade_without_a_date_is_refused() {
+    let workspace = Workspace::start_trading_network("");
+    let row = format!("T1,{BUYER},{SELLER},{ISIN},1,10");
+    let submit = format!("submit trades.csv --as {BUYER}");
+    workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{row},\n"));
+    workspace.expect_error(&submit, 1, "line 2: the row has no trade_date");
+    let header = TRADES_HEADER.strip_suffix(",trade_date").unwrap();
+    workspace.write_file("trades.csv", &format!("{header}\n{row}\n"));
+    workspace.expect_error(&submit, 1, "line 2: the row has no trade_date");
+    for status in ["accepted", "duplicate"] {
+        let report = workspace.get_json(&format!("{submit} --trade-date {}", workspace.trade_date));
+        assert_eq!(report[status], 1);
+    }
+}
+
+#[test]
+fn rejections_name_assets_and_trades_as_the_user_does() {
+    let workspace = Workspace::start_trading_network("");
+    let max_amount = i64::MAX;
+    workspace.expect_error(&format!("deposit {BUYER} EUR {max_amount}"), 1, "supply of EUR above");
+    workspace.get_text(&format!("authorise {ISIN} {max_amount} --as {BUYER}"));
+    let expected = format!("standing cap on {ISIN} would");
+    workspace.expect_error(&format!("authorise {ISIN} 1 --as {BUYER}"), 1, &expected);
+    workspace.submit_purchases(&["T1"]);
+    workspace.start_batches();
+    workspace.wait_for_trade_status("T1", "settled");
+    workspace.expect_error(&format!("hold T1 --as {BUYER}"), 1, "trade \"T1\" is not");
 }

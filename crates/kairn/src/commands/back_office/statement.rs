@@ -30,7 +30,7 @@ pub struct VerifyArgs {
     network: NetworkArgs,
 }
 
-pub fn get_current_date() -> TradeDate {
+fn get_current_date() -> TradeDate {
     TradeDate::from_time_ms(Environment::from_system().get_time_ms())
 }
 

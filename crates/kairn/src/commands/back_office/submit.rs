@@ -11,7 +11,7 @@ use kairn_protocol::TradeDate;
 use kairn_scenario::{InputError, Table};
 use serde::Serialize;
 
-use super::{instructions::check_node_is_reachable, statement::get_current_date};
+use super::instructions::check_node_is_reachable;
 use crate::{
     exit::OutcomeUnknown,
     output::{Output, format_optional, format_table},
@@ -19,13 +19,15 @@ use crate::{
 
 /// The most rows in the text output. `--json` has them all.
 const MAX_LISTED_ROWS: usize = 20;
+const MISSING_DATE_MESSAGE: &str = "the row has no trade_date; add that column, or pass \
+    --trade-date YYYY-MM-DD, which must be the same if the file is submitted again";
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
-    /// A CSV file with the columns trade_id, buyer, seller, isin, quantity and amount, and
-    /// optionally trade_date
+    /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date
     file: PathBuf,
-    /// The date of the rows without a trade_date [default: today, in UTC]
+    /// The date of the rows without a trade_date. There is no default: a trade is identified by
+    /// its date and id, so a file that is submitted again on another day must keep its date
     #[arg(long, value_name = "YYYY-MM-DD")]
     trade_date: Option<TradeDate>,
 }
@@ -45,10 +47,11 @@ pub async fn submit_trades(
     args: SubmitArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    // A trade is identified by its date and id, so a repeat after midnight must name the same date.
-    let default_date = args.trade_date.unwrap_or_else(get_current_date);
-    let unknown = OutcomeUnknown(format!("--trade-date {default_date}"));
-    let (lines, trades) = read_trades(&args.file, default_date)?;
+    let unknown = OutcomeUnknown(match args.trade_date {
+        Some(date) => format!("--trade-date {date}"),
+        None => "the same file".to_owned(),
+    });
+    let (lines, trades) = read_trades(&args.file, args.trade_date)?;
     check_node_is_reachable(client).await?;
     let results = client.submit_trades(&trades).await.context(unknown.clone())?;
 
@@ -73,21 +76,20 @@ pub async fn submit_trades(
 /// Returns each row's line and trade. A malformed file is refused before anything is submitted.
 fn read_trades(
     path: &Path,
-    default_date: TradeDate,
+    default_date: Option<TradeDate>,
 ) -> Result<(Vec<u64>, Vec<TradeRequest>), InputError> {
     let columns = ["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
     let mut table = Table::open(path, &columns, &["trade_date"])?;
-    let default_date = default_date.to_string();
     let (mut lines, mut trades) = (Vec::new(), Vec::new());
     while let Some(row) = table.read_row()? {
         let trade_date = match row.get_text(6)? {
-            "" => default_date.clone(),
-            text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?.to_string(),
+            "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
+            text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?,
         };
         lines.push(row.get_line());
         trades.push(TradeRequest {
             trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
-            trade_date,
+            trade_date: trade_date.to_string(),
             buyer: row.get_text(1)?.to_owned(),
             seller: row.get_text(2)?.to_owned(),
             isin: row.get_text(3)?.to_owned(),

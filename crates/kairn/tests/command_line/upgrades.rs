@@ -1,0 +1,124 @@
+//! What an upgrade relies on: rolling restarts, the activation of rules, and stored formats.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::fixture::*;
+
+#[test]
+fn a_rolling_restart_under_load_loses_nothing() {
+    let workspace = Workspace::new();
+    let text = workspace.get_text(
+        "bench --rate 2000 --members 8 --instruments 30 --batch-interval-ms 1000 --batches 10 \
+         --faults rolling-restart --data-directory scratch",
+    );
+    let report: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    assert_eq!([&report["accepted"], &report["settled"]], [20_000, 20_000]);
+    assert_eq!(report["faults"][0]["kind"], "rolling-restart");
+    assert_eq!(report["is_audited"], true);
+}
+
+#[test]
+fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
+    let mut workspace =
+        Workspace::start_trading_network("fault_injection = { control_file = 'faults.toml' }");
+    let install_build = |workspace: &mut Workspace, id: usize, rules_version: u32| {
+        workspace.kill_node(&format!("replicas/{id}"));
+        let faults = format!("rules_version = {rules_version}");
+        workspace.write_file(&format!("network/replicas/{id}/faults.toml"), &faults);
+        workspace.start_replica(id);
+    };
+    let activate = "operator activate-rules 2 --first-batch 3";
+    for id in 1..=3 {
+        workspace.expect_error(activate, 1, "has not reported support for version 2");
+        install_build(&mut workspace, id, 2);
+        workspace.wait_for_replicas(3);
+    }
+    workspace.wait_until(activate, |_| true);
+
+    // A replica that is downgraded stops at the first batch under the new rules.
+    install_build(&mut workspace, 3, 1);
+    workspace.submit_purchases(&["T1"]);
+    workspace.start_batches();
+    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 2");
+    assert!(!workspace.wait_for_exit("replicas/3").success());
+    for (batch_id, expected_version) in [(2, 1), (3, 2)] {
+        let is_settled = |batch: &Value| !batch["certificate"].is_null();
+        let batch = workspace.wait_until(&format!("batch {batch_id}"), is_settled);
+        assert_eq!(batch["certificate"]["result"]["rules_version"], expected_version);
+    }
+    workspace.wait_until("audit", |audit| audit["settled"] == 1);
+}
+
+/// Unpacks what `scripts/create-format-fixture` stored, and moves its nodes to free ports.
+fn unpack_fixture(version: u32) -> Workspace {
+    let mut workspace = Workspace::new();
+    let archive = format!("{}/tests/fixtures/format-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["-xzf", &archive]).current_dir(workspace.get_path("")).status().unwrap().success());
+    workspace.trade_date = workspace.read_file("trade-date").trim().parse().unwrap();
+    let replace_address = |name: &str, address: &str| {
+        let text = workspace.read_file(&format!("network/{name}"));
+        let stored = text.split('"').find(|value| value.starts_with("127.0.0.1:")).unwrap();
+        workspace.write_file(&format!("network/{name}"), &text.replace(stored, address));
+    };
+    let replica_address = allocate_address();
+    replace_address("network.toml", &replica_address);
+    replace_address("replicas/1/replica.toml", &replica_address);
+    for bic in [BUYER, SELLER] {
+        replace_address(&format!("members/{bic}/member.toml"), &allocate_address());
+    }
+    workspace
+}
+
+/// Starts the fixture's nodes, and checks each kind of stored file through what only it holds.
+fn check_fixture_network(mut workspace: Workspace) {
+    let summary: Value = serde_json::from_str(&workspace.read_file("summary.json")).unwrap();
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(1);
+    let status = &workspace.get_json("status")["replicas"][0]["status"];
+    assert!(status["snapshot_index"].as_u64() > Some(0));
+    for field in ["settled_digest", "accepted_trade_count"] {
+        assert_eq!(status[field], summary[field]);
+    }
+    let audit = workspace.get_json("audit");
+    assert_eq!([&audit["settled"], &audit["pending"]], [100, 1]);
+    assert_eq!(audit["settlement_digest"], summary["settled_digest"]);
+
+    workspace.start_member(BUYER);
+    workspace.start_member(SELLER);
+    let statement = workspace.get_json(&format!("statement {} --as {BUYER}", workspace.trade_date));
+    workspace.write_file("new-statement.json", &statement.to_string());
+    workspace.get_text("verify new-statement.json");
+    workspace.get_text("verify statement.json");
+    workspace.get_text(&format!("withdraw EUR 100 --idempotency-key stored --as {BUYER}"));
+    workspace.wait_for_holding(BUYER, "EUR", "balance", "8900");
+    workspace.wait_for_holding(SELLER, "EUR", "standing_cap", "40");
+    let funding = workspace.get_json(&format!("funding --as {SELLER}"));
+    assert_eq!(funding["node"]["is_funding_enabled"], false);
+    let settled_ids = (1..=100).map(|number| format!("SETTLED-{number}"));
+    let trade_ids: Vec<_> = settled_ids.chain(["HELD", "TAIL", "NEW"].map(String::from)).collect();
+    let report = workspace.submit_purchases(&trade_ids);
+    assert_eq!([&report["duplicate"], &report["accepted"]], [102, 1]);
+
+    workspace.get_text(&format!("funding resume --as {SELLER}"));
+    workspace.get_text(&format!("release HELD --as {BUYER}"));
+    workspace.start_batches();
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "103");
+    workspace.wait_until("audit", |audit| audit["settled"] == 103);
+}
+
+#[test]
+fn data_directories_of_format_1_open_whole() {
+    check_fixture_network(unpack_fixture(1));
+}
+
+#[test]
+fn a_backup_of_format_1_restores() {
+    let workspace = unpack_fixture(1);
+    std::fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
+    workspace.get_text("restore backup --config network/replicas/1/replica.toml");
+    workspace.prepend_config(1, "allow_lost_majority = true");
+    check_fixture_network(workspace);
+}
