@@ -56,7 +56,13 @@ fn unpack_fixture(version: u32) -> Workspace {
     let mut workspace = Workspace::new();
     let archive = format!("{}/tests/fixtures/format-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
-    assert!(tar.args(["-xzf", &archive]).current_dir(workspace.get_path("")).status().unwrap().success());
+    assert!(
+        tar.args(["-xzf", &archive])
+            .current_dir(workspace.get_path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
     workspace.trade_date = workspace.read_file("trade-date").trim().parse().unwrap();
     let replace_address = |name: &str, address: &str| {
         let text = workspace.read_file(&format!("network/{name}"));
