@@ -18,6 +18,8 @@ pub struct PipelineView {
     pub pipeline: PipelineState,
     /// The ledger's clock, as a Unix time.
     pub ledger_time_ms: u64,
+    /// The most time from the last `Freeze` to the next, unless the operator has set the close.
+    pub max_collection_ms: Option<u64>,
     pub batch_interval_ms: u64,
     pub funding_timeout_ms: u64,
     /// The last batch whose funding calls `Settlement` has issued.
@@ -126,7 +128,9 @@ impl Scheduler {
         let remaining_ms = if is_catching_up {
             view.batch_interval_ms.saturating_sub(freeze_age_ms)
         } else {
-            close_ms.saturating_sub(time_ms)
+            // A `Freeze` from a leader whose clock was ahead leaves `close_ms` far in the future.
+            let max_remaining_ms = view.max_collection_ms.unwrap_or(u64::MAX);
+            close_ms.saturating_sub(time_ms).min(max_remaining_ms.saturating_sub(freeze_age_ms))
         };
         let batch_id = view.pipeline.collecting_batch();
         if remaining_ms > 0 {
@@ -244,6 +248,17 @@ mod tests {
             scheduler.poll(&view, Now { monotonic_ms, unix_time_ms: 0 }).actions.len()
         };
         assert_eq!([poll(0), poll(9_999), poll(10_000)], [0, 0, 1]);
+    }
+
+    #[test]
+    fn only_the_operator_can_delay_a_freeze_beyond_the_interval() {
+        for (max_collection_ms, expected_count) in [(Some(10_000), 1), (None, 0)] {
+            let mut view = PipelineView { max_collection_ms, ..make_view(1, 1, 1) };
+            view.pipeline.next_close_ms = Some(2 * START_MS);
+            let mut scheduler = Scheduler::default();
+            let counts = [0, 9_999, 10_000].map(|time| poll_at(&mut scheduler, &view, time).len());
+            assert_eq!(counts, [0, 0, expected_count]);
+        }
     }
 
     #[test]

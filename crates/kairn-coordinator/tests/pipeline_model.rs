@@ -89,6 +89,7 @@ fn replay_log(log: &[Action]) -> Replay {
     let view = PipelineView {
         pipeline: ledger.admission().pipeline(),
         ledger_time_ms: ledger.admission().time_ms(),
+        max_collection_ms: ledger.admission().get_max_collection_ms(),
         batch_interval_ms: STEP_MS,
         funding_timeout_ms: STEP_MS,
         last_called: BatchId(frozen),

@@ -124,10 +124,12 @@ impl<'a> Workload<'a> {
                 terms: trade.terms,
             });
             self.submit_trades(member, records.collect()).await?;
-            let releases = pending
-                .iter()
-                .map(|item| item.trade.number)
-                .filter(|trade| self.holds.borrow().contains(&(member.id, *trade)));
+            // A node that lost its disk cannot tell its policy's holds from the back office's, and
+            // releases neither.
+            let has_lost_holds = policy.requires_own_record && member.disk_generation.get() > 0;
+            let releases = pending.iter().map(|item| item.trade.number).filter(|trade| {
+                has_lost_holds || self.holds.borrow().contains(&(member.id, *trade))
+            });
             try_join_all(
                 releases.map(|trade| self.execute_on_node(member, Command::Release { trade })),
             )

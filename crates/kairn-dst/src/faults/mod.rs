@@ -99,8 +99,9 @@ impl Fault<'_> {
 pub(crate) async fn inject_faults(world: &World) -> Verdict {
     let inject_fault = async || {
         let kind = *world.random.choose_item(&world.settings.fault_kinds);
+        let start = world.start.elapsed();
         kind.inject_fault(world).await?;
-        tracing::info!("{kind:?} ended");
+        tracing::info!("{kind:?} from {start:?} ended");
         Ok(())
     };
     world.run_randomly(world.settings.max_fault_gap_ms, inject_fault).await

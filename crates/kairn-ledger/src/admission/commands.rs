@@ -120,6 +120,7 @@ impl Admission {
                 self.get_directory_mut().set_parameters(parameters)?
             }
             Command::SetSchedule { first_close_ms } => {
+                self.pipeline.max_collection_ms = None;
                 self.pipeline.state.next_close_ms = Some(first_close_ms)
             }
             Command::AddReplica(info) => self.get_directory_mut().add_replica(info)?,

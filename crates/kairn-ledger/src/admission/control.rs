@@ -14,6 +14,8 @@ use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettl
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pipeline {
     pub state: PipelineState,
+    /// The interval with which the last `Freeze` set the next close, unless the operator has since.
+    pub max_collection_ms: Option<u64>,
     pub chain: CertificateChain,
     /// The replica set at the last `CloseFunding`, which signs the batch after that one.
     pub next_signers: Vec<ReplicaKey>,
@@ -26,6 +28,7 @@ impl Pipeline {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
             state: PipelineState::default(),
+            max_collection_ms: None,
             chain: CertificateChain::new(genesis),
             next_signers: genesis.replicas.clone(),
             collecting_trade_count: 0,
@@ -73,6 +76,7 @@ impl Admission {
         }
         state.last_frozen = batch_id;
         state.next_close_ms = Some(compute_next_close_ms(close_time_ms, time_ms, parameters));
+        self.pipeline.max_collection_ms = Some(parameters.batch_interval_ms);
         self.pipeline.collecting_trade_count = 0;
         self.pipeline.advance_clock(time_ms, parameters);
         self.index_checksums.retain(|date, _| *date >= self.pipeline.retention_floor);

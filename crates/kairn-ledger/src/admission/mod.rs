@@ -166,6 +166,12 @@ impl Admission {
         self.pipeline.time_ms
     }
 
+    /// Returns how long after the last `Freeze` the next one is due, whatever the leader's clock
+    /// said then. It is `None` while the collecting batch has a close that the operator set.
+    pub fn get_max_collection_ms(&self) -> Option<u64> {
+        self.pipeline.max_collection_ms
+    }
+
     /// Returns the oldest accepted trade date. The index may drop older ones at any time.
     pub fn retention_floor(&self) -> TradeDate {
         self.pipeline.retention_floor

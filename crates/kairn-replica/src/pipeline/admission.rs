@@ -152,6 +152,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     node.update_pipeline(|view| {
         view.pipeline = pipeline;
         view.ledger_time_ms = admission.time_ms();
+        view.max_collection_ms = admission.get_max_collection_ms();
         view.batch_interval_ms = parameters.batch_interval_ms;
         view.funding_timeout_ms = parameters.funding_timeout_ms;
     });

@@ -41,7 +41,9 @@ pub(super) async fn stream_chunk(
             let Some((stream, after_index)) = cursors.pop_front() else { return Ok(None) };
             let reader = chunk.clone();
             let page = access
-                .run_read(move |_| reader.read(stream, after_index, PAGE_BYTES))
+                .run_read(move |node| {
+                    node.history.read_chunk(&reader, stream, after_index, PAGE_BYTES)
+                })
                 .await
                 .map_err(to_unavailable)?;
             if page.through_index < chunk.get_through_index() {

@@ -66,8 +66,7 @@ impl HistoryHandle {
             return chunk.read(stream, after_index, max_bytes);
         }
         let chunk = self.0.catalog.find_chunk(after_index)?;
-        let page = chunk.read(stream, after_index, max_bytes);
-        self.0.catalog.record_damage(chunk.header.batch_id, page)
+        self.read_chunk(&chunk, stream, after_index, max_bytes)
     }
 
     /// Fails with [`crate::StorageError::Missing`] if the chunk is not sealed, absent or corrupt.
@@ -76,6 +75,18 @@ impl HistoryHandle {
             self.0.write_through_batch(batch_id)?;
         }
         self.0.catalog.open_chunk(batch_id)
+    }
+
+    /// Like [`Chunk::read`], but a chunk that is found corrupt becomes missing, and so is repaired.
+    pub fn read_chunk(
+        &self,
+        chunk: &Chunk,
+        stream: StreamId,
+        after_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<HistoryPage> {
+        let page = chunk.read(stream, after_index, max_bytes);
+        self.0.catalog.record_damage(chunk.header.batch_id, page)
     }
 
     /// Makes every chunk that is sealed so far durable.
