@@ -59,29 +59,33 @@ impl FaultInjector<'_> {
             schedule_faults(kinds, duration_ms, self.plan.parameters.batch_interval_ms, rng)
         {
             self.clock.sleep_until(start_ms * 1000).await;
-            let inject_and_repair = async {
-                let strikes = self.inject_fault(kind, rng).await?;
-                self.monitor.wait_until_healthy().await?;
-                anyhow::Ok(strikes)
-            };
-            for (time_ms, detail) in
-                inject_and_repair.await.with_context(|| format!("fault {kind} failed"))?
-            {
-                let record = FaultRecord {
-                    kind,
-                    time_ms,
-                    repaired_ms: self.clock.get_time_ms(),
-                    longest_ack_gap_ms: 0,
-                    detail,
-                };
-                (self.progress)(&Progress::FaultRepaired(record.clone()));
-                records.push(record);
-            }
+            let result = self.inject_fault(kind, rng).await;
+            records.extend(result.with_context(|| format!("fault {kind} failed"))?);
         }
         Ok(records)
     }
 
-    async fn inject_fault(&self, kind: FaultKind, rng: &mut ChaCha8Rng) -> Result<Vec<Strike>> {
+    /// Returns once every replica has caught up after `strike`.
+    async fn wait_for_repair(&self, kind: FaultKind, strike: Strike) -> Result<FaultRecord> {
+        self.monitor.wait_until_healthy().await?;
+        let (time_ms, detail) = strike;
+        let record = FaultRecord {
+            kind,
+            time_ms,
+            repaired_ms: self.clock.get_time_ms(),
+            is_under_load: time_ms < self.plan.compute_load_duration_ms(),
+            longest_ack_gap_ms: 0,
+            detail,
+        };
+        (self.progress)(&Progress::FaultRepaired(record.clone()));
+        Ok(record)
+    }
+
+    async fn inject_fault(
+        &self,
+        kind: FaultKind,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<Vec<FaultRecord>> {
         let leader = self.monitor.wait_for_leader().await?.replica;
         let replicas = &self.cluster.replicas;
         let followers: Vec<_> = replicas.iter().copied().filter(|id| *id != leader).collect();
@@ -110,7 +114,7 @@ impl FaultInjector<'_> {
             FaultKind::DelaySettle => self.delay_settlement().await?,
             FaultKind::KillLeaderAtFreeze => return self.kill_leaders_at_freeze().await,
         };
-        Ok(vec![(time_ms, detail)])
+        Ok(vec![self.wait_for_repair(kind, (time_ms, detail)).await?])
     }
 
     fn set_faults(&self, replica: ReplicaId, faults: &Faults) -> Result<()> {
@@ -260,13 +264,14 @@ impl FaultInjector<'_> {
         Ok(format!("batches {oldest} to {newest} were in flight"))
     }
 
-    async fn kill_leaders_at_freeze(&self) -> Result<Vec<Strike>> {
+    async fn kill_leaders_at_freeze(&self) -> Result<Vec<FaultRecord>> {
         self.set_all_faults(&Faults { delay_settle: true, ..Faults::default() })?;
         let after_commit = self.kill_leader_at_freeze(CrashPoint::AfterCommit).await?;
-        self.monitor.wait_until_healthy().await?;
+        let kind = FaultKind::KillLeaderAtFreeze;
+        let first_record = self.wait_for_repair(kind, after_commit).await?;
         let before_commit = self.kill_leader_at_freeze(CrashPoint::BeforeCommit).await?;
         self.set_all_faults(&Faults::default())?;
-        Ok(vec![after_commit, before_commit])
+        Ok(vec![first_record, self.wait_for_repair(kind, before_commit).await?])
     }
 
     async fn kill_leader_at_freeze(&self, crash_point: CrashPoint) -> Result<Strike> {

@@ -93,6 +93,8 @@ pub struct FaultRecord {
     pub time_ms: u64,
     /// When every node was serving again.
     pub repaired_ms: u64,
+    /// False if the earlier faults took so long that this one came after the last trade.
+    pub is_under_load: bool,
     /// The longest gap between `time_ms` and `repaired_ms`, which is known only after the run.
     pub longest_ack_gap_ms: u64,
     pub detail: String,
@@ -101,6 +103,7 @@ pub struct FaultRecord {
 impl fmt::Display for FaultRecord {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seconds = self.time_ms as f64 / 1000.0;
-        write!(formatter, "{} of {seconds:.1} s: {}", self.kind, self.detail)
+        let remark = if self.is_under_load { "" } else { " (after the load)" };
+        write!(formatter, "{} of {seconds:.1} s{remark}: {}", self.kind, self.detail)
     }
 }
