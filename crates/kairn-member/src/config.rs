@@ -1,11 +1,9 @@
 //! `member.toml`.
 
-use std::{
-    net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use kairn_api::{ConfigError, Validate, load_toml, resolve_path};
+use kairn_http::ServerConfig;
 use kairn_protocol::limits::MAX_AMOUNT;
 use serde::{Deserialize, Serialize};
 
@@ -23,28 +21,7 @@ pub struct MemberConfig {
     pub api: Option<ApiConfig>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ApiConfig {
-    #[serde(default = "get_default_listen_address")]
-    pub listen_address: SocketAddr,
-    /// Holds the bearer token. The node generates it if the file does not exist.
-    pub token_file: PathBuf,
-    /// Required unless `listen_address` is a loopback address.
-    pub tls: Option<TlsConfig>,
-}
-
-/// PEM files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsConfig {
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
-}
-
-fn get_default_listen_address() -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, 7300).into()
-}
+pub type ApiConfig = ServerConfig<7300>;
 
 impl MemberConfig {
     /// Returns a configuration that answers no funding call and has no API.
@@ -63,12 +40,7 @@ impl MemberConfig {
         let mut config: Self = load_toml(path)?;
         let mut paths =
             vec![&mut config.network_file, &mut config.key_file, &mut config.data_directory];
-        if let Some(api) = &mut config.api {
-            paths.push(&mut api.token_file);
-            paths.extend(
-                api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]),
-            );
-        }
+        paths.extend(config.api.iter_mut().flat_map(ApiConfig::iter_paths_mut));
         for relative_path in paths {
             *relative_path = resolve_path(path, relative_path);
         }
@@ -91,14 +63,6 @@ impl Validate for MemberConfig {
         if self.key_file.starts_with(&self.data_directory) {
             return Err("key_file must be outside data_directory, which may be lost".to_owned());
         }
-        match &self.api {
-            Some(api) if api.tls.is_none() && !api.listen_address.ip().is_loopback() => {
-                Err(format!(
-                    "api.tls is required, because api.listen_address {} is not a loopback address",
-                    api.listen_address
-                ))
-            }
-            _ => Ok(()),
-        }
+        self.api.as_ref().map_or(Ok(()), |api| api.validate("api"))
     }
 }

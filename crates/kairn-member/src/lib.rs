@@ -32,9 +32,10 @@ pub use books::{
     BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
     PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
 };
-pub use config::{ApiConfig, MemberConfig, TlsConfig};
+pub use config::{ApiConfig, MemberConfig};
 pub use error::{MemberError, Rollback};
 pub use funding::{FundingDecision, FundingPolicy, FundingRule, MAX_POLICY_HOLDS};
+pub use kairn_http::TlsConfig;
 pub use node::{MemberNode, NodeConfig};
 pub use observer::Observer;
 pub use outbox::{

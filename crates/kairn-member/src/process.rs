@@ -5,7 +5,6 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Context;
 use kairn_api::{Connector, NetworkConfig, TlsConnector, Validate, generate_key_file, load_key};
 use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
@@ -17,7 +16,7 @@ use tokio::{
 
 use crate::{
     MemberConfig, MemberError, MemberNode, NodeConfig,
-    api::{ApiServer, ApiState, RotationReply},
+    api::{self, ApiState, RotationReply},
     continuity::wait_for_identity,
 };
 
@@ -48,11 +47,7 @@ pub async fn run_member(
     let state = ApiState::new(network.genesis.clone(), rotation_sender);
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
-        ApiServer::bind(api, state.clone(), &environment)
-            .await?
-            .serve()
-            .await
-            .context("the API failed")
+        api::serve_api(api, state.clone(), &environment).await
     };
     let process =
         Process { config: &config, network, environment: environment.clone(), state: &state };

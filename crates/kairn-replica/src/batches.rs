@@ -37,6 +37,18 @@ impl RecentBatches {
         self.0.lock().get(&batch_id).cloned()
     }
 
+    /// Returns, oldest first, the newest `max_count` values for which `select` returns `Some`.
+    pub fn select_newest<T>(
+        &self,
+        max_count: usize,
+        select: impl FnMut(&BatchView) -> Option<T>,
+    ) -> Vec<T> {
+        let mut selected: Vec<_> =
+            self.0.lock().values().rev().filter_map(select).take(max_count).collect();
+        selected.reverse();
+        selected
+    }
+
     pub fn clear(&self) {
         self.0.lock().clear();
     }

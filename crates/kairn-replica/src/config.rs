@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use kairn_api::{ConfigError, Validate, load_toml, resolve_path, validate_address};
 use kairn_consensus::ConsensusTuning;
+use kairn_http::ServerConfig;
 use serde::{Deserialize, Serialize};
 
 /// One replica's configuration. Relative paths in the file are relative to the file.
@@ -17,7 +18,8 @@ pub struct ReplicaConfig {
     pub listen_address: String,
     /// Where history older than `tuning.local_history_batches` moves. Without it, none is moved.
     pub archive_directory: Option<PathBuf>,
-    pub console_address: Option<String>,
+    /// The health checks, metrics and web console, which are off if absent.
+    pub console: Option<ConsoleConfig>,
     /// Replicas that are permanently dead, so that a restart of the whole cluster does not wait for
     /// them. Each counts as a lost disk.
     #[serde(default)]
@@ -32,6 +34,8 @@ pub struct ReplicaConfig {
     pub consensus: ConsensusTuning,
     pub fault_injection: Option<FaultInjection>,
 }
+
+pub type ConsoleConfig = ServerConfig<7500>;
 
 /// Local settings. They affect speed and resource use, never a result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +100,7 @@ impl ReplicaConfig {
             data_directory: data_directory.into(),
             listen_address: listen_address.into(),
             archive_directory: None,
-            console_address: None,
+            console: None,
             lost_replicas: Vec::new(),
             allow_lost_majority: false,
             tuning: Tuning::default(),
@@ -110,6 +114,7 @@ impl ReplicaConfig {
         let paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory]
             .into_iter()
             .chain(&mut config.archive_directory)
+            .chain(config.console.iter_mut().flat_map(ConsoleConfig::iter_paths_mut))
             .chain(config.fault_injection.as_mut().map(|faults| &mut faults.control_file));
         for path in paths {
             *path = resolve_path(config_file, path);
@@ -121,7 +126,7 @@ impl ReplicaConfig {
 impl Validate for ReplicaConfig {
     fn validate(&self) -> Result<(), String> {
         validate_address(&self.listen_address)?;
-        self.console_address.as_deref().map_or(Ok(()), validate_address)?;
+        self.console.as_ref().map_or(Ok(()), |console| console.validate("console"))?;
         let tuning = &self.tuning;
         let ranges = [
             ("id", self.id, 1..=u64::MAX),

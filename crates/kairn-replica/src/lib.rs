@@ -3,7 +3,8 @@
 //! A command takes one path. `service` reads it from a member, `intake` holds it and passes it to
 //! the leader, consensus commits it, and `pipeline` applies it on every replica: `Admission` answers
 //! the member, and `Settlement` writes the events that `service` streams back. `leader` proposes
-//! the control entries, and `snapshot` and `maintenance` look after the disk.
+//! the control entries, and `snapshot` and `maintenance` look after the disk. `monitoring` serves
+//! the console and the metrics.
 
 pub mod backup;
 mod batches;
@@ -14,6 +15,7 @@ mod intake;
 mod leader;
 mod maintenance;
 mod memory;
+mod monitoring;
 mod node;
 mod peer;
 mod pipeline;
@@ -24,7 +26,7 @@ mod snapshot;
 mod startup;
 pub mod testing;
 
-pub use config::{FaultInjection, ReplicaConfig, Tuning};
+pub use config::{ConsoleConfig, FaultInjection, ReplicaConfig, Tuning};
 pub use error::ReplicaError;
 pub use faults::{CrashPoint, Faults};
 pub use process::{get_resume_file, run_process};

@@ -49,6 +49,7 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
                 node.environment.file_system.get_disk_space(&node.config.data_directory)
             })
             .await?;
+        node.metrics.set_free_disk_bytes(space.available_bytes);
         let is_disk_low = space.available_bytes < node.config.tuning.min_free_disk_bytes;
         if node.is_disk_low.swap(is_disk_low, Ordering::Relaxed) != is_disk_low {
             tracing::warn!(

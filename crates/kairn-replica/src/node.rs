@@ -15,6 +15,7 @@ use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
     intake::{Intake, ProposalQueue},
+    monitoring::Metrics,
     peer::{Attestations, PeerTable},
     snapshot::Snapshots,
 };
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub attestations: Attestations,
     pub intake: Intake,
     pub proposals: ProposalQueue,
+    pub metrics: Metrics,
 
     pub admission_progress: watch::Sender<AdmissionProgress>,
     pub settlement_progress: watch::Sender<SettlementProgress>,

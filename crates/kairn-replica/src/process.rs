@@ -18,7 +18,7 @@ use kairn_protocol::{NetworkId, ReplicaId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::{ReplicaConfig, ReplicaSetup, run_replica};
+use crate::{ReplicaConfig, ReplicaSetup, monitoring::Console, startup::run_replica_with_console};
 
 /// Counts the repairs in a row across `exec`.
 const REPAIR_COUNT_VARIABLE: &str = "KAIRN_REPAIR_COUNT";
@@ -46,6 +46,10 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let start = Instant::now();
     let network = NetworkConfig::load(&config.network_file)?;
     let key = load_key(&config.key_file)?;
+    let repair_count =
+        std::env::var(REPAIR_COUNT_VARIABLE).ok().and_then(|count| count.parse().ok());
+    let repair_count: u32 = repair_count.unwrap_or(0);
+    let console = config.console.as_ref().map(|it| Console::start(it, repair_count)).transpose()?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.min(16))
@@ -77,15 +81,13 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
             listener,
             core_count,
         };
-        anyhow::Ok(run_replica(setup, shutdown).await)
+        anyhow::Ok(run_replica_with_console(setup, shutdown, console).await)
     });
     // Worker threads may still use the runtime, which the end of the process frees.
     std::mem::forget(runtime);
 
     let Err(error) = result? else { return Ok(()) };
-    let repair_count =
-        std::env::var(REPAIR_COUNT_VARIABLE).ok().and_then(|count| count.parse().ok());
-    let repair_count: u32 = repair_count.filter(|_| start.elapsed() < STABLE_RUN_TIME).unwrap_or(0);
+    let repair_count = if start.elapsed() < STABLE_RUN_TIME { repair_count } else { 0 };
     if !error.is_repaired_by_restart() || repair_count >= MAX_REPAIR_COUNT {
         return Err(error.into());
     }

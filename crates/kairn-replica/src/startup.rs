@@ -16,6 +16,7 @@ use crate::{
     ReplicaConfig, ReplicaError, backup, faults, intake,
     intake::Intake,
     leader, maintenance, memory,
+    monitoring::Console,
     node::Node,
     peer::{self, PeerTable},
     pipeline, readiness,
@@ -72,6 +73,14 @@ impl Drop for Supervisor {
 pub async fn run_replica(
     setup: ReplicaSetup,
     shutdown: CancellationToken,
+) -> Result<(), ReplicaError> {
+    run_replica_with_console(setup, shutdown, None).await
+}
+
+pub(crate) async fn run_replica_with_console(
+    setup: ReplicaSetup,
+    shutdown: CancellationToken,
+    console: Option<Arc<Console>>,
 ) -> Result<(), ReplicaError> {
     let ReplicaSetup {
         config,
@@ -154,6 +163,7 @@ pub async fn run_replica(
         attestations: Default::default(),
         intake: Intake::new(config.tuning.member_bytes_per_second_per_core * core_count as u64),
         proposals: Default::default(),
+        metrics: Default::default(),
         admission_progress: watch::Sender::default(),
         settlement_progress: watch::Sender::default(),
         pipeline: watch::Sender::default(),
@@ -168,6 +178,9 @@ pub async fn run_replica(
     let supervisor =
         Supervisor { cancellation: CancellationToken::new(), failures: failure_sender };
     pipeline::start_stages(&node, &supervisor, output, state.trade_index, history, state.index);
+    if let Some(console) = console {
+        console.attach_node(&node);
+    }
     supervisor.spawn(faults::poll_control_file(node.clone()));
     supervisor.spawn(readiness::track_readiness(node.clone()));
     supervisor.spawn(intake::forward_commands(node.clone()));

@@ -1,6 +1,7 @@
 //! The back-office HTTP/JSON API, and its Rust client. `/openapi.json` describes every route.
 
 mod account;
+mod batches;
 mod client;
 mod commands;
 mod error;
@@ -14,7 +15,7 @@ mod trades;
 pub mod types;
 
 pub use client::{ApiClient, ApiClientError};
-pub(crate) use server::ApiServer;
 pub use server::build_openapi;
+pub(crate) use server::serve_api;
 pub(crate) use state::{ApiState, RotationReply};
 pub use trades::MAX_REQUEST_TRADES;

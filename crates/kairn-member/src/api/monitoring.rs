@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
-use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge};
+use axum::{extract::State, response::Response};
+use kairn_http::encode_metrics;
+use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::{ApiState, error::ApiError};
 
@@ -28,9 +29,7 @@ pub(super) async fn check_readiness(
 
 /// Returns the node's metrics in the OpenMetrics text format.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
-pub(super) async fn get_metrics(
-    State(state): State<Arc<ApiState>>,
-) -> Result<impl IntoResponse, ApiError> {
+pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Response, ApiError> {
     let node = state.get_node()?;
     let mut registry = node.context().metrics.create_registry();
     let books = node.context().books.read().await;
@@ -49,7 +48,5 @@ pub(super) async fn get_metrics(
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
-    let mut text = String::new();
-    encode(&mut text, &registry).map_err(ApiError::internal)?;
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+    Ok(encode_metrics(&registry))
 }

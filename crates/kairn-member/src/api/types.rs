@@ -215,6 +215,18 @@ pub struct FundingCallView {
     pub is_open: bool,
 }
 
+/// The member's part of one verified batch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BatchSummary {
+    pub batch_id: u64,
+    pub close_time_ms: u64,
+    pub settlement_digest: String,
+    pub transfer_count: u64,
+    pub rolled_count: u64,
+    /// Negative for a debit.
+    pub net_cash: I128,
+}
+
 /// The most that the cash amounts of the submitter's unsettled trades with this member may sum to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

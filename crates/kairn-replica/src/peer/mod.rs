@@ -12,6 +12,7 @@ pub(crate) use self::{
     server::create_server,
     table::PeerTable,
 };
+use crate::monitoring::BucketCounts;
 
 pub(crate) mod proto {
     tonic::include_proto!("kairn.peer.v1");
@@ -38,4 +39,6 @@ pub(crate) struct PeerHealth {
     pub is_disk_low: bool,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,
+    /// The latencies of the trades that this process has acknowledged, for the console.
+    pub ack_counts: BucketCounts,
 }

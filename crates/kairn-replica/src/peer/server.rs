@@ -39,6 +39,7 @@ impl PeerService {
             PeerRequest::Health => {
                 return Ok(encode(&PeerHealth {
                     status: readiness::get_status(node),
+                    ack_counts: node.metrics.get_ack_counts(),
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));

@@ -155,6 +155,10 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
                 .environment
                 .get_time_ms()
                 .saturating_sub(report.certificate.result.close_time_ms);
+            // A replica that is not serving may be replaying batches that were final long ago.
+            if *node.is_serving.borrow() {
+                node.metrics.record_finality(finality_ms);
+            }
             node.batches.update(batch_id, |batch| {
                 let timings = BatchTimings { settle_us: times.total_us, finality_ms, ..batch.timings.unwrap_or_default() };
                 let counts = &report.counts;

@@ -1,6 +1,6 @@
 //! One caller's stream of commands and replies.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::StreamExt;
 use kairn_api::proto::{Reply, SubmitRequest, SubmitResponse};
@@ -29,7 +29,8 @@ struct Session {
     requests: Option<Streaming<SubmitRequest>>,
     reply_sender: ReplySender,
     replies: mpsc::UnboundedReceiver<(u64, Outcome)>,
-    waiting_sequences: BTreeSet<u64>,
+    /// The time at which each unanswered command arrived.
+    waiting_sequences: BTreeMap<u64, Instant>,
     is_serving: watch::Receiver<bool>,
     /// The last response, or the first command after an idle time.
     last_activity: Instant,
@@ -48,7 +49,7 @@ pub(super) fn open_stream(
         requests: Some(requests),
         reply_sender,
         replies,
-        waiting_sequences: BTreeSet::new(),
+        waiting_sequences: BTreeMap::new(),
         last_activity: Instant::now(),
         last_progress: Instant::now(),
     };
@@ -96,7 +97,7 @@ impl Session {
         for bytes in request.commands {
             let command: SignedCommand = decode(&bytes).map_err(to_invalid_argument)?;
             let sequence = command.sequence;
-            self.waiting_sequences.insert(sequence);
+            self.waiting_sequences.entry(sequence).or_insert_with(Instant::now);
             if let Err(outcome) = self.take_command(command) {
                 let _ = self.reply_sender.send((sequence, outcome));
             }
@@ -122,7 +123,9 @@ impl Session {
     fn build_response(&mut self, outcomes: Vec<(u64, Outcome)>) -> SubmitResponse {
         self.last_activity = Instant::now();
         let replies = outcomes.into_iter().map(|(sequence, outcome)| {
-            self.waiting_sequences.remove(&sequence);
+            if let Some(arrival) = self.waiting_sequences.remove(&sequence) {
+                self.access.node.metrics.record_reply(&outcome, self.last_activity - arrival);
+            }
             self.last_progress = self.last_activity;
             Reply { sequence, outcome: encode(&outcome).into() }
         });

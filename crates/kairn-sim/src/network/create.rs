@@ -1,6 +1,6 @@
 //! Generates the keys and the configuration of a test network.
 
-use std::{fs, net::SocketAddr, path::Path};
+use std::{collections::BTreeSet, fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kairn_api::{NetworkConfig, Validate, generate_key_file, save_toml, validate_address};
@@ -8,13 +8,13 @@ use kairn_member::{ApiConfig, MemberConfig};
 use kairn_protocol::{
     Genesis, MemberAdmission, PublicKey, ReplicaId, ReplicaInfo, ReplicaKey, limits::MAX_REPLICAS,
 };
-use kairn_replica::{FaultInjection, ReplicaConfig};
+use kairn_replica::{ConsoleConfig, FaultInjection, ReplicaConfig};
 use kairn_scenario::ScenarioMember;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{layout::*, ports};
-use crate::{RunPlan, WorkloadPlan, clock::get_unix_time};
+use crate::{LocalRunOptions, RunPlan, WorkloadPlan, clock::get_unix_time};
 
 const DEFAULT_REPLICA_PORT: u16 = 7400;
 
@@ -27,19 +27,25 @@ pub struct Topology {
     is_remote: bool,
     /// The address of each member's back-office API. Members beyond the list have none.
     member_addresses: Vec<SocketAddr>,
+    /// The address of each replica's console. Replicas beyond the list have none.
+    console_addresses: Vec<SocketAddr>,
     has_fault_injection: bool,
 }
 
 impl Topology {
-    /// Puts the replicas and the members' APIs on the free loopback ports from `first_port` on.
+    /// Puts the replicas, the members' APIs and the consoles on the free loopback ports from
+    /// `first_port` on.
     pub fn on_loopback(replica_count: usize, member_count: usize, first_port: u16) -> Result<Self> {
         check_replica_count(replica_count)?;
-        let mut addresses = ports::find_free_addresses(first_port, replica_count + member_count)?;
+        let mut addresses =
+            ports::find_free_addresses(first_port, 2 * replica_count + member_count)?;
+        let console_addresses = addresses.split_off(replica_count + member_count);
         let member_addresses = addresses.split_off(replica_count);
         let replica_addresses = addresses.iter().map(SocketAddr::to_string).collect();
         Ok(Self {
             replica_addresses,
             is_remote: false,
+            console_addresses,
             member_addresses,
             has_fault_injection: false,
         })
@@ -49,17 +55,24 @@ impl Topology {
     pub fn on_hosts(replica_addresses: Vec<String>) -> Result<Self> {
         check_replica_count(replica_addresses.len())?;
         let member_addresses = Vec::new();
+        // Replicas on different ports may share a machine, where their consoles would collide.
+        let ports = replica_addresses.iter().filter_map(|address| address.rsplit(':').next());
+        let has_one_port = ports.collect::<BTreeSet<_>>().len() == 1;
+        let console_count = if has_one_port { replica_addresses.len() } else { 0 };
+        let console_addresses = vec![ConsoleConfig::get_default_address(); console_count];
         Ok(Self {
             replica_addresses,
             is_remote: true,
+            console_addresses,
             member_addresses,
             has_fault_injection: false,
         })
     }
 
-    pub(crate) fn for_local_run(replica_count: usize, has_fault_injection: bool) -> Result<Self> {
-        let topology = Self::on_loopback(replica_count, 0, ports::choose_first_port())?;
-        Ok(Self { has_fault_injection, ..topology })
+    pub(crate) fn for_local_run(options: &LocalRunOptions) -> Result<Self> {
+        let mut topology = Self::on_loopback(options.replica_count, 0, ports::choose_first_port())?;
+        topology.console_addresses.truncate(options.has_console.into());
+        Ok(Self { has_fault_injection: !options.faults.is_empty(), ..topology })
     }
 }
 
@@ -194,6 +207,12 @@ impl Topology {
             DATA_DIRECTORY,
             listen_address,
         );
+        let console_address = self.console_addresses.get(replica.id.to_index() - 1);
+        config.console = console_address.map(|&listen_address| ConsoleConfig {
+            listen_address,
+            token_file: "console-token".into(),
+            tls: None,
+        });
         config.fault_injection = self
             .has_fault_injection
             .then(|| FaultInjection { control_file: FAULT_CONTROL_FILE.into() });

@@ -7,9 +7,10 @@ use std::{
 };
 
 use anyhow::Result;
-use kairn_api::{NetworkConfig, load_key};
+use kairn_api::{NetworkConfig, load_key, load_secret};
 use kairn_client::Client;
 use kairn_protocol::ReplicaId;
+use kairn_replica::ReplicaConfig;
 
 pub const NETWORK_FILE: &str = "network.toml";
 pub const KEY_FILE: &str = "key.pem";
@@ -75,6 +76,14 @@ impl NetworkLayout {
 
     pub(crate) fn load_network(&self) -> Result<NetworkConfig> {
         Ok(NetworkConfig::load(&self.get_network_file())?)
+    }
+
+    /// Returns the URL, with its token, of the console of `replica`, if that runs here and has one.
+    pub(crate) fn find_console_url(&self, replica: ReplicaId) -> Option<String> {
+        let config_file = self.get_replica_directory(replica).join(REPLICA_CONFIG_FILE);
+        let console = ReplicaConfig::load(&config_file).ok()?.console?;
+        let token = load_secret(&console.token_file).ok()?;
+        Some(format!("{}/#token={token}", console.format_url()))
     }
 
     pub(crate) fn create_role_client(&self, role: &str) -> Result<Client> {

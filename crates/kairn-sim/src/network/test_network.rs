@@ -24,6 +24,8 @@ pub struct RunningNetwork {
     pub replicas: Vec<ReplicaInfo>,
     pub members: Vec<RunningMember>,
     pub isins: Vec<String>,
+    /// The URL of each replica's console, with its read-only token.
+    pub console_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -64,7 +66,9 @@ pub async fn run_test_network(
             Err(error) = cluster.supervise_replicas() => return Err(error),
         };
         let (replicas, isins) = (layout.load_network()?.replicas, plan.scenario.isins.clone());
-        report_ready(&RunningNetwork { replicas, members, isins })?;
+        let console_urls =
+            cluster.replicas.iter().filter_map(|id| layout.find_console_url(*id)).collect();
+        report_ready(&RunningNetwork { replicas, members, isins, console_urls })?;
         for replica in &cluster.replicas {
             nodes.push(cluster.take_process(*replica)?);
         }

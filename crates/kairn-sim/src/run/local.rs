@@ -41,6 +41,8 @@ pub struct LocalRunOptions {
     /// The directory in which the run creates its own, for all nodes' keys, data and logs.
     pub data_directory: PathBuf,
     pub keeps_data: bool,
+    /// Whether replica 1 serves its console, whose URL `progress` then gets.
+    pub has_console: bool,
     /// Ends the run with an error if an acknowledgement takes longer.
     pub max_ack_latency: Option<Duration>,
     pub progress: ProgressSink,
@@ -51,7 +53,7 @@ pub struct LocalRunOptions {
 /// A failed check is not an error: it is listed in [`Report::failures`].
 pub fn run_locally(plan: RunPlan, options: &LocalRunOptions) -> Result<Report> {
     options.faults.iter().try_for_each(|kind| kind.check_replica_count(options.replica_count))?;
-    let topology = Topology::for_local_run(options.replica_count, !options.faults.is_empty())?;
+    let topology = Topology::for_local_run(options)?;
     let cores = CoreAssignment::new(options.replica_count, options.cores_per_replica)?;
     if cores.is_overlapping {
         options
@@ -99,6 +101,7 @@ impl LocalRunOptions {
             output_directory: None,
             data_directory: std::env::temp_dir(),
             keeps_data: false,
+            has_console: false,
             max_ack_latency: None,
             progress,
         }
@@ -184,6 +187,9 @@ impl LocalRun<'_> {
         let Self { plan, options, layout } = self;
         let progress = &options.progress;
         let provisioner = Provisioner::connect(layout, plan).await?;
+        if let Some(url) = layout.find_console_url(cluster.replicas[0]) {
+            options.report_step(format!("the console is at {url}"));
+        }
         options.report_step(plan.describe_provisioning());
         let issuers = provisioner.provision_ledger().await?;
         let group = self.start_members(files).await?;

@@ -57,8 +57,11 @@ fn describe_network(network: &RunningNetwork) -> String {
         ]
     });
     let isins = &network.isins;
+    let console = network.console_urls.first().map_or_else(String::new, |url| {
+        format!("The console is at {url}\nA member's address shows its own view, given the token in members/BIC/api-token.\n")
+    });
     format!(
-        "{}\nThe {} instruments start with {}.\nThe network is ready. Try `kairn status` in another \
+        "{}\nThe {} instruments start with {}.\n{console}The network is ready. Try `kairn status` in another \
          terminal. Ctrl-C stops every node.",
         format_table(["node", "address"], replicas.chain(members)),
         isins.len(),

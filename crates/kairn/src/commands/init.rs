@@ -20,7 +20,7 @@ pub struct InitArgs {
     /// Put one replica on each `host` or `host:port` in this file, instead of this machine
     #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "first_port"])]
     hosts: Option<PathBuf>,
-    /// The replicas, and then the members' APIs, take the free ports from this one on
+    /// The replicas, the members' APIs and the consoles take the free ports from this one on
     #[arg(long, default_value_t = 7400, value_name = "PORT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..32768))]
     first_port: u16,

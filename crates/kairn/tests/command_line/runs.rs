@@ -118,7 +118,9 @@ fn bench_keeps_every_promise_under_every_fault() {
 #[test]
 fn demo_shows_a_default_and_its_recovery() {
     let text = Workspace::new().get_text("demo --speed 4");
-    for expected in ["batch 1 frozen", "members excluded", "funds again", " 0 pending", "passed"] {
+    for expected in
+        ["/#token=", "batch 1 frozen", "members excluded", "funds again", " 0 pending", "passed"]
+    {
         assert!(text.contains(expected), "{expected:?} is missing from:\n{text}");
     }
 }

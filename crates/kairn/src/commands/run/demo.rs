@@ -49,7 +49,10 @@ pub fn run(args: DemoArgs, output: Output) -> anyhow::Result<()> {
         }
         explain_progress(progress).inspect(|text| print_line(&format!("          >> {text}")));
     });
-    let options = LocalRunOptions::new(std::env::current_exe()?, progress);
+    let options = LocalRunOptions {
+        has_console: true,
+        ..LocalRunOptions::new(std::env::current_exe()?, progress)
+    };
     let plan = plan.with_speed(args.speed)?;
     print_line(INTRODUCTION);
     let report = run_locally(plan, &options)?;

@@ -1,0 +1,227 @@
+//! `/metrics`. Most values are read from the node at each scrape; [`Metrics`] holds the rest.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{extract::State, response::Response};
+use kairn_http::encode_metrics;
+use kairn_protocol::{Outcome, Receipt, Refusal, ReplicaRole};
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
+    registry::Registry,
+};
+
+use super::{
+    BucketCounts, Console, ConsoleError,
+    health::{ReplicaHealth, list_replica_health},
+    histogram::Histogram,
+};
+use crate::{node::Node, readiness};
+
+const ROLES: [(ReplicaRole, &str); 5] = [
+    (ReplicaRole::Rejoining, "rejoining"),
+    (ReplicaRole::Learner, "learner"),
+    (ReplicaRole::Follower, "follower"),
+    (ReplicaRole::Candidate, "candidate"),
+    (ReplicaRole::Leader, "leader"),
+];
+
+/// Each is exported from the start, so that a first refusal shows as an increase.
+const REFUSAL_LABELS: [&str; 6] =
+    ["batch_full", "pending_quota", "overloaded", "no_majority", "disk_full", "ledger_date_behind"];
+
+/// A metric with one label.
+type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
+
+/// What the replica's tasks record as they run.
+#[derive(Default)]
+pub(crate) struct Metrics(Mutex<Recorded>);
+
+#[derive(Clone, Default)]
+struct Recorded {
+    ack_latency: Histogram,
+    finality: Histogram,
+    refusal_counts: [u64; REFUSAL_LABELS.len()],
+    free_disk_bytes: Option<u64>,
+}
+
+impl Metrics {
+    /// Records the reply to a command that this replica took `latency` ago.
+    pub fn record_reply(&self, outcome: &Outcome, latency: Duration) {
+        match outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => {
+                self.0.lock().ack_latency.observe(latency, acks.row_count.into());
+            }
+            Outcome::Refused(refusal) => {
+                self.0.lock().refusal_counts[get_refusal_index(refusal)] += 1;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_finality(&self, finality_ms: u64) {
+        self.0.lock().finality.observe(Duration::from_millis(finality_ms), 1);
+    }
+
+    pub fn set_free_disk_bytes(&self, free_disk_bytes: u64) {
+        self.0.lock().free_disk_bytes = Some(free_disk_bytes);
+    }
+
+    pub fn get_ack_counts(&self) -> BucketCounts {
+        self.0.lock().ack_latency.counts
+    }
+}
+
+/// Returns an index into [`REFUSAL_LABELS`].
+fn get_refusal_index(refusal: &Refusal) -> usize {
+    match refusal {
+        Refusal::BatchFull => 0,
+        Refusal::PendingQuota => 1,
+        Refusal::Overloaded => 2,
+        Refusal::NoMajority => 3,
+        Refusal::DiskFull => 4,
+        Refusal::LedgerDateBehind { .. } => 5,
+    }
+}
+
+/// Registers each `(name, help, value)` whose value is known.
+fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, Option<u64>)]) {
+    for (name, help, value) in gauges {
+        if let Some(value) = value {
+            registry.register(*name, *help, ConstGauge::new(*value));
+        }
+    }
+}
+
+fn register_status(registry: &mut Registry, node: &Node) {
+    let (status, log) = (readiness::get_status(node), node.consensus.get_progress());
+    let roles = Labelled::<Gauge>::default();
+    for (role, label) in ROLES {
+        roles.get_or_create(&[("role", label)]).set((role == status.role).into());
+    }
+    registry.register("role", "1 for the replica's current role", roles);
+    let accepted = ConstCounter::new(status.accepted_trade_count);
+    registry.register("accepted_trades", "Trades that the network has accepted", accepted);
+    let settled = ConstCounter::new(status.settled_trade_count);
+    registry.register("settled_trades", "Trades that the network has settled", settled);
+    let (pipeline, settlement_index) = (status.pipeline, node.settlement_progress.borrow().index);
+    let missing_count = node.history.list_missing_chunks(usize::MAX).len() as u64;
+    let next_close_seconds = pipeline.next_close_ms.map(|time_ms| time_ms / 1000);
+    register_gauges(
+        registry,
+        &[
+            ("serving", "1 while commands and reads are served", Some(status.is_serving.into())),
+            ("term", "The Raft term", Some(status.term)),
+            ("voters", "Replicas that vote", Some(status.voters.len() as u64)),
+            ("log_index", "The last index in the local log", log.last_log_index),
+            ("committed_index", "The last index known to be committed", log.committed_index),
+            ("applied_index", "The last index that Admission applied", Some(status.applied_index)),
+            ("settlement_index", "The last index that Settlement applied", Some(settlement_index)),
+            ("snapshot_index", "The index of the newest snapshot", Some(status.snapshot_index)),
+            ("settled_batch", "The last settled batch", Some(pipeline.last_settled.0)),
+            ("batches_in_flight", "Unsettled batches", Some(pipeline.count_batches_in_flight())),
+            ("next_close_time_seconds", "The collecting batch's close", next_close_seconds),
+            ("missing_history_chunks", "Batches whose history is absent", Some(missing_count)),
+        ],
+    );
+}
+
+fn register_last_batch(registry: &mut Registry, node: &Node) {
+    let counts = node.batches.select_newest(1, |batch| Some(batch.report.as_ref()?.counts));
+    let Some(counts) = counts.first() else { return };
+    register_gauges(
+        registry,
+        &[
+            ("batch_trades", "Trades in the last settled batch", Some(counts.trade_count)),
+            (
+                "batch_settled_trades",
+                "Trades that the last batch settled",
+                Some(counts.settled_count),
+            ),
+            ("backlog_trades", "Trades unsettled after the last batch", Some(counts.backlog_count)),
+            (
+                "excluded_members",
+                "Members that the last batch excluded",
+                Some(counts.excluded_count),
+            ),
+            (
+                "exclusion_rounds",
+                "Exclusion rounds of the last batch",
+                Some(counts.exclusion_rounds),
+            ),
+        ],
+    );
+}
+
+fn register_peers(registry: &mut Registry, node: &Node) {
+    let replicas = list_replica_health(node);
+    let count = |predicate: fn(&ReplicaHealth) -> bool| {
+        Some(replicas.iter().filter(|replica| predicate(replica)).count() as u64)
+    };
+    register_gauges(
+        registry,
+        &[
+            (
+                "unreachable_peers",
+                "Peers that missed the last poll",
+                count(|it| it.status.is_none()),
+            ),
+            (
+                "digest_matches",
+                "Replicas whose last settled digest equals this replica's",
+                count(|it| it.is_digest_equal == Some(true)),
+            ),
+            (
+                "digest_mismatches",
+                "Replicas whose last settled digest differs from this replica's",
+                count(|it| it.is_digest_equal == Some(false)),
+            ),
+        ],
+    );
+}
+
+fn register_recorded(registry: &mut Registry, node: &Node) {
+    let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes } =
+        node.metrics.0.lock().clone();
+    let help = "Per trade, from its arrival at this replica to the reply";
+    registry.register("ack_latency_seconds", help, ack_latency);
+    let help = "Per batch, from its scheduled close until this replica applied Settle";
+    registry.register("finality_seconds", help, finality);
+    let refusals = Labelled::<Counter>::default();
+    for (label, count) in REFUSAL_LABELS.into_iter().zip(refusal_counts) {
+        refusals.get_or_create(&[("reason", label)]).inc_by(count);
+    }
+    registry.register("refused_commands", "Commands answered with a temporary refusal", refusals);
+    let min_free_disk_bytes = Some(node.config.tuning.min_free_disk_bytes);
+    register_gauges(
+        registry,
+        &[
+            ("free_disk_bytes", "Free space for the data directory", free_disk_bytes),
+            ("min_free_disk_bytes", "Trades are refused below this space", min_free_disk_bytes),
+        ],
+    );
+}
+
+pub(super) async fn get_metrics(
+    State(console): State<Arc<Console>>,
+) -> Result<Response, ConsoleError> {
+    let node = console.get_node()?;
+    let mut registry = Registry::with_prefix("kairn_replica");
+    register_status(&mut registry, node);
+    register_last_batch(&mut registry, node);
+    register_peers(&mut registry, node);
+    register_recorded(&mut registry, node);
+    let (start_seconds, repair_count) = (console.start_time_ms / 1000, console.repair_count.into());
+    register_gauges(
+        &mut registry,
+        &[
+            ("start_time_seconds", "When the process started", Some(start_seconds)),
+            ("repairs", "Consecutive restarts to rebuild the state", Some(repair_count)),
+        ],
+    );
+    Ok(encode_metrics(&registry))
+}

@@ -1,0 +1,107 @@
+//! The console's server: health checks, Prometheus metrics and a read-only page.
+//!
+//! It has its own thread and runtime, and reads only what the stages have published, so no request
+//! takes a stage's lock or a worker of the replica's runtime.
+
+mod health;
+mod histogram;
+mod metrics;
+mod overview;
+mod samples;
+
+use std::sync::{Arc, OnceLock};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    middleware,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use kairn_http::{Server, Token, create_page_routes, require_token};
+use kairn_platform::Environment;
+use parking_lot::Mutex;
+
+use self::samples::Samples;
+pub(crate) use self::{histogram::BucketCounts, metrics::Metrics};
+use crate::{ConsoleConfig, node::Node};
+
+const STARTING_REASON: &str = "loading the snapshot and the log";
+
+pub(crate) struct Console {
+    /// Empty while the replica opens its disk.
+    node: OnceLock<Arc<Node>>,
+    start_time_ms: u64,
+    /// How many times in a row the process has restarted itself to rebuild its state.
+    repair_count: u32,
+    samples: Mutex<Samples>,
+}
+
+struct ConsoleError(StatusCode, &'static str, String);
+
+impl IntoResponse for ConsoleError {
+    fn into_response(self) -> Response {
+        let Self(status, code, message) = self;
+        (status, Json(serde_json::json!({ "code": code, "message": message }))).into_response()
+    }
+}
+
+impl Console {
+    /// Serves until the process ends.
+    pub fn start(config: &ConsoleConfig, repair_count: u32) -> anyhow::Result<Arc<Self>> {
+        let environment = Environment::from_system();
+        let token = Token::load_or_create(&config.token_file, &environment)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let server = runtime.block_on(Server::bind(config, "console"))?;
+        let console = Arc::new(Self {
+            node: OnceLock::new(),
+            start_time_ms: environment.get_time_ms(),
+            repair_count,
+            samples: Mutex::default(),
+        });
+        runtime.spawn(samples::record_samples(console.clone()));
+        let router = create_router(console.clone(), token);
+        std::thread::Builder::new().name("console".to_owned()).spawn(move || {
+            if let Err(error) = runtime.block_on(server.serve(router)) {
+                tracing::error!(%error, "the console failed; the replica continues without it");
+            }
+        })?;
+        Ok(console)
+    }
+
+    pub fn attach_node(&self, node: &Arc<Node>) {
+        self.node.get_or_init(|| node.clone());
+    }
+
+    fn get_node(&self) -> Result<&Node, ConsoleError> {
+        self.node.get().map(Arc::as_ref).ok_or_else(|| {
+            ConsoleError(StatusCode::SERVICE_UNAVAILABLE, "unavailable", STARTING_REASON.to_owned())
+        })
+    }
+}
+
+fn create_router(console: Arc<Console>, token: Token) -> Router {
+    let page =
+        create_page_routes(include_str!("assets/index.html"), include_str!("assets/main.js"));
+    Router::new()
+        .route("/metrics", get(metrics::get_metrics))
+        .route("/v1/overview", get(overview::get_overview))
+        .route("/v1/batches/{batch_id}/exclusions", get(overview::list_exclusions))
+        .route_layer(middleware::from_fn_with_state(token, require_token))
+        .route("/livez", get(async || "ok\n"))
+        .route("/readyz", get(check_readiness))
+        .with_state(console)
+        .merge(page)
+}
+
+async fn check_readiness(State(console): State<Arc<Console>>) -> (StatusCode, String) {
+    let reason = match console.node.get() {
+        Some(node) => health::find_unready_reason(node),
+        None => Some(STARTING_REASON.to_owned()),
+    };
+    match reason {
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+        None => (StatusCode::OK, "ok\n".to_owned()),
+    }
+}

@@ -1,0 +1,123 @@
+//! The JSON that the page shows. It is not a stable interface.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+    http::StatusCode,
+};
+use kairn_protocol::{BatchId, BatchView, Exclusion, ReplicaId};
+use serde::Serialize;
+
+use super::{
+    Console, ConsoleError,
+    health::{ReplicaHealth, find_unready_reason, list_replica_health},
+    samples::Sample,
+};
+use crate::node::Node;
+
+const LISTED_BATCH_COUNT: usize = 60;
+
+#[derive(Serialize)]
+pub(super) struct Overview {
+    replica_id: ReplicaId,
+    network_id: String,
+    currency: String,
+    member_count: usize,
+    time_ms: u64,
+    unready_reason: Option<String>,
+    batch_interval_ms: u64,
+    funding_timeout_ms: u64,
+    replicas: Vec<ReplicaHealth>,
+    samples: Vec<Sample>,
+    /// The settled batches, oldest first.
+    batches: Vec<BatchSummary>,
+}
+
+#[derive(Serialize)]
+struct BatchSummary {
+    batch_id: BatchId,
+    /// `None` for a batch that closed before this process started, and was replayed from the log.
+    finality_ms: Option<u64>,
+    trade_count: u64,
+    settled_count: u64,
+    transfer_count: u64,
+    excluded_count: u64,
+    backlog_count: u64,
+    /// `None` if the batch has no trades.
+    settled_value_share: Option<f64>,
+}
+
+/// Amounts are strings, since a JSON number loses precision above 2^53.
+#[derive(Serialize)]
+pub(super) struct ExclusionView {
+    round: u32,
+    bic: Option<String>,
+    asset: Option<String>,
+    shortfall: String,
+}
+
+fn summarise_batch(batch: &BatchView, start_time_ms: u64) -> Option<BatchSummary> {
+    let report = batch.report.as_ref()?;
+    let counts = &report.counts;
+    let is_replayed = report.certificate.result.close_time_ms < start_time_ms;
+    Some(BatchSummary {
+        batch_id: batch.batch_id,
+        finality_ms: batch.timings.filter(|_| !is_replayed).map(|timings| timings.finality_ms),
+        trade_count: counts.trade_count,
+        settled_count: counts.settled_count,
+        transfer_count: counts.transfer_count,
+        excluded_count: counts.excluded_count,
+        backlog_count: counts.backlog_count,
+        settled_value_share: (counts.value > 0)
+            .then(|| counts.settled_value as f64 / counts.value as f64),
+    })
+}
+
+pub(super) async fn get_overview(
+    State(console): State<Arc<Console>>,
+) -> Result<Json<Overview>, ConsoleError> {
+    let node = console.get_node()?;
+    let directory = node.get_directory();
+    Ok(Json(Overview {
+        replica_id: node.id,
+        network_id: node.network_id.to_string(),
+        currency: directory.currency().to_owned(),
+        member_count: directory.member_count(),
+        time_ms: node.environment.get_time_ms(),
+        unready_reason: find_unready_reason(node),
+        batch_interval_ms: directory.parameters().batch_interval_ms,
+        funding_timeout_ms: directory.parameters().funding_timeout_ms,
+        replicas: list_replica_health(node),
+        samples: console.samples.lock().recent.iter().copied().collect(),
+        batches: node.batches.select_newest(LISTED_BATCH_COUNT, |batch| {
+            summarise_batch(batch, console.start_time_ms)
+        }),
+    }))
+}
+
+fn describe_exclusions(node: &Node, exclusions: &[Exclusion]) -> Vec<ExclusionView> {
+    let directory = node.get_directory();
+    let describe = |exclusion: &Exclusion| ExclusionView {
+        round: exclusion.round,
+        bic: directory.get_bic(exclusion.member).map(str::to_owned),
+        asset: directory.get_asset_name(exclusion.asset).map(str::to_owned),
+        shortfall: exclusion.shortfall.to_string(),
+    };
+    exclusions.iter().map(describe).collect()
+}
+
+pub(super) async fn list_exclusions(
+    State(console): State<Arc<Console>>,
+    Path(batch_id): Path<u64>,
+) -> Result<Json<Vec<ExclusionView>>, ConsoleError> {
+    let node = console.get_node()?;
+    let report = node.batches.get(BatchId(batch_id)).and_then(|batch| batch.report);
+    let report = report.ok_or_else(|| {
+        let message =
+            format!("batch {batch_id} is not one of this process's recent settled batches");
+        ConsoleError(StatusCode::NOT_FOUND, "not_found", message)
+    })?;
+    Ok(Json(describe_exclusions(node, &report.exclusions)))
+}

@@ -1,0 +1,73 @@
+//! The network's throughput and acknowledgement latency over the last minutes, for the plots.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use kairn_protocol::ReplicaId;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::{BucketCounts, Console};
+use crate::node::Node;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const RETAINED_SAMPLE_COUNT: usize = 300;
+
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Sample {
+    time_ms: u64,
+    /// `None` unless the replica was serving, since a replay of the log is not throughput.
+    trades_per_second: Option<f64>,
+    ack_p50_ms: Option<f64>,
+    ack_p99_ms: Option<f64>,
+}
+
+#[derive(Default)]
+pub(super) struct Samples {
+    pub recent: VecDeque<Sample>,
+    last_accepted: Option<(Instant, u64)>,
+    last_ack_counts: BTreeMap<ReplicaId, BucketCounts>,
+}
+
+impl Samples {
+    fn record_sample(&mut self, node: &Node) {
+        let accepted = (Instant::now(), node.admission_progress.borrow().accepted_trade_count);
+        let accepted = node.is_serving.borrow().then_some(accepted);
+        let interval = std::mem::replace(&mut self.last_accepted, accepted).zip(accepted);
+        let trades_per_second = interval.map(|((start, start_count), (end, end_count))| {
+            end_count.saturating_sub(start_count) as f64 / (end - start).as_secs_f64()
+        });
+
+        // Each trade is timed by the one replica that took it, so the histograms are summed.
+        let peers =
+            node.peers.list_health().into_iter().map(|it| (it.status.replica, it.ack_counts));
+        let mut ack_counts = BucketCounts::default();
+        let previous_counts = std::mem::take(&mut self.last_ack_counts);
+        for (id, current) in peers.chain([(node.id, node.metrics.get_ack_counts())]) {
+            ack_counts.add_increase(previous_counts.get(&id).unwrap_or(&current), &current);
+            self.last_ack_counts.insert(id, current);
+        }
+
+        if self.recent.len() == RETAINED_SAMPLE_COUNT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(Sample {
+            time_ms: node.environment.get_time_ms(),
+            trades_per_second,
+            ack_p50_ms: ack_counts.estimate_quantile_ms(0.5),
+            ack_p99_ms: ack_counts.estimate_quantile_ms(0.99),
+        });
+    }
+}
+
+pub(super) async fn record_samples(console: Arc<Console>) {
+    loop {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        if let Some(node) = console.node.get() {
+            console.samples.lock().record_sample(node);
+        }
+    }
+}
