@@ -167,6 +167,14 @@ impl<'a> Workload<'a> {
             }]),
             86..95 => return self.instruct_trade(member).await,
             95..98 => return self.interrupt_funding(member).await,
+            98 => {
+                let is_readmission_enabled = random.draw_bool(0.5);
+                let parameters =
+                    Parameters { is_readmission_enabled, ..settings.parameters.clone() };
+                return self
+                    .execute_directly(&self.operator, Command::SetParameters(parameters))
+                    .await;
+            }
             _ => return self.suspend_member(member.id).await,
         };
         self.execute_on_node(member, command).await

@@ -34,7 +34,7 @@ pub(super) async fn replace_replica(fault: Fault<'_>) -> Verdict {
     // The new machine has no data to lose yet, and other faults leave its disk alone.
     world.update_replica(added, |replica| replica.claim = Some(|_| false));
     if is_dead {
-        declare_lost(world, removed);
+        declare_lost(world, removed).await;
     }
 
     let operator = world.create_client("operator", "operator");
@@ -65,9 +65,16 @@ pub(super) async fn replace_replica(fault: Fault<'_>) -> Verdict {
 
 /// Destroys replica `id`, and lists it in `lost_replicas`, without which a restart of the others
 /// would wait for it.
-fn declare_lost(world: &World, id: ReplicaId) {
+async fn declare_lost(world: &World, id: ReplicaId) {
     world.update_replica(id, |replica| replica.stop_count += 1);
-    let cluster = &mut *world.cluster.borrow_mut();
-    cluster.cut_power(id);
-    cluster.machines.values_mut().for_each(|machine| machine.config.lost_replicas.push(id.0));
+    world.cluster.borrow_mut().cut_power(id);
+    for machine in world.cluster.borrow_mut().machines.values_mut() {
+        machine.config.lost_replicas.push(id.0);
+    }
+    // A replica reads the list when it starts, so one that is already waiting needs a restart.
+    for other in world.list_replicas() {
+        if !world.get_status(other).await.is_some_and(|status| status.is_serving) {
+            world.cluster.borrow_mut().kill_replica(other);
+        }
+    }
 }

@@ -90,8 +90,13 @@ impl Claim<'_> {
         self.fault.world.cluster.borrow_mut().set_faults(self.id, faults);
     }
 
+    /// Leaves the replica claimed, and counted as damaged, for the rest of the run.
+    fn keep_until_end(self) {
+        std::mem::forget(self);
+    }
+
     /// Stops the replica, lets `damage` change its disk, and waits until it is repaired.
-    async fn damage_disk(self, damage: impl FnOnce(&mut MemoryCluster, ReplicaId)) -> Verdict {
+    async fn damage_disk(&self, damage: impl FnOnce(&mut MemoryCluster, ReplicaId)) -> Verdict {
         let stop = |cluster: &mut MemoryCluster, id| {
             damage(cluster, id);
             cluster.set_faults(id, &Faults::default());
@@ -170,16 +175,22 @@ pub(super) async fn restore_old_disk(fault: Fault<'_>) -> Verdict {
 pub(super) async fn corrupt_disk(fault: Fault<'_>) -> Verdict {
     let Some(claim) = fault.claim_damage(is_disk_error).await else { return Ok(()) };
     let random = &fault.world.random;
-    for _ in 0..random.draw_from(1..=6) {
-        let path = claim.get_disk().flip_random_bit();
-        tracing::info!(?path, "flipped a bit");
-    }
+    let flips = (0..random.draw_from(1..=6)).map(|_| claim.get_disk().flip_random_bit());
+    let paths: Vec<_> = flips.flatten().collect();
+    tracing::info!(?paths, "flipped bits");
     claim.set_faults(&Faults::default());
     if random.draw_bool(0.5) {
         fault.wait_for_duration().await;
     }
     let stops = [MemoryCluster::kill_replica, MemoryCluster::cut_power];
-    claim.damage_disk(random.choose_item(stops)).await
+    claim.damage_disk(random.choose_item(stops)).await?;
+    // A file of the trade-id index is verified only when it is read, which may be much later.
+    let index_directory = Path::new(DATA_DIRECTORY).join("snapshots/files");
+    let files = claim.get_disk().list_files();
+    if paths.iter().any(|path| path.starts_with(&index_directory) && files.contains(path)) {
+        claim.keep_until_end();
+    }
+    Ok(())
 }
 
 pub(super) async fn crash_at_freeze(fault: Fault<'_>) -> Verdict {
