@@ -9,6 +9,6 @@ mod checker;
 mod record;
 mod recorder;
 
-pub use checker::{Guarantee, Isolation, Verdict, check_records};
+pub use checker::{Check, Guarantee, Isolation, Tally, Verdict, check_records};
 pub use record::{Exchange, Record, read_records, write_records};
 pub use recorder::{Keys, Options, Platform, record_run};

@@ -18,7 +18,7 @@ use kairn_protocol::{BatchId, Event, LogIndex, MemberId, ReplicaId, StreamId, de
 use rayon::prelude::*;
 
 use self::verdict::check;
-pub use self::verdict::{Guarantee, Verdict};
+pub use self::verdict::{Check, Guarantee, Tally, Verdict};
 use crate::{Exchange, Record};
 
 /// A period, in Unix time, throughout which `replica` could exchange nothing with a majority.

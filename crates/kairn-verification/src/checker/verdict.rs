@@ -1,8 +1,9 @@
 //! The guarantees, and the tally of checks and violations for each.
 
-use std::{collections::BTreeMap, fmt};
-
-const MAX_EXAMPLES: usize = 4;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 /// A guarantee of `docs/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,16 +34,33 @@ pub enum Guarantee {
     Liveness,
 }
 
+/// One `check!` in this crate's source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Check {
+    pub guarantee: Guarantee,
+    pub line: u32,
+    pub file: &'static str,
+}
+
 #[derive(Debug, Default)]
-struct Tally {
-    check_count: u64,
-    violation_count: u64,
-    examples: Vec<String>,
+pub struct Tally {
+    pub check_count: u64,
+    pub violation_count: u64,
+    pub first_violation: Option<String>,
+}
+
+impl Tally {
+    fn merge(&mut self, other: Self) {
+        self.check_count += other.check_count;
+        self.violation_count += other.violation_count;
+        self.first_violation = self.first_violation.take().or(other.first_violation);
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Verdict {
-    tallies: BTreeMap<Guarantee, Tally>,
+    /// The checks that ran at least once.
+    pub tallies: BTreeMap<Check, Tally>,
     /// What the run exercised. A run in which nothing rolled or was refused shows little.
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -51,29 +69,23 @@ pub struct Verdict {
 macro_rules! check {
     ($verdict:expr, $guarantee:ident, $condition:expr, $($message:tt)+) => {{
         let violation = if $condition { None } else { Some(format!($($message)+)) };
-        $verdict.add_check($crate::Guarantee::$guarantee, violation)
+        let guarantee = $crate::Guarantee::$guarantee;
+        $verdict.add_check($crate::Check { guarantee, line: line!(), file: file!() }, violation)
     }};
 }
 pub(crate) use check;
 
 impl Verdict {
     /// Returns the guarantees that at least one check found violated.
-    pub fn list_violated(&self) -> Vec<Guarantee> {
+    pub fn list_violated(&self) -> BTreeSet<Guarantee> {
         let violated = self.tallies.iter().filter(|(_, tally)| tally.violation_count > 0);
-        violated.map(|(guarantee, _)| *guarantee).collect()
+        violated.map(|(check, _)| check.guarantee).collect()
     }
 
-    pub fn get_check_count(&self, guarantee: Guarantee) -> u64 {
-        self.tallies.get(&guarantee).map_or(0, |tally| tally.check_count)
-    }
-
-    pub(crate) fn add_check(&mut self, guarantee: Guarantee, violation: Option<String>) {
-        let tally = self.tallies.entry(guarantee).or_default();
-        tally.check_count += 1;
-        tally.violation_count += u64::from(violation.is_some());
-        if tally.examples.len() < MAX_EXAMPLES {
-            tally.examples.extend(violation);
-        }
+    pub(crate) fn add_check(&mut self, check: Check, first_violation: Option<String>) {
+        let violation_count = first_violation.is_some().into();
+        let tally = Tally { check_count: 1, violation_count, first_violation };
+        self.tallies.entry(check).or_default().merge(tally);
     }
 
     pub(crate) fn add_count(&mut self, name: &'static str, count: u64) {
@@ -81,12 +93,8 @@ impl Verdict {
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
-        for (guarantee, other) in other.tallies {
-            let tally = self.tallies.entry(guarantee).or_default();
-            tally.check_count += other.check_count;
-            tally.violation_count += other.violation_count;
-            tally.examples.extend(other.examples);
-            tally.examples.truncate(MAX_EXAMPLES);
+        for (check, tally) in other.tallies {
+            self.tallies.entry(check).or_default().merge(tally);
         }
         other.counts.into_iter().for_each(|(name, count)| self.add_count(name, count));
     }
@@ -94,13 +102,18 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (guarantee, Tally { check_count, violation_count, examples }) in &self.tallies {
-            let name = format!("{guarantee:?}");
+        let tallies: Vec<_> = self.tallies.iter().collect();
+        for group in tallies.chunk_by(|left, right| left.0.guarantee == right.0.guarantee) {
+            let name = format!("{:?}", group[0].0.guarantee);
+            let check_count: u64 = group.iter().map(|(_, tally)| tally.check_count).sum();
+            let violation_count: u64 = group.iter().map(|(_, tally)| tally.violation_count).sum();
             writeln!(
                 formatter,
                 "{name:<18}{check_count:>11} checks {violation_count:>8} violations"
             )?;
-            examples.iter().try_for_each(|example| writeln!(formatter, "    {example:.400}"))?;
+            for violation in group.iter().filter_map(|(_, tally)| tally.first_violation.as_ref()) {
+                writeln!(formatter, "    {violation:.400}")?;
+            }
         }
         self.counts.iter().try_for_each(|(name, count)| write!(formatter, "{name}={count} "))?;
         write!(formatter, "\n{}", if self.list_violated().is_empty() { "PASS" } else { "FAIL" })

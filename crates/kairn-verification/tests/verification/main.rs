@@ -1,0 +1,6 @@
+//! Runs the recorder against real replicas on an in-memory network, in simulated time.
+
+mod corruption;
+mod faults;
+mod fixture;
+mod rules;
