@@ -23,6 +23,7 @@ mod process;
 mod readiness;
 mod service;
 mod snapshot;
+mod split;
 mod startup;
 pub mod testing;
 

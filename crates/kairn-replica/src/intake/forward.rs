@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_consensus::{Peers, Status};
-use kairn_protocol::{ReplicaId, SignedCommand, encode};
+use kairn_protocol::{ReplicaId, encode};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::get_cost_bytes;
-use crate::{ReplicaError, node::Node, peer::proto::Encoded};
+use crate::{ReplicaError, node::Node, peer::proto::Encoded, split::split_by_size};
 
 /// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows
 /// or this replica skips its entry by installing a snapshot.
@@ -63,7 +63,8 @@ async fn stream_to_leader(node: &Node, leader: ReplicaId) {
     let (sender, receiver) = mpsc::channel(4);
     let send = async {
         while node.peers.get_endpoint(leader).is_some() {
-            for commands in split_commands(&node.intake.take_unsent().await) {
+            let unsent = node.intake.take_unsent().await;
+            for commands in split_by_size(&unsent, MESSAGE_BYTES, get_cost_bytes) {
                 if sender
                     .send_timeout(Encoded { postcard: encode(commands).into() }, RESEND_TIMEOUT)
                     .await
@@ -80,17 +81,4 @@ async fn stream_to_leader(node: &Node, leader: ReplicaId) {
         result = client.forward(ReceiverStream::new(receiver)) => tracing::debug!(%leader, ?result, "the stream to the leader ended"),
         () = send => {}
     }
-}
-
-/// Splits `commands` into messages of about `MESSAGE_BYTES`.
-fn split_commands(commands: &[SignedCommand]) -> impl Iterator<Item = &[SignedCommand]> {
-    let mut message_bytes = 0;
-    commands.split_inclusive(move |command| {
-        message_bytes += get_cost_bytes(command);
-        let is_full = message_bytes >= MESSAGE_BYTES;
-        if is_full {
-            message_bytes = 0;
-        }
-        is_full
-    })
 }

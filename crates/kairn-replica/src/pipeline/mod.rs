@@ -6,7 +6,7 @@ mod settlement;
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{Stream, StreamExt, stream};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
 use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 
 use self::{admission::AdmissionStage, settlement::SettlementStage};
-use crate::{ReplicaError, node::Node, startup::Supervisor};
+use crate::{ReplicaError, node::Node, split::split_by_size, startup::Supervisor};
 
 /// What preparation hands to `Admission`, in log order.
 enum Prepared {
@@ -52,7 +52,7 @@ async fn prepare_output(
     output: mpsc::Receiver<Output>,
     sender: mpsc::Sender<Prepared>,
 ) -> Result<(), ReplicaError> {
-    let jobs = ReceiverStream::new(output).map(|output| async {
+    let jobs = ReceiverStream::new(output).flat_map(split_output).map(|output| async {
         match output {
             Output::Entries(entries) => {
                 node.run_blocking(|node| prepare_committed(node, entries)).await
@@ -62,13 +62,23 @@ async fn prepare_output(
             }
         }
     });
-    let mut jobs = jobs.buffered((node.core_count / 2).clamp(1, 4));
+    let mut jobs = jobs.buffered(node.core_count.min(8));
     while let Some(prepared) = jobs.next().await {
         if sender.send(prepared?).await.is_err() {
             break;
         }
     }
     Ok(())
+}
+
+/// Splits a run of entries into jobs of about `JOB_BYTES`, so that a backlog uses every core.
+fn split_output(output: Output) -> impl Stream<Item = Output> {
+    const JOB_BYTES: usize = 32 << 10;
+    let Output::Entries(entries) = output else { return stream::iter(vec![output]) };
+    let get_length = |entry: &Committed| entry.payload.as_ref().map_or(0, |payload| payload.len());
+    let jobs =
+        split_by_size(&entries, JOB_BYTES, get_length).map(|job| Output::Entries(job.to_vec()));
+    stream::iter(jobs.collect::<Vec<_>>())
 }
 
 fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared, ReplicaError> {
