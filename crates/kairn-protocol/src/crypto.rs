@@ -2,8 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch, ed25519::pkcs8};
-use rand::SeedableRng;
+use ed25519_zebra::{VerificationKey, ed25519::pkcs8};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encode;
@@ -118,25 +117,6 @@ impl PublicKey {
     }
 }
 
-/// Returns, for each item, the same answer as [`PublicKey::verify`], in about half the time.
-pub fn verify_signatures(items: &[(PublicKey, Digest, Signature)]) -> Vec<bool> {
-    if items.len() > 1 {
-        let mut verifier = batch::Verifier::new();
-        let mut transcript = blake3::Hasher::new();
-        for (key, digest, signature) in items {
-            verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &digest.0));
-            transcript.update(&key.0).update(&digest.0).update(&signature.0);
-        }
-        // The coefficients derive from all items (Fiat-Shamir), so no signer can choose them, and
-        // verification needs no source of randomness.
-        let rng = rand_chacha::ChaCha12Rng::from_seed(transcript.finalize().into());
-        if verifier.verify(rng).is_ok() {
-            return vec![true; items.len()];
-        }
-    }
-    items.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
-}
-
 /// An Ed25519 private key. It signs commands or attestations, and authenticates TLS connections.
 #[derive(Clone)]
 pub struct SecretKey(ed25519_zebra::SigningKey);
@@ -177,24 +157,5 @@ impl SecretKey {
 impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SecretKey({})", self.public_key())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn batch_verification_identifies_the_forged_signature() {
-        let mut items: Vec<_> = (0..4u8)
-            .map(|index| {
-                let key = SecretKey::from_pem(&SecretKey::from_seed([index; 32]).to_pem()).unwrap();
-                let digest = Digest::hash_value("test", &index);
-                (key.public_key(), digest, key.sign(&digest))
-            })
-            .collect();
-        assert_eq!(verify_signatures(&items), [true; 4]);
-        items[2].1 = Digest::ZERO;
-        assert_eq!(verify_signatures(&items), [true, true, false, true]);
     }
 }

@@ -3,6 +3,7 @@
 //! Everything is encoded with postcard, so the order of fields and enum variants is part of the
 //! wire and disk formats: append variants, and never reorder or remove one.
 
+mod batch_verification;
 mod certificate;
 mod codec;
 mod command;
@@ -19,6 +20,7 @@ mod query;
 mod statement;
 mod trade;
 
+pub use batch_verification::verify_signatures;
 pub use certificate::*;
 pub use codec::*;
 pub use command::*;
