@@ -74,8 +74,8 @@ pub fn check_records(records: &[Record], isolations: &[Isolation]) -> anyhow::Re
     let trades = requests::check_trades(records, &histories, &mut verdict);
     requests::check_commands(records, &histories, &mut verdict);
     reads::check_reads(records, &histories, &results, &trades, &mut verdict);
-    isolations
-        .iter()
-        .for_each(|isolation| reads::check_isolation(records, isolation, &mut verdict));
+    isolations.iter().for_each(|isolation| {
+        reads::check_isolation(records, &network_events, isolation, &mut verdict)
+    });
     Ok(verdict)
 }

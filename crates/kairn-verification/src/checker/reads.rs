@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchResult, LogIndex, MemberId, Query, TradeId, TradeStatus,
-    TradeView, limits::MAX_BATCHES_IN_FLIGHT,
+    AccountView, Answer, BatchId, BatchResult, Event, LogIndex, MemberId, Query, TradeId,
+    TradeStatus, TradeView, limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use super::{
@@ -186,9 +186,20 @@ pub fn check_reads(
     verdict.add_count("max_batches_in_flight", max_in_flight);
 }
 
-pub fn check_isolation(records: &[Record], isolation: &Isolation, verdict: &mut Verdict) {
+pub fn check_isolation(
+    records: &[Record],
+    network_events: &[(LogIndex, Event)],
+    isolation: &Isolation,
+    verdict: &mut Verdict,
+) {
+    // The replica may still apply what had committed, or replay its log, but no later batch.
+    let frozen_before = network_events.iter().filter_map(|(_, event)| match *event {
+        Event::BatchFrozen { batch_id, time_ms } if time_ms < isolation.start_ms => Some(batch_id),
+        _ => None,
+    });
+    let last_frozen = frozen_before.max().unwrap_or_default();
     let period = isolation.start_ms * 1000..isolation.end_ms * 1000;
-    let (mut first_settled, mut probe_count) = (None, 0);
+    let mut probe_count = 0;
     for Record { start_us, end_us, exchange } in records {
         let (Exchange::Trades { replica: Some(replica), is_repeat: false, .. }
         | Exchange::Read { replica, .. }) = exchange
@@ -202,10 +213,9 @@ pub fn check_isolation(records: &[Record], isolation: &Isolation, verdict: &mut 
             Exchange::Trades { answer, .. } => answer.is_err(),
             Exchange::Read { answer: Ok(answer), .. } => match &**answer {
                 Answer::Account(_) | Answer::Trade(_) => false,
-                // It may still apply what had committed: at most two frozen batches.
                 Answer::Status(status) => {
-                    let first = *first_settled.get_or_insert(status.pipeline.last_frozen);
-                    status.pipeline.last_settled <= first
+                    status.pipeline.last_frozen <= last_frozen
+                        && status.pipeline.last_settled <= last_frozen
                 }
                 _ => true,
             },

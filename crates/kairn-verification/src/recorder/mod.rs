@@ -212,8 +212,8 @@ async fn run_phases(
         background.spawn(recorder.clone().record_stream(client, StreamId(stream as u32), sender));
         cursors.push(cursor);
     }
-    for node in nodes.iter().cloned() {
-        let recorder = recorder.clone();
+    for node in &nodes {
+        let (recorder, node) = (recorder.clone(), node.clone());
         background.spawn(async move {
             let error = node.wait_for_failure().await;
             recorder.record_event(Exchange::Failure(format!("node {}: {error}", node.member_id())));

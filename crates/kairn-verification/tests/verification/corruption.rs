@@ -128,6 +128,8 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("stale trade statuses", LinearizableReads, delay_reads(|query| matches!(query, Query::Trade { .. }))),
         ("acknowledged trades not found", LinearizableReads, corrupt!(edit_answers, Answer::Trade(view) => *view = None)),
         ("an isolated replica that acknowledges", MinorityRefusal, corrupt!(edit_exchanges, Exchange::Trades { answer: answer @ Err(_), .. } => *answer = Ok(Vec::new()))),
+        ("an isolated replica that settles", MinorityRefusal, corrupt!(edit_answers, Answer::Status(status) => status.pipeline.last_settled.0 += 2)),
+        ("an isolated replica that freezes", MinorityRefusal, corrupt!(edit_answers, Answer::Status(status) => status.pipeline.last_frozen.0 += 2)),
         ("no probes", MinorityRefusal, remove_records(|exchange| matches!(exchange, Exchange::Trades { .. } | Exchange::Read { .. }))),
         ("unanswered trades", Liveness, corrupt!(edit_exchanges, Exchange::Trades { answer, .. } => *answer = Err(String::new()))),
         ("unanswered commands", Liveness, corrupt!(edit_exchanges, Exchange::Command { answer, .. } => *answer = Err(String::new()))),
