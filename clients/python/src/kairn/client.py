@@ -1,0 +1,320 @@
+"""The client of one member node."""
+
+import itertools
+import ssl
+import tomllib
+import uuid
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from datetime import date
+from os import PathLike
+from pathlib import Path
+from typing import Any, Literal, Self
+
+from .errors import (
+    ApiError,
+    OutcomeUnknownError,
+    RejectedError,
+    SettlementTimeoutError,
+    TradeCancelledError,
+    UnavailableError,
+)
+from .events import EventPage, decode_event_page
+from .models import (
+    AgreementLimit,
+    Balances,
+    FundingCall,
+    NodeStatus,
+    PendingPage,
+    PendingTrade,
+    Trade,
+    TradeDetails,
+    TradeResult,
+    check_amount,
+    decode_json,
+)
+from .statements import Statement
+from .transport import Transport, iterate_attempts
+
+# Large enough to hide the round trip, and small enough that a retry repeats little.
+REQUEST_TRADES = 50_000
+LONG_POLL_SECONDS = 20
+DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7300"
+
+
+@dataclass(frozen=True, slots=True)
+class _SubmitResponse:
+    results: list[TradeResult]
+
+
+def _encode_trade(trade: Trade) -> dict[str, object]:
+    return {
+        "trade_id": trade.trade_id,
+        "trade_date": trade.trade_date,
+        "buyer": trade.buyer,
+        "seller": trade.seller,
+        "isin": trade.isin,
+        "quantity": str(trade.quantity),
+        "amount": str(trade.amount),
+    }
+
+
+def _encode_limit(limit: AgreementLimit) -> object:
+    return limit if isinstance(limit, str) else {"value": str(check_amount("limit", limit, 0))}
+
+
+class MemberClient:
+    """Calls a member node's API. Threads may share one client.
+
+    Each request is retried for up to `timeout_seconds`, and applies at most once. Pass an
+    `ssl_context` to trust a private certificate authority.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        timeout_seconds: float = 60.0,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        if not timeout_seconds > 0:
+            raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
+        self._transport = Transport(url, token.strip(), ssl_context)
+        self._timeout_seconds = timeout_seconds
+
+    @classmethod
+    def from_config(cls, path: str | PathLike[str], *, timeout_seconds: float = 60.0) -> Self:
+        """Connect to the node on this machine whose `member.toml` is at `path`."""
+        api = tomllib.loads(Path(path).read_text(encoding="utf-8")).get("api")
+        if api is None or "tls" in api:
+            raise ValueError(f"{path} needs an [api] section without TLS; or pass url and token")
+        token = (Path(path).parent / api["token_file"]).read_text(encoding="utf-8")
+        address = api.get("listen_address", DEFAULT_LISTEN_ADDRESS)
+        return cls(f"http://{address}", token, timeout_seconds=timeout_seconds)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def submit_trade(self, trade: Trade) -> TradeResult:
+        """Submit one trade, and raise RejectedError unless the network acknowledges it."""
+        (result,) = self.submit_trades([trade])
+        if not result.is_acknowledged:
+            raise RejectedError("rejected", f"trade_id {trade.trade_id!r}: {result.reason}")
+        return result
+
+    def submit_trades(self, trades: Iterable[Trade]) -> list[TradeResult]:
+        """Submit any number of trades, and return their results in the same order.
+
+        Each trade is acknowledged or rejected by itself. After any exception, it is safe to
+        submit all of them again.
+        """
+        results: list[TradeResult] = []
+        iterator = iter(trades)
+        while request := list(itertools.islice(iterator, REQUEST_TRADES)):
+            try:
+                results += self._submit_until_answered(request)
+            except (ApiError, UnavailableError) as error:
+                if not results:
+                    raise
+                raise OutcomeUnknownError(
+                    f"the first {len(results)} trades were answered, then: {error}. "
+                    "Submit the trades again"
+                ) from error
+        return results
+
+    def _submit_until_answered(self, trades: list[Trade]) -> list[TradeResult]:
+        results: dict[int, TradeResult] = {}
+        unanswered = list(range(len(trades)))
+        for remaining_seconds in iterate_attempts(self._timeout_seconds):
+            body = {"trades": [_encode_trade(trades[index]) for index in unanswered]}
+            try:
+                response = self._transport.send_request(
+                    "POST", "/v1/trades", remaining_seconds, body=body
+                )
+            except (ApiError, UnavailableError):
+                if not results:
+                    raise
+                break
+            answers = decode_json(response, _SubmitResponse).results
+            results.update(zip(unanswered, answers, strict=True))
+            unanswered = [
+                index for index in unanswered if results[index].status in ("queued", "unknown")
+            ]
+            if not unanswered:
+                return list(results.values())
+        raise OutcomeUnknownError(
+            f"{len(unanswered)} trades have no answer, the first being {results[unanswered[0]]}. "
+            "Submit the trades again"
+        )
+
+    def get_trade(self, trade_id: str, trade_date: date | None = None) -> TradeDetails:
+        """Look up a trade. Without `trade_date`, the node searches the retention window."""
+        response = self._get("/v1/trade", trade_id=trade_id, trade_date=trade_date)
+        return decode_json(response, TradeDetails)
+
+    def wait_for_settlement(
+        self, trade_id: str, trade_date: date, *, timeout_seconds: float = 60.0
+    ) -> TradeDetails:
+        """Return once the node has verified that the trade settled.
+
+        Raises TradeCancelledError if both parties cancelled it. For many trades, use
+        `follow_events`.
+        """
+        for _ in iterate_attempts(timeout_seconds):
+            details = self.get_trade(trade_id, trade_date)
+            if details.status == "settled":
+                return details
+            if details.status == "cancelled":
+                raise TradeCancelledError(
+                    f"trade_id {trade_id!r} was cancelled in batch {details.final_batch}"
+                )
+        roll_reason = details.pending.roll_reason if details.pending else None
+        raise SettlementTimeoutError(
+            f"trade_id {trade_id!r} is pending after {timeout_seconds} s, with {roll_reason=}"
+        )
+
+    def get_pending_page(self, *, after: int | None = None, limit: int = 1000) -> PendingPage:
+        """Return unsettled trades, oldest first, with their count and the member's shortfalls."""
+        return decode_json(self._get("/v1/pending", after=after, limit=limit), PendingPage)
+
+    def iterate_pending(self) -> Iterator[PendingTrade]:
+        """Yield every unsettled trade. Pages are read at different times."""
+        after = None
+        while True:
+            page = self.get_pending_page(after=after, limit=REQUEST_TRADES)
+            yield from page.trades
+            if (after := page.next) is None:
+                return
+
+    def get_status(self) -> NodeStatus:
+        return decode_json(self._get("/v1/status"), NodeStatus)
+
+    def get_balances(self) -> Balances:
+        return decode_json(self._get("/v1/balances"), Balances)
+
+    def list_funding_calls(self) -> list[FundingCall]:
+        return decode_json(self._get("/v1/funding-calls"), list[FundingCall])
+
+    def get_agreements(self) -> dict[str, AgreementLimit]:
+        """Return the limit of each member whose trades bind this member, by BIC."""
+        agreements = decode_json(self._get("/v1/agreements"), list[dict[str, Any]])
+        limits = {item["submitter"]: item["limit"] for item in agreements}
+        return {
+            bic: int(limit["value"]) if isinstance(limit, dict) else limit
+            for bic, limit in limits.items()
+        }
+
+    def get_events(self, after: int, *, wait_seconds: float = 0.0) -> EventPage:
+        """Return the next events. A page may be empty while its cursor advances."""
+        query = {"after": after, "wait_ms": round(1000 * wait_seconds)}
+        timeout_seconds = self._timeout_seconds + wait_seconds
+        response = self._transport.send_request("GET", "/v1/events", timeout_seconds, query=query)
+        return decode_event_page(response)
+
+    def follow_events(self, after: int) -> Iterator[EventPage]:
+        """Yield each non-empty page after the cursor, without end. 0 is the member's admission."""
+        while True:
+            page = self.get_events(after, wait_seconds=LONG_POLL_SECONDS)
+            if page.events:
+                yield page
+            after = page.next_cursor
+
+    def download_statement(
+        self,
+        statement_date: date,
+        file_format: Literal["json", "csv"] = "json",
+        *,
+        first_batch: int | None = None,
+        last_batch: int | None = None,
+    ) -> bytes:
+        """Return a UTC date's statement as a file. Pass the JSON form to `verify_statement`."""
+        path = f"/v1/statements/{statement_date:%Y-%m-%d}"
+        return self._get(path, format=file_format, first_batch=first_batch, last_batch=last_batch)
+
+    def get_statement(
+        self, statement_date: date, *, first_batch: int | None = None, last_batch: int | None = None
+    ) -> Statement:
+        """Return a UTC date's statement, trusting the node's own verification."""
+        document = self.download_statement(
+            statement_date, first_batch=first_batch, last_batch=last_batch
+        )
+        return decode_json(document, Statement)
+
+    def authorise(self, asset: str, amount: int, *, idempotency_key: str) -> None:
+        """Raise the standing cap on `asset` by `amount`, once per `idempotency_key`."""
+        encoded = str(check_amount("amount", amount))
+        self._execute_command("authorise", idempotency_key, asset=asset, amount=encoded)
+
+    def withdraw(self, asset: str, amount: int, *, idempotency_key: str) -> None:
+        """Redeem part of the unreserved balance, once per `idempotency_key`."""
+        encoded = str(check_amount("amount", amount))
+        self._execute_command("withdraw", idempotency_key, asset=asset, amount=encoded)
+
+    def revoke(self, asset: str, *, idempotency_key: str | None = None) -> int:
+        """Cancel the undrawn, unreserved part of a standing cap, and return that amount."""
+        return int(self._execute_command("revoke", idempotency_key, asset=asset)["revoked_amount"])
+
+    def authorise_batch(
+        self, batch_id: int, cash_cap: int, *, idempotency_key: str | None = None
+    ) -> None:
+        """Answer a funding call: all the batch's deliveries, and cash up to `cash_cap`."""
+        cap = str(check_amount("cash_cap", cash_cap, 0))
+        self._execute_command("authorise_batch", idempotency_key, batch_id=batch_id, cash_cap=cap)
+
+    def hold_trade(
+        self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
+    ) -> None:
+        self._execute_command("hold", idempotency_key, trade_id=trade_id, trade_date=trade_date)
+
+    def release_trade(
+        self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
+    ) -> None:
+        self._execute_command("release", idempotency_key, trade_id=trade_id, trade_date=trade_date)
+
+    def cancel_trade(
+        self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
+    ) -> bool:
+        """Agree irrevocably to cancel a trade, and return whether both parties now have."""
+        result = self._execute_command(
+            "cancel", idempotency_key, trade_id=trade_id, trade_date=trade_date
+        )
+        return bool(result["is_cancellation_complete"])
+
+    def set_agreements(
+        self, limits: Mapping[str, AgreementLimit], *, idempotency_key: str | None = None
+    ) -> None:
+        """Set the limits of the given submitters, by BIC. Other agreements do not change."""
+        agreements = [
+            {"submitter": bic, "limit": _encode_limit(limit)} for bic, limit in limits.items()
+        ]
+        self._execute_command("set_agreements", idempotency_key, agreements=agreements)
+
+    def set_funding_enabled(self, is_enabled: bool) -> None:
+        """Stop or resume the node's automatic answers to funding calls."""
+        body = {"is_enabled": is_enabled}
+        self._transport.send_request("PUT", "/v1/funding", self._timeout_seconds, body=body)
+
+    def _get(self, path: str, **query: object) -> bytes:
+        return self._transport.send_request("GET", path, self._timeout_seconds, query=query)
+
+    def _execute_command(
+        self, action: str, idempotency_key: str | None, **fields: object
+    ) -> dict[str, Any]:
+        key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
+        if not (key and key.isascii() and key.isprintable() and key == key.strip()):
+            raise ValueError(f"idempotency_key must be printable ASCII, and trimmed: {key!r}")
+        response = self._transport.send_request(
+            "POST",
+            "/v1/commands",
+            self._timeout_seconds,
+            body={"action": action, **fields},
+            idempotency_key=key,
+        )
+        return decode_json(response, dict[str, Any])

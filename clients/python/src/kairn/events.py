@@ -1,0 +1,125 @@
+"""The member's events. Only `Settled` is verified against a certificate."""
+
+from dataclasses import dataclass
+from datetime import date
+from typing import Any, Literal
+
+import msgspec
+
+from .models import AcceptedTrade, Movement, Position, Shortfall, decode_json
+
+
+class Event:
+    """The base class."""
+
+    __slots__ = ()
+
+
+@dataclass(frozen=True, slots=True)
+class TradeAccepted(Event):
+    trade: AcceptedTrade
+    is_own_submission: bool
+
+
+@dataclass(frozen=True, slots=True)
+class TradeRejected(Event):
+    trade_id: str
+    trade_date: date
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class Deposited(Event):
+    asset: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Withdrawn(Event):
+    asset: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Instructed(Event):
+    trade_number: int
+    instruction: Literal["hold", "release", "cancel"]
+    is_own: bool
+
+
+@dataclass(frozen=True, slots=True)
+class SuspensionChanged(Event):
+    is_suspended: bool
+
+
+@dataclass(frozen=True, slots=True)
+class FundingCalled(Event):
+    batch_id: int
+    close_time_ms: int
+    positions: list[Position]
+
+
+@dataclass(frozen=True, slots=True)
+class RolledTrades:
+    reason: str
+    trade_numbers: list[int]
+
+
+@dataclass(frozen=True, slots=True)
+class Settled(Event):
+    """The batch's own trades and `retried` settled, except those in `rolled` or `cancelled`."""
+
+    batch_id: int
+    settlement_digest: str
+    transfers: list[Movement]
+    retried: list[int]
+    rolled: list[RolledTrades]
+    cancelled: list[int]
+    shortfalls: list[Shortfall]
+
+
+@dataclass(frozen=True, slots=True)
+class UnknownEvent(Event):
+    """An event of a type that a newer node added, as plain JSON values."""
+
+    fields: dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class EventPage:
+    """Store `next_cursor` in the same transaction as the effects of `events`."""
+
+    events: list[Event]
+    next_cursor: int
+
+
+EVENT_TYPES: dict[str, type[Event]] = {
+    "trade_accepted": TradeAccepted,
+    "trade_rejected": TradeRejected,
+    "deposited": Deposited,
+    "withdrawn": Withdrawn,
+    "instructed": Instructed,
+    "suspension_changed": SuspensionChanged,
+    "funding_called": FundingCalled,
+    "settled": Settled,
+}
+
+
+class _EncodedPage(msgspec.Struct):
+    events: list[msgspec.Raw]
+    next_cursor: int
+
+
+class _Tag(msgspec.Struct):
+    type: str
+
+
+def _decode_event(document: msgspec.Raw) -> Event:
+    if event_type := EVENT_TYPES.get(decode_json(document, _Tag).type):
+        return decode_json(document, event_type)
+    return UnknownEvent(msgspec.json.decode(document))
+
+
+def decode_event_page(document: bytes) -> EventPage:
+    page = decode_json(document, _EncodedPage)
+    return EventPage([_decode_event(event) for event in page.events], page.next_cursor)

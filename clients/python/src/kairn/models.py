@@ -1,0 +1,172 @@
+"""Requests and responses. Amounts are ints in minor units; `/openapi.json` has every field."""
+
+from dataclasses import dataclass
+from datetime import date
+from typing import Literal, TypeVar
+
+import msgspec
+
+MAX_AMOUNT = 2**63 - 1
+
+Model = TypeVar("Model")
+# The most that the submitter's unsettled trades with this member may be worth.
+AgreementLimit = int | Literal["unlimited", "revoked"]
+
+
+def decode_json(document: bytes | msgspec.Raw, model: type[Model]) -> Model:
+    # Without strict mode, the API's decimal strings decode to ints of any size.
+    return msgspec.json.decode(document, type=model, strict=False)
+
+
+def check_amount(name: str, value: int, minimum: int = 1) -> int:
+    """Return `value` if it is an int in range. A float may already have lost digits."""
+    if type(value) is not int:
+        raise TypeError(f"{name} must be an int in minor units, not {value!r}")
+    if not minimum <= value <= MAX_AMOUNT:
+        raise ValueError(f"{name} must be from {minimum} to 2**63 - 1, not {value}")
+    return value
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Trade:
+    """A trade to submit. `trade_date` and `trade_id` identify it; `amount` is the total cash."""
+
+    trade_id: str
+    trade_date: date
+    buyer: str
+    seller: str
+    isin: str
+    quantity: int
+    amount: int
+
+    def __post_init__(self) -> None:
+        if type(self.trade_date) is not date:
+            raise TypeError(f"trade_date must be a datetime.date, not {self.trade_date!r}")
+        check_amount("quantity", self.quantity)
+        check_amount("amount", self.amount)
+
+
+@dataclass(frozen=True, slots=True)
+class TradeResult:
+    trade_id: str
+    # `MemberClient.submit_trades` retries `queued` and `unknown`, and never returns them.
+    status: Literal["accepted", "duplicate", "rejected", "queued", "unknown"]
+    batch_id: int | None
+    trade_number: int | None
+    reason: str | None
+
+    @property
+    def is_acknowledged(self) -> bool:
+        """Whether the network has the trade. After a retry, a new trade can be a `duplicate`."""
+        return self.status in ("accepted", "duplicate")
+
+
+@dataclass(frozen=True, slots=True)
+class AcceptedTrade:
+    trade_id: str
+    trade_date: date
+    trade_number: int
+    batch_id: int
+    buyer: str
+    seller: str
+    isin: str
+    quantity: int
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class PendingTrade:
+    trade: AcceptedTrade
+    roll_reason: str | None
+    is_held: bool
+    is_held_by_counterparty: bool
+    is_cancel_requested: bool
+    is_cancel_requested_by_counterparty: bool
+    has_own_record: bool
+
+
+@dataclass(frozen=True, slots=True)
+class TradeDetails:
+    trade_id: str
+    trade_date: date
+    trade_number: int
+    buyer: str
+    seller: str
+    status: Literal["pending", "settled", "cancelled"]
+    acknowledged_batch: int
+    final_batch: int | None
+    pending: PendingTrade | None
+
+
+@dataclass(frozen=True, slots=True)
+class Shortfall:
+    asset: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class PendingPage:
+    trades: list[PendingTrade]
+    next: int | None
+    total_count: int
+    shortfalls: list[Shortfall]
+
+
+@dataclass(frozen=True, slots=True)
+class NodeStatus:
+    bic: str
+    member_id: int
+    currency: str
+    network_id: str
+    is_ready: bool
+    is_suspended: bool
+    is_funding_enabled: bool
+    settled_batch: int
+    pending_count: int
+    cursor: int
+
+
+@dataclass(frozen=True, slots=True)
+class Holding:
+    asset: str
+    balance: int
+    standing_cap: int
+
+
+@dataclass(frozen=True, slots=True)
+class Balances:
+    settled_batch: int
+    holdings: list[Holding]
+
+    def get_balance(self, asset: str) -> int:
+        return next((holding.balance for holding in self.holdings if holding.asset == asset), 0)
+
+
+@dataclass(frozen=True, slots=True)
+class Position:
+    """`net` is negative for a debit."""
+
+    asset: str
+    net: int
+
+
+@dataclass(frozen=True, slots=True)
+class FundingCall:
+    batch_id: int
+    close_time_ms: int
+    positions: list[Position]
+    worst_case_cash: int
+    cash_headroom: int
+    authorised_cash: int | None
+    is_open: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Movement:
+    """`amount` is negative for a debit."""
+
+    batch_id: int
+    kind: Literal["deposit", "withdrawal", "transfer"]
+    asset: str
+    counterparty: str | None
+    amount: int

@@ -1,0 +1,128 @@
+"""A real cluster, and a proxy that injects faults between the client and a member node."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import tomllib
+import uuid
+from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import httpx
+import pytest
+
+from kairn import MemberClient, Trade
+
+BUYER, SELLER, ISIN = "KAAADEFF", "KAABDEFF", "XS0000000017"
+
+
+class Cluster:
+    def __init__(self, executable, directory):
+        self.executable = executable
+        self.directory = directory
+        self.network = directory / "network"
+
+    def run_command(self, *arguments):
+        subprocess.run([self.executable, *arguments], cwd=self.directory, check=True, timeout=120)
+
+    def get_config_path(self, bic):
+        return self.network / "members" / bic / "member.toml"
+
+    def read_endpoint(self, bic):
+        path = self.get_config_path(bic)
+        api = tomllib.loads(path.read_text())["api"]
+        token = (path.parent / api["token_file"]).read_text().strip()
+        return f"http://{api['listen_address']}", token
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    executable = shutil.which(os.environ.get("KAIRN_BINARY", "kairn"))
+    if executable is None:
+        pytest.fail("set KAIRN_BINARY to the kairn executable")
+    cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
+    # The port depends on the process, so that concurrent test runs do not race for one range.
+    first_port = 10_000 + os.getpid() % 1000 * 20
+    options = ["--replicas=3", "--members=2", "--batch-interval-ms=1000"]
+    cluster.run_command("init", *options, f"--first-port={first_port}")
+    command = [cluster.executable, "cluster", "up", "--json"]
+    with subprocess.Popen(command, cwd=cluster.directory, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline(), "the cluster exited before it was ready"
+            yield cluster
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+@pytest.fixture
+def buyer(cluster):
+    with MemberClient.from_config(cluster.get_config_path(BUYER)) as client:
+        yield client
+
+
+@pytest.fixture
+def seller(cluster):
+    with MemberClient.from_config(cluster.get_config_path(SELLER)) as client:
+        yield client
+
+
+@pytest.fixture
+def build_trade(buyer):
+    """Builds trades with new ids. The test ends once all have settled, so tests are independent."""
+    trades = []
+
+    def build(**changes):
+        terms = {"buyer": BUYER, "seller": SELLER, "isin": ISIN, "quantity": 1, "amount": 100}
+        identity = {"trade_id": str(uuid.uuid4()), "trade_date": datetime.now(UTC).date()}
+        trades.append(Trade(**(terms | identity | changes)))
+        return trades[-1]
+
+    yield build
+    if trades:
+        buyer.submit_trade(last := build())
+        buyer.wait_for_settlement(last.trade_id, last.trade_date)
+
+
+class FaultHandler(BaseHTTPRequestHandler):
+    """Each request takes the next fault: "drop" loses the node's response, and a (status, body)
+    pair answers instead of the node. With none left, the request is forwarded."""
+
+    def do_POST(self):
+        proxy = self.server
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        proxy.request_bodies.append(body)
+        fault = proxy.faults.pop(0) if proxy.faults else None
+        if isinstance(fault, tuple):
+            status, content = fault[0], json.dumps(fault[1]).encode()
+        else:
+            response = proxy.upstream.request(
+                self.command, self.path, content=body, headers=dict(self.headers)
+            )
+            status, content = response.status_code, response.content
+        if fault != "drop":
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+    do_GET = do_POST
+
+
+@pytest.fixture
+def proxy(cluster):
+    """A proxy to the buyer's node, with `faults` to fill and a `connect` function."""
+    url, token = cluster.read_endpoint(BUYER)
+    with (
+        ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler) as proxy,
+        httpx.Client(base_url=url, timeout=60, trust_env=False) as proxy.upstream,
+    ):
+        proxy.faults, proxy.request_bodies = [], []
+        proxy_url = f"http://127.0.0.1:{proxy.server_port}"
+        proxy.connect = lambda **options: MemberClient(proxy_url, token, **options)
+        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+        yield proxy
+        proxy.shutdown()
