@@ -41,7 +41,7 @@ impl Settlement for EchoService {
         let responses = request.into_inner().map_ok(|request| {
             let commands = request.commands.into_iter();
             let replies = commands.map(|outcome| kairn_api::proto::Reply { sequence: 0, outcome });
-            SubmitResponse { replies: replies.collect(), is_leader: false }
+            SubmitResponse { replies: replies.collect(), is_busy: false }
         });
         Ok(Response::new(responses.boxed()))
     }

@@ -46,7 +46,7 @@ impl Settlement for AcknowledgingService {
                 sequence: decode::<SignedCommand>(bytes).unwrap().sequence,
                 outcome: encode(&Outcome::Applied(Receipt::Done)).into(),
             });
-            SubmitResponse { replies: replies.collect(), is_leader: false }
+            SubmitResponse { replies: replies.collect(), is_busy: false }
         });
         Ok(Response::new(responses.boxed()))
     }

@@ -13,7 +13,7 @@ use crate::ClientError;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// How long a replica that failed, or led, ranks below the others.
+/// How long a replica that failed, or was busy, ranks below the others.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(30);
 const SHUN_DURATION: Duration = Duration::from_secs(60);
 
@@ -34,7 +34,7 @@ struct ReplicaState {
     /// The connection for commands and queries.
     channel: Option<Channel>,
     /// Expires, because only an open `Submit` stream reports a change of role.
-    leader_until: Option<Instant>,
+    busy_until: Option<Instant>,
     shunned_until: Option<Instant>,
     failure: Option<Failure>,
 }
@@ -52,16 +52,16 @@ impl Replica {
         self.state.lock().failure = None;
     }
 
-    pub fn set_leader(&self, is_leader: bool) {
-        self.state.lock().leader_until = is_leader.then(|| Instant::now() + OBSERVATION_LIFETIME);
+    pub fn set_busy(&self, is_busy: bool) {
+        self.state.lock().busy_until = is_busy.then(|| Instant::now() + OBSERVATION_LIFETIME);
     }
 
     /// Returns why a working replica is still a poor choice: whether it is shunned, and whether it
-    /// leads. Lower is better.
+    /// is busy. Lower is better.
     pub fn get_penalty(&self) -> (bool, bool) {
         let state = self.state.lock();
         let is_current = |end: Option<Instant>| end.is_some_and(|end| end > Instant::now());
-        (is_current(state.shunned_until), is_current(state.leader_until))
+        (is_current(state.shunned_until), is_current(state.busy_until))
     }
 
     /// Makes the next call connect anew. After a partition, TCP's retransmission timer can keep the
@@ -133,12 +133,12 @@ impl ReplicaSet {
         let now = Instant::now();
         let replicas = self.replicas.lock();
         let candidates = replicas.iter().filter_map(|replica| {
-            let (is_shunned, is_leader) = replica.get_penalty();
+            let (is_shunned, is_busy) = replica.get_penalty();
             let state = replica.state.lock();
             let failure = state.failure.as_ref().filter(|it| now < it.time + OBSERVATION_LIFETIME);
             let is_eligible = Some(replica.info.id) != excluded
                 && failure.is_none_or(|failure| failure.retry_time <= now);
-            let order = (is_shunned, failure.map(|failure| failure.time), is_leader, replica.rank);
+            let order = (is_shunned, failure.map(|failure| failure.time), is_busy, replica.rank);
             is_eligible.then_some((order, replica))
         });
         candidates.min_by_key(|(order, _)| *order).map(|(_, replica)| replica.clone())

@@ -1,6 +1,9 @@
 //! `replica.toml`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use kairn_api::{ConfigError, Validate, load_toml, resolve_path, validate_address};
 use kairn_consensus::ConsensusTuning;
@@ -41,7 +44,8 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two messages with commands from a follower to the leader.
+    /// The least time between two messages with commands from a follower to the leader. This and the
+    /// next interval apply to up to 3 cores, and shrink to a quarter at 8.
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,
@@ -60,6 +64,13 @@ pub struct Tuning {
     pub prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
+}
+
+impl Tuning {
+    /// Returns `interval_ms` divided by half of `core_count`: more cores afford more messages.
+    pub(crate) fn scale_interval(interval_ms: u64, core_count: usize) -> Duration {
+        Duration::from_millis(interval_ms / (core_count as u64 / 2).clamp(1, 4))
+    }
 }
 
 impl Default for Tuning {

@@ -22,6 +22,7 @@ mod pipeline;
 mod process;
 mod readiness;
 mod service;
+mod shedding;
 mod snapshot;
 mod split;
 mod startup;

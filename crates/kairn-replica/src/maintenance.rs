@@ -41,7 +41,7 @@ pub(crate) fn check_directory_owner(
     }
 }
 
-/// Refuses new trades while this disk is nearly full, or while no majority has free space.
+/// Polls the peers. Refuses new trades while this disk is nearly full, or while no majority has free space.
 pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
         let space = node
@@ -69,6 +69,7 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
             join_all(polls).await.into_iter().flatten().flatten().collect();
         let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
         node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
+        node.shedder.end_period(reports.iter().filter_map(|report| report.ack_latency).collect());
         node.peers.record_health(reports);
         tokio::time::sleep(HEALTH_INTERVAL).await;
     }

@@ -17,6 +17,7 @@ use crate::{
     intake::{Intake, ProposalQueue},
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
+    shedding::LoadShedder,
     snapshot::Snapshots,
 };
 
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub batches: RecentBatches,
     pub attestations: Attestations,
     pub intake: Intake,
+    pub shedder: LoadShedder,
     pub proposals: ProposalQueue,
     pub metrics: Metrics,
 

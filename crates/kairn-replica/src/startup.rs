@@ -162,6 +162,7 @@ pub(crate) async fn run_replica_with_console(
         batches: Default::default(),
         attestations: Default::default(),
         intake: Intake::new(config.tuning.member_bytes_per_second_per_core * core_count as u64),
+        shedder: Default::default(),
         proposals: Default::default(),
         metrics: Default::default(),
         admission_progress: watch::Sender::default(),

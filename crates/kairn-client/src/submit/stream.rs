@@ -82,7 +82,7 @@ impl SubmitStream {
         if self.is_open && response.replies.is_empty() {
             self.replica.record_success();
         }
-        self.replica.set_leader(response.is_leader);
+        self.replica.set_busy(response.is_busy);
         (self.is_open, self.silent_ticks, self.waiting_ticks) = (true, 0, 0);
         Ok(response)
     }

@@ -120,10 +120,7 @@ impl Settlement for ScriptedReplica {
             futures::stream::select(request.into_inner(), heartbeats).map_ok(move |it| {
                 let replies =
                     it.commands.iter().filter_map(|it| replica.apply_command(it)).collect();
-                SubmitResponse {
-                    replies,
-                    is_leader: replica.state.lock().leader == Some(replica.id),
-                }
+                SubmitResponse { replies, is_busy: replica.state.lock().leader == Some(replica.id) }
             });
         Ok(Response::new(responses.boxed()))
     }

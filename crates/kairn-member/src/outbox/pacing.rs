@@ -14,8 +14,9 @@ const MIN_DELAY: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// The first trade after this long without a group is sent at once.
 const IDLE_TIME: Duration = Duration::from_secs(1);
-/// A group of this size is worth its cost, so congestion does not delay it.
+/// A group of this size is worth its cost, so it waits less, whatever the congestion.
 const LARGE_GROUP_TRADES: usize = 16;
+const LARGE_GROUP_DELAY: Duration = Duration::from_millis(10);
 /// The delay per unit of the round trip's excess over its minimum and `NORMAL_JITTER`.
 const CONGESTION_GAIN: u32 = 4;
 const NORMAL_JITTER: Duration = Duration::from_millis(6);
@@ -55,7 +56,7 @@ impl Pacer {
         let delay = if was_idle || queued_count >= MAX_GROUP_TRADES {
             Duration::ZERO
         } else if queued_count >= LARGE_GROUP_TRADES {
-            MIN_DELAY
+            LARGE_GROUP_DELAY
         } else {
             let (smoothed, minimum) = self.round_trip.unwrap_or_default();
             let queueing = smoothed.saturating_sub(minimum + NORMAL_JITTER);
@@ -91,7 +92,7 @@ mod tests {
     fn only_congestion_delays_small_groups_further() {
         let congested = || [10].into_iter().chain([200; 50]);
         assert_eq!(get_delay(congested(), 1), MAX_DELAY);
-        assert_eq!(get_delay(congested(), LARGE_GROUP_TRADES), MIN_DELAY);
+        assert_eq!(get_delay(congested(), LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
         assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
         assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
     }

@@ -8,7 +8,7 @@ use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::get_cost_bytes;
-use crate::{ReplicaError, node::Node, peer::proto::Encoded, split::split_by_size};
+use crate::{ReplicaError, Tuning, node::Node, peer::proto::Encoded, split::split_by_size};
 
 /// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows
 /// or this replica skips its entry by installing a snapshot.
@@ -73,7 +73,8 @@ async fn stream_to_leader(node: &Node, leader: ReplicaId) {
                     return;
                 }
             }
-            sleep(Duration::from_millis(node.config.tuning.forward_interval_ms)).await;
+            sleep(Tuning::scale_interval(node.config.tuning.forward_interval_ms, node.core_count))
+                .await;
         }
     };
     tokio::select! {

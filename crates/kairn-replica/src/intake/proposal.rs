@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{Lane, get_cost_bytes};
-use crate::node::Node;
+use crate::{Tuning, node::Node};
 
 /// What one lane may put into an entry before the next lane's turn.
 const TURN_BYTES: usize = 64 << 10;
@@ -134,8 +134,11 @@ pub(crate) async fn propose_commands(node: &Arc<Node>) {
         });
         while in_flight.try_join_next().is_some() {}
         if !has_more {
-            tokio::time::sleep(Duration::from_millis(node.config.tuning.proposal_interval_ms))
-                .await;
+            tokio::time::sleep(Tuning::scale_interval(
+                node.config.tuning.proposal_interval_ms,
+                node.core_count,
+            ))
+            .await;
         }
     }
 }

@@ -37,6 +37,8 @@ pub(crate) enum PeerRequest {
 pub(crate) struct PeerHealth {
     pub status: ReplicaStatus,
     pub is_disk_low: bool,
+    /// The recent mean latency of acknowledgements, if there were any.
+    pub ack_latency: Option<std::time::Duration>,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,
     /// The latencies of the trades that this process has acknowledged, for the console.

@@ -40,6 +40,7 @@ impl PeerService {
                 return Ok(encode(&PeerHealth {
                     status: readiness::get_status(node),
                     ack_counts: node.metrics.get_ack_counts(),
+                    ack_latency: node.shedder.get_latency(),
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));

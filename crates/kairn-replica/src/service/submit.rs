@@ -6,7 +6,7 @@ use futures::StreamExt;
 use kairn_api::proto::{Reply, SubmitRequest, SubmitResponse};
 use kairn_consensus::Role;
 use kairn_protocol::{
-    Outcome, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
+    Outcome, Receipt, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -124,7 +124,11 @@ impl Session {
         self.last_activity = Instant::now();
         let replies = outcomes.into_iter().map(|(sequence, outcome)| {
             if let Some(arrival) = self.waiting_sequences.remove(&sequence) {
-                self.access.node.metrics.record_reply(&outcome, self.last_activity - arrival);
+                let latency = self.last_activity - arrival;
+                self.access.node.metrics.record_reply(&outcome, latency);
+                if matches!(outcome, Outcome::Applied(Receipt::Trades(_))) {
+                    self.access.node.shedder.record_latency(latency);
+                }
             }
             self.last_progress = self.last_activity;
             Reply { sequence, outcome: encode(&outcome).into() }
@@ -132,7 +136,8 @@ impl Session {
         let replies = replies.collect();
         SubmitResponse {
             replies,
-            is_leader: self.access.node.consensus.watch_status().borrow().role == Role::Leader,
+            is_busy: self.access.node.consensus.watch_status().borrow().role == Role::Leader
+                || self.access.node.shedder.is_shedding(self.access.principal.stream_id()),
         }
     }
 }
