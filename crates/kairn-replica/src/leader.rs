@@ -10,10 +10,13 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     CrashPoint, ReplicaError, faults, intake,
     node::{Node, wait_until},
-    peer::{Subject, gather_attestations},
+    peer::{PeerHealth, Subject, gather_attestations},
 };
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// About a second of entries at the peak rate.
+const MAX_LAG_ENTRIES: u64 = 250;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Followers can learn of a new leader before it does, so forwarded commands are kept this long.
 const QUEUE_EXPIRY: Duration = Duration::from_millis(500);
@@ -45,6 +48,7 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
             result = schedule_batches(&node, &certified) => result?,
             () = intake::propose_commands(&node) => {}
             () = reconcile_membership(&node) => {}
+            () = hand_over_when_lagging(&node) => {}
         }
     }
 }
@@ -60,6 +64,24 @@ pub(crate) async fn hand_over(node: &Node) {
         }
     })
     .await;
+}
+
+/// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
+/// settle nothing until it had caught up.
+async fn hand_over_when_lagging(node: &Node) {
+    loop {
+        let applied_index = node.admission_progress.borrow().index;
+        let is_ahead =
+            |peer: &PeerHealth| peer.status.applied_index > applied_index + MAX_LAG_ENTRIES;
+        if node.peers.list_health().iter().any(is_ahead) {
+            tracing::warn!(
+                applied_index,
+                "another replica has applied far more; handing over leadership"
+            );
+            hand_over(node).await;
+        }
+        tokio::time::sleep(LAG_POLL_INTERVAL).await;
+    }
 }
 
 /// Gathers a certificate for each result that this replica computes.
