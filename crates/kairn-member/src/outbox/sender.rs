@@ -1,6 +1,9 @@
 //! The task that owns the member's sequence numbers and its unfinished commands.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
@@ -63,6 +66,8 @@ pub(crate) struct Sender {
     pacer: Pacer,
     next_sequence: u64,
     cursor: LogIndex,
+    /// The highest `SEQUENCE_WINDOW` sequences that the stream has shown since the start.
+    recorded_sequences: BTreeSet<u64>,
     /// By sequence, like `acknowledged`.
     open: BTreeMap<u64, OpenCommand>,
     acknowledged: BTreeMap<u64, AcknowledgedGroup>,
@@ -81,6 +86,7 @@ impl Sender {
             pacer: Pacer::default(),
             next_sequence: next_sequence.max(recovered.highest_sequence + 1),
             cursor: 0,
+            recorded_sequences: BTreeSet::new(),
             open: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             requests: recovered.requests,
@@ -268,6 +274,10 @@ impl Sender {
     fn handle_recorded(&mut self, recorded: RecordedOutcome) {
         let RecordedOutcome { sequence, signature, outcome } = recorded;
         self.unbooked.remove(&sequence);
+        self.recorded_sequences.insert(sequence);
+        if self.recorded_sequences.len() > SEQUENCE_WINDOW {
+            self.recorded_sequences.pop_first();
+        }
         if let Some(group) = self.acknowledged.get_mut(&sequence) {
             group.is_in_stream |= match &group.outcome {
                 Some(acknowledged) => *acknowledged == outcome,
@@ -281,9 +291,17 @@ impl Sender {
 
     fn sign_rejected_again(&mut self) {
         let cursor = self.cursor;
-        let is_unapplied = |_: &u64, open: &mut OpenCommand| match open.attempt {
+        let is_window_full = self.recorded_sequences.len() == SEQUENCE_WINDOW;
+        let window_start = self.recorded_sequences.first().copied().filter(|_| is_window_full);
+        let is_unapplied = |sequence: &u64, open: &mut OpenCommand| match open.attempt {
             Attempt::AwaitingStream(log_index) => log_index <= cursor,
-            _ => false,
+            // The ledger would reject this sequence, and while other commands keep overlapping
+            // the group is never resumed to learn that.
+            Attempt::Displaced => {
+                open.stored.command.is_trade_group()
+                    && window_start.is_some_and(|start| *sequence < start)
+            }
+            Attempt::Sending(_) => false,
         };
         let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
         for (_, mut open) in unapplied {

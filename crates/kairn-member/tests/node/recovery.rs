@@ -195,3 +195,30 @@ async fn refuses_a_bad_command_or_directory_and_loses_nothing() {
     let seller = fixture.try_start_node(SELLER, UNLIMITED_FUNDING, None).await;
     assert!(matches!(seller, Err(MemberError::ForeignDataDirectory)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn steady_commands_do_not_starve_the_trades_from_before_an_outage() {
+    let mut fixture = Fixture::start(8, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let delay = Duration::from_millis(10);
+    fixture.cluster.network.set_default_delay(delay..=delay);
+    fixture.set_isolated(BUYER, true);
+    fixture.cluster.network.reset_connections(&get_bic(BUYER));
+    let submission = buyer.submit_trades(create_trades(BUYER, 0..5)).await.unwrap();
+    // Commands overlap, so one is always in flight, and they outrun the sequence window.
+    let node = buyer.clone();
+    let commands = tokio::spawn(async move {
+        loop {
+            node.execute_command(Command::ReportReady, None).now_or_never();
+            sleep(2 * delay).await;
+        }
+    });
+    sleep(Duration::from_secs(10)).await;
+    fixture.set_isolated(BUYER, false);
+    let acks = tokio::time::timeout(Duration::from_secs(15), submission.wait_for_acks()).await;
+    let acks = acks.expect("the trades got no answer within 15 s").unwrap();
+    assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
+    commands.abort();
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 50, 0).await;
+}
