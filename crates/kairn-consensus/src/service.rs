@@ -10,7 +10,7 @@ use futures::{StreamExt, future, stream::BoxStream};
 use kairn_api::Caller;
 use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
 use kairn_protocol::{PublicKey, ReplicaId};
-use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::Serialize;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -59,15 +59,26 @@ impl Call<Envelope> {
         self.node.get_raft().map_err(to_refusal)
     }
 
-    /// Returns the vote request if Rejoin lets Raft see it.
-    fn decode_vote_request(&self) -> Result<VoteRequest<Types>, Status> {
+    /// Passes the vote request to `ask_raft` if Rejoin lets Raft see it.
+    async fn answer_vote_request<E: Display>(
+        &self,
+        ask_raft: impl AsyncFnOnce(Raft, VoteRequest<Types>) -> Result<VoteResponse<Types>, E>,
+    ) -> Reply {
+        let raft = self.get_raft()?;
         let request: VoteRequest<Types> = self.message.decode_header()?;
         let ballot = get_ballot(&request.vote);
         wire::check_ballot_owner(ballot, self.caller)?;
-        if !self.node.rejoin.lock().may_grant_vote(ballot) {
+        if !self.node.rejoin.lock().is_rejoined() {
             return Err(to_refusal(format!("Rejoin forbids a vote for {ballot:?}")));
         }
-        Ok(request)
+        if !self.node.rejoin.lock().may_grant_vote(ballot) {
+            // A pre-vote raises no term, so only a denial can tell the candidate that its term is
+            // too low. It may be the only replica whose log can win.
+            let own_vote = to_raft_vote(self.node.log.get_vote(), false);
+            let denial = VoteResponse::<Types>::new(own_vote, None, false);
+            return self.reply(Envelope::from_header(&denial));
+        }
+        self.reply_with(ask_raft(raft, request).await)
     }
 
     fn reply(&self, envelope: Envelope) -> Reply {
@@ -132,12 +143,12 @@ impl raft_server::Raft for Service {
 
     async fn vote(&self, request: Request<Envelope>) -> Reply {
         let call = self.authorize(request)?;
-        call.reply_with(call.get_raft()?.vote(call.decode_vote_request()?).await)
+        call.answer_vote_request(async |raft, request| raft.vote(request).await).await
     }
 
     async fn pre_vote(&self, request: Request<Envelope>) -> Reply {
         let call = self.authorize(request)?;
-        call.reply_with(call.get_raft()?.pre_vote(call.decode_vote_request()?).await)
+        call.answer_vote_request(async |raft, request| raft.pre_vote(request).await).await
     }
 
     async fn transfer_leader(&self, request: Request<Envelope>) -> Reply {

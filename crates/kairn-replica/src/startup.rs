@@ -187,6 +187,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(intake::forward_commands(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
+    supervisor.spawn(snapshot::verify_reported_files(node.clone()));
     node.environment.spawn_background_worker(
         "snapshot",
         supervisor.supervise(snapshot::build_snapshots(node.clone())),

@@ -244,3 +244,20 @@ async fn backs_off_when_a_reply_stream_ends_early() {
     // 100 heartbeats and about 25 streams make two checks each; a busy loop makes thousands.
     assert!((100..500).contains(&peers.check_count.load(SeqCst)), "{:?}", peers.check_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn candidate_learns_a_higher_term_from_a_restarted_replica_with_a_shorter_log() {
+    let mut cluster = Cluster::launch(3).await;
+    let leader = cluster.wait_for_leader().await;
+    let restarted = cluster.list_followers(leader)[0];
+    cluster.set_isolated(restarted, true);
+    cluster.write(3).await;
+    let vote = Ballot { term: 9, candidate: ReplicaId(leader) };
+    let node = &cluster.get_consensus(restarted).node;
+    node.log.save_vote(vote, false).await.unwrap();
+    cluster.kill(restarted).await;
+    cluster.kill(leader).await;
+    cluster.set_isolated(restarted, false);
+    cluster.start(restarted).await;
+    cluster.write(1).await;
+}

@@ -31,6 +31,8 @@ pub(crate) enum PeerRequest {
     ReadSnapshotFile { index: LogIndex, digest: Digest, offset: u64 },
     /// Answered with the next bytes of a history chunk, which are empty at its end.
     ReadChunk { batch_id: BatchId, offset: u64 },
+    /// Tells the peer that a snapshot file arrived with a wrong digest. Answered with nothing.
+    ReportCorruptFile { digest: Digest },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

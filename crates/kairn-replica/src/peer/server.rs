@@ -55,6 +55,10 @@ impl PeerService {
                 })
                 .await
             }
+            PeerRequest::ReportCorruptFile { digest } => {
+                node.snapshots.reported_file.send_replace(digest);
+                return Ok(encode(&()));
+            }
             PeerRequest::ReadChunk { batch_id, offset } => {
                 node.run_blocking(move |node| {
                     node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)

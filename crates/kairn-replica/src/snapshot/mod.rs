@@ -14,13 +14,16 @@ use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, decode, encode};
 use kairn_storage::{IndexCheckpoint, Snapshot, SnapshotStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 pub(crate) use self::{
     build::build_snapshots,
     restore::{
         LedgerState, copy_snapshot, download_snapshot, load_state, mark_snapshot_corrupt,
-        restore_state, verify_snapshot,
+        restore_state, verify_reported_files, verify_snapshot,
     },
 };
 use crate::{ReplicaError, Tuning, node::Node, peer::Subject};
@@ -66,6 +69,8 @@ pub(crate) struct Snapshots {
     pub store: SnapshotStore,
     state: Mutex<State>,
     has_request: Notify,
+    /// The last file that a peer received with a wrong digest.
+    pub reported_file: watch::Sender<Digest>,
 }
 
 #[derive(Default)]
@@ -82,7 +87,12 @@ struct State {
 
 impl Snapshots {
     pub fn new(store: SnapshotStore) -> Self {
-        Self { store, state: Mutex::default(), has_request: Notify::new() }
+        Self {
+            store,
+            state: Mutex::default(),
+            has_request: Notify::new(),
+            reported_file: watch::Sender::default(),
+        }
     }
 
     /// Records that the stages were loaded from the latest snapshot, taken after `batch_id`.

@@ -1,6 +1,6 @@
 //! Loads the ledger from this replica's snapshot, or from a peer's.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -10,7 +10,10 @@ use kairn_platform::Environment;
 use kairn_protocol::{
     Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority,
 };
-use kairn_storage::{Manifest, Snapshot, SnapshotStore, StoredFile, TradeIndex, TradeIndexOptions};
+use kairn_storage::{
+    Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
+};
+use parking_lot::Mutex;
 
 use super::{compute_snapshot_digest, decode_metadata};
 use crate::{ReplicaConfig, ReplicaError, Tuning, node::Node, peer::PeerRequest};
@@ -124,11 +127,21 @@ pub(crate) async fn download_snapshot(
     sender: ReplicaId,
 ) -> anyhow::Result<LedgerState> {
     let (store, index) = (&node.snapshots.store, offer.point.get_index());
-    let read_file = |digest, offset| async move {
+    let last_file = Mutex::new(None);
+    let read_file = |digest, offset| {
+        *last_file.lock() = Some(digest);
         let request = PeerRequest::ReadSnapshotFile { index, digest, offset };
-        Ok(node.peers.call(sender, &request).await?)
+        async move { Ok(node.peers.call(sender, &request).await?) }
     };
-    let snapshot = copy_snapshot(store, decode(&offer.descriptor)?, read_file).await?;
+    let copy = copy_snapshot(store, decode(&offer.descriptor)?, read_file).await;
+    let is_corrupt =
+        |error: &anyhow::Error| error.downcast_ref().is_some_and(StorageError::is_corrupt);
+    if copy.as_ref().is_err_and(is_corrupt)
+        && let Some(digest) = last_file.into_inner()
+    {
+        node.peers.call::<()>(sender, &PeerRequest::ReportCorruptFile { digest }).await?;
+    }
+    let snapshot = copy?;
     ensure!(
         decode_metadata(&snapshot)?.point == offer.point && snapshot.index == index,
         "the manifest is not that of index {index}"
@@ -137,6 +150,21 @@ pub(crate) async fn download_snapshot(
     verify_snapshot(&snapshot, &state, node.network_id)?;
     node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
     Ok(state)
+}
+
+/// Fails, so that the replica is rebuilt, if a file that a peer reported is corrupt on this disk.
+///
+/// A file of the trade-id index can stay unread for days, and is part of every later snapshot.
+pub(crate) async fn verify_reported_files(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut reports = node.snapshots.reported_file.subscribe();
+    while reports.changed().await.is_ok() {
+        let digest = *reports.borrow_and_update();
+        match node.run_blocking(move |node| node.snapshots.store.verify_file(digest)).await {
+            Err(error) if !error.is_missing() => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Brings the files of `manifest` into `store`. `read_file` takes a digest and an offset, and is

@@ -94,3 +94,35 @@ async fn refuses_the_data_directory_of_another_replica() {
     let error = fixture.cluster.take_failure(ReplicaId(2)).await.unwrap();
     assert!(error.to_string().contains("belongs to replica 1"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_corrupt_index_file_does_not_block_a_rebuild() {
+    let mut fixture = Fixture::start().await;
+    let first = fixture.purchase("first").await;
+    let trade_ids: Vec<_> = (0..200).map(|index| format!("T{index}")).collect();
+    fixture.members[0].execute(&build_purchases(&trade_ids)).await.unwrap();
+    let (leader, follower) = (fixture.find_leader().await, fixture.find_follower().await);
+    fixture.wait_for_batch(leader, BatchId(10)).await;
+    let disk = fixture.cluster.get_machine(leader).disk.clone();
+    for path in disk.list_files().iter().filter(|path| path.starts_with("/data/snapshots/files")) {
+        disk.flip_bit(path, 8 * 40).unwrap();
+    }
+    fixture.cluster.replace_disk(follower, None);
+    fixture.cluster.start_replica(follower);
+    fixture.check_settled(follower, first.batch_id(), 201).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn auditor_read_of_a_corrupt_chunk_starts_its_repair() {
+    let mut fixture = Fixture::start().await;
+    let replica = fixture.find_follower().await;
+    fixture.wait_for_batch(replica, BatchId(3)).await;
+    let auditor = fixture.auditor.with_replica(replica);
+    let expected = auditor.read_history(BatchId::FIRST).await.unwrap();
+    let disk = &fixture.cluster.get_machine(replica).disk;
+    // This byte is in the first block of events, which opening the chunk does not read.
+    disk.flip_bit("/data/history/000000000001.chunk".as_ref(), 8 * 100).unwrap();
+    assert!(auditor.read_history(BatchId::FIRST).await.is_err());
+    sleep_ms(2_000).await;
+    assert_eq!(auditor.read_history(BatchId::FIRST).await.unwrap(), expected);
+}

@@ -156,6 +156,11 @@ impl SnapshotStore {
         self.0.pool.open_file(digest)?.file.read_bytes(offset, max_bytes)
     }
 
+    /// Checks every byte of a file against its digest.
+    pub fn verify_file(&self, digest: Digest) -> Result<()> {
+        self.0.pool.open_file(digest)?.verify()
+    }
+
     /// Starts to copy a peer's snapshot. Files that are present and intact are not requested.
     pub fn begin_download(&self, manifest: Manifest) -> Result<Download> {
         Download::begin(Arc::clone(&self.0.pool), manifest)
