@@ -56,7 +56,7 @@ impl Disk {
             Some(_) => job(&disk),
             None => Err(MemberError::Stopped),
         };
-        self.environment.run_blocking(guarded_job).await
+        self.environment.run_disk_job(guarded_job).await
     }
 
     /// Waits for the running jobs, and releases the directory.

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use crate::{FileSystem, LocalFileSystem, MemoryFileSystem};
 
@@ -37,6 +37,8 @@ pub struct Environment {
     pub threading: Threading,
     /// Applies to [`Threading::Inline`] only. Without it, blocking work takes no simulated time.
     pub thread_delay: Option<ThreadDelay>,
+    /// Limits the concurrent [`Self::run_disk_job`] calls of all nodes that share it and one disk.
+    pub disk_permits: Option<Arc<Semaphore>>,
     rng: Arc<Mutex<ChaCha20Rng>>,
 }
 
@@ -48,7 +50,7 @@ impl Environment {
         seed: [u8; 32],
     ) -> Self {
         let rng = Arc::new(Mutex::new(ChaCha20Rng::from_seed(seed)));
-        Self { file_system, wall_clock, threading, thread_delay: None, rng }
+        Self { file_system, disk_permits: None, wall_clock, threading, thread_delay: None, rng }
     }
 
     /// Returns the real machine, with a generator seeded by the operating system.
@@ -114,6 +116,18 @@ impl Environment {
             // A failure affects latency only.
             let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
         }
+    }
+
+    /// Like [`Self::run_blocking`], but first waits for one of `disk_permits`, if there are any.
+    pub async fn run_disk_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _permit = match &self.disk_permits {
+            Some(permits) => permits.acquire().await.ok(),
+            None => None,
+        };
+        self.run_blocking(job).await
     }
 
     /// Runs one blocking `job` without blocking the runtime. It starts when first polled.

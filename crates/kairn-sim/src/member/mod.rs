@@ -35,6 +35,20 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which a member's stream must show what a replica's balances already include.
 const STREAM_LAG_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Simulated members share one disk, often with the replicas. After each batch all of them sync
+/// their statements, and without this limit a replica's log would queue behind hundreds of syncs.
+const MAX_CONCURRENT_DISK_JOBS: usize = 2;
+
+fn create_environment() -> Environment {
+    static DISK_PERMITS: std::sync::LazyLock<Arc<tokio::sync::Semaphore>> =
+        std::sync::LazyLock::new(|| {
+            Arc::new(tokio::sync::Semaphore::new(MAX_CONCURRENT_DISK_JOBS))
+        });
+    let mut environment = Environment::from_system();
+    environment.disk_permits = Some(DISK_PERMITS.clone());
+    environment
+}
+
 /// A node from its start to its crash. Every user drops its clone when `crash` is cancelled, which
 /// ends the node's tasks.
 #[derive(Clone)]
@@ -83,7 +97,7 @@ impl SimulatedMember {
             let start = MemberNode::start(
                 self.config.clone(),
                 self.key.clone(),
-                Environment::from_system(),
+                create_environment(),
                 Arc::new(TlsConnector::new(network_id, &self.key)),
                 Some(Arc::new(StreamObserver::new(&self.stream_record))),
             );
