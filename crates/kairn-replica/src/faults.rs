@@ -23,6 +23,8 @@ pub struct Faults {
     pub wrong_result: bool,
     /// The replica acts as a build whose newest settlement rules have this version.
     pub rules_version: Option<u32>,
+    /// A leader schedules and timestamps each `Freeze` by a clock that is this far ahead.
+    pub clock_offset_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

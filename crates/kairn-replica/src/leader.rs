@@ -135,7 +135,10 @@ async fn schedule_batches(
         let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
         let now = Now {
             monotonic_ms: start.elapsed().as_millis() as u64,
-            unix_time_ms: node.environment.get_time_ms(),
+            unix_time_ms: node
+                .environment
+                .get_time_ms()
+                .saturating_add(node.faults.borrow().clock_offset_ms),
         };
         let plan = scheduler.poll(&view, now);
         for action in plan.actions {

@@ -14,6 +14,7 @@ mod check;
 mod clock;
 mod faults;
 mod files;
+mod history;
 mod member;
 mod network;
 mod plan;
@@ -23,6 +24,9 @@ mod run;
 
 pub use check::CheckFailure;
 pub use faults::{FaultKind, FaultRecord};
+pub use history::{
+    DayReport, FloodReport, HistoryPlan, HistoryReport, RestartReport, Resubmissions, run_history,
+};
 pub use network::{
     NetworkLayout, RunningMember, RunningNetwork, Topology, create_network, read_replica_addresses,
     run_test_network,

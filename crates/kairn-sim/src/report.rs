@@ -66,7 +66,7 @@ pub(crate) fn create_histogram() -> Histogram<u64> {
 
 impl Percentiles {
     /// Takes `(microseconds, count)` pairs, and returns milliseconds.
-    fn from_samples(samples: impl Iterator<Item = (u64, u64)>) -> Self {
+    pub(crate) fn from_samples(samples: impl Iterator<Item = (u64, u64)>) -> Self {
         let mut samples: Vec<_> = samples.collect();
         samples.sort_unstable();
         let total_count: u64 = samples.iter().map(|(_, count)| count).sum();

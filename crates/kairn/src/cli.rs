@@ -49,6 +49,8 @@ pub enum Command {
     Simulate(run::simulate::SimulateArgs),
     /// Play a generated workload on a real local cluster, and check every answer
     Bench(run::bench::BenchArgs),
+    /// Play days of trading on one replica in compressed time, then duplicates and restarts
+    BenchHistory(run::bench_history::BenchHistoryArgs),
     /// Play a generated workload from many machines, one command per machine
     Load(run::load::LoadArgs),
     /// Run a scenario through the ledger on a virtual clock, with no network
@@ -79,6 +81,7 @@ impl Command {
             Self::Key(args) => key::run(args, output),
             Self::Simulate(args) => run::simulate::run(args),
             Self::Bench(args) => run::bench::run(args),
+            Self::BenchHistory(args) => run::bench_history::run(args),
             Self::Load(args) => run::load::run(args, output),
             Self::Replay(args) => replay::run(args, output),
             Self::Audit(args) => audit::run(args, output),

@@ -56,12 +56,15 @@ impl Workload {
         SubmitterTrades::new(self.clone(), submitter, 1..=self.spec.batch_count)
     }
 
+    /// Returns `submitter`'s trades of one batch, in time order.
+    pub fn generate_batch_trades(&self, submitter: MemberId, batch_id: BatchId) -> SubmitterTrades {
+        SubmitterTrades::new(self.clone(), submitter, batch_id.0..=batch_id.0)
+    }
+
     /// Returns the trades of all submitters in one batch, numbered in time order.
     pub fn generate_batch(&self, batch_id: BatchId) -> Vec<Trade> {
         let mut trades: Vec<_> = (0..self.spec.member_count as u16)
-            .flat_map(|id| {
-                SubmitterTrades::new(self.clone(), MemberId(id), batch_id.0..=batch_id.0)
-            })
+            .flat_map(|id| self.generate_batch_trades(MemberId(id), batch_id))
             .map(|trade| (trade.time_us, trade.submitter, trade.terms))
             .collect();
         trades.sort_by_key(|(time_us, ..)| *time_us);

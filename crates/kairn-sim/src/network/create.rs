@@ -69,6 +69,10 @@ impl Topology {
         })
     }
 
+    pub(crate) fn with_fault_injection(self) -> Self {
+        Self { has_fault_injection: true, ..self }
+    }
+
     pub(crate) fn for_local_run(options: &LocalRunOptions) -> Result<Self> {
         let mut topology = Self::on_loopback(options.replica_count, 0, ports::choose_first_port())?;
         topology.console_addresses.truncate(options.has_console.into());

@@ -66,6 +66,10 @@ impl NetworkLayout {
         self.root.join("replicas").join(replica.to_string())
     }
 
+    pub(crate) fn get_replica_config_file(&self, replica: ReplicaId) -> PathBuf {
+        self.get_replica_directory(replica).join(REPLICA_CONFIG_FILE)
+    }
+
     pub(crate) fn get_replica_data_directory(&self, replica: ReplicaId) -> PathBuf {
         self.get_replica_directory(replica).join(DATA_DIRECTORY)
     }
@@ -80,7 +84,7 @@ impl NetworkLayout {
 
     /// Returns the URL, with its token, of the console of `replica`, if that runs here and has one.
     pub(crate) fn find_console_url(&self, replica: ReplicaId) -> Option<String> {
-        let config_file = self.get_replica_directory(replica).join(REPLICA_CONFIG_FILE);
+        let config_file = self.get_replica_config_file(replica);
         let console = ReplicaConfig::load(&config_file).ok()?.console?;
         let token = load_secret(&console.token_file).ok()?;
         Some(format!("{}/#token={token}", console.format_url()))
@@ -88,6 +92,10 @@ impl NetworkLayout {
 
     pub(crate) fn create_role_client(&self, role: &str) -> Result<Client> {
         Self::create_client(&self.root.join(role))
+    }
+
+    pub(crate) fn create_operator_client(&self) -> Result<Client> {
+        self.create_role_client(OPERATOR)
     }
 
     pub(crate) fn create_auditor_client(&self) -> Result<Client> {

@@ -54,6 +54,16 @@ pub struct LocalRunOptions {
 pub fn run_locally(plan: RunPlan, options: &LocalRunOptions) -> Result<Report> {
     options.faults.iter().try_for_each(|kind| kind.check_replica_count(options.replica_count))?;
     let topology = Topology::for_local_run(options)?;
+    run_in_scratch_directory(options, async |layout, cores| {
+        LocalRun { plan: Arc::new(plan), options, layout }.run_cluster(&topology, cores).await
+    })
+}
+
+/// Gives `run` an empty directory and a runtime on the driver's cores. A signal ends it.
+pub(crate) fn run_in_scratch_directory<T: Send>(
+    options: &LocalRunOptions,
+    run: impl AsyncFnOnce(NetworkLayout, CoreAssignment) -> Result<T> + Send,
+) -> Result<T> {
     let cores = CoreAssignment::new(options.replica_count, options.cores_per_replica)?;
     if cores.is_overlapping {
         options
@@ -79,8 +89,7 @@ pub fn run_locally(plan: RunPlan, options: &LocalRunOptions) -> Result<Report> {
     let run_on_thread = || {
         pin_thread(&cores.driver)?;
         let runtime = tokio::runtime::Runtime::new()?;
-        let run = LocalRun { plan: Arc::new(plan), options, layout };
-        let report = runtime.block_on(run_until_signal(run.run_cluster(&topology, cores.clone())));
+        let report = runtime.block_on(run_until_signal(run(layout, cores.clone())));
         runtime.shutdown_timeout(Duration::from_secs(5));
         report?.context("the run was interrupted")
     };
@@ -107,7 +116,7 @@ impl LocalRunOptions {
         }
     }
 
-    fn report_step(&self, text: String) {
+    pub(crate) fn report_step(&self, text: String) {
         (self.progress)(&Progress::Step(text));
     }
 }

@@ -9,6 +9,7 @@ mod spread;
 mod verdict;
 
 use anyhow::Result;
+pub(crate) use local::run_in_scratch_directory;
 pub use local::{LocalRunOptions, run_locally};
 pub use result_files::EventSender;
 pub use search::{LatencyLimits, find_max_rate};

@@ -74,6 +74,11 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// Returns the file in `directory` that holds the chunk of `batch_id`.
+    pub fn get_path(directory: &Path, batch_id: BatchId) -> PathBuf {
+        get_chunk_path(directory, batch_id)
+    }
+
     /// Opens the chunk of `batch_id` in a history or archive directory, without writing anything.
     pub fn open(environment: &Environment, directory: &Path, batch_id: BatchId) -> Result<Self> {
         Self::load(ImmutableFile::open(environment, get_chunk_path(directory, batch_id))?, batch_id)

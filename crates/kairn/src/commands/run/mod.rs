@@ -1,6 +1,7 @@
 //! The commands that run a network under load, and the options that they share.
 
 pub mod bench;
+pub mod bench_history;
 pub mod demo;
 pub mod load;
 pub mod simulate;
