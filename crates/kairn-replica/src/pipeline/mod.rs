@@ -41,10 +41,16 @@ pub(crate) fn start_stages(
     let (admitted_sender, admitted) = mpsc::unbounded_channel();
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);
-    supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
-    node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
-    node.environment
-        .spawn_background_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+    let (preparation, admission) = (prepare_output(node.clone(), output, prepared_sender), admission.run(prepared));
+    // On one core, a further thread for preparation only adds context switches.
+    if node.core_count == 1 {
+        let stages = async { tokio::try_join!(biased; preparation, admission).map(drop) };
+        node.environment.spawn_worker("admission", supervisor.supervise(stages));
+    } else {
+        supervisor.spawn(preparation);
+        node.environment.spawn_worker("admission", supervisor.supervise(admission));
+    }
+    node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
 }
 
 async fn prepare_output(
@@ -54,6 +60,7 @@ async fn prepare_output(
 ) -> Result<(), ReplicaError> {
     let jobs = ReceiverStream::new(output).flat_map(split_output).map(|output| async {
         match output {
+            Output::Entries(entries) if node.core_count == 1 => prepare_committed(&node, entries),
             Output::Entries(entries) => {
                 node.run_blocking(|node| prepare_committed(node, entries)).await
             }
