@@ -6,7 +6,7 @@ use std::{
     fmt::Display,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, Ordering},
+        atomic::{AtomicI64, Ordering},
     },
     time::Duration,
 };
@@ -16,6 +16,7 @@ use kairn_client::Client;
 use kairn_platform::{MemoryFileSystem, ThreadDelay, WallClock};
 use kairn_protocol::{Digest, MemberId, ReplicaId};
 use kairn_replica::testing::{MemoryCluster, derive_key};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
@@ -51,8 +52,14 @@ pub(crate) struct World {
 #[derive(Clone, Default)]
 pub(crate) struct Timing {
     pub clock_offset_ms: Arc<AtomicI64>,
-    /// If not 0, the longest delay of each step of a thread.
-    pub max_stall_ms: Arc<AtomicU64>,
+    pub stall: Arc<Mutex<Option<Stall>>>,
+}
+
+/// Delays each step of the threads whose name starts with `name_prefix`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stall {
+    pub name_prefix: &'static str,
+    pub max_delay_ms: u64,
 }
 
 impl World {
@@ -102,13 +109,13 @@ impl World {
     }
 
     pub fn create_thread_delay(&self, timing: &Timing) -> ThreadDelay {
-        let (random, max_stall_ms) = (self.random.clone(), timing.max_stall_ms.clone());
+        let (random, stall) = (self.random.clone(), timing.stall.clone());
         let probability = self.settings.thread_delay_probability;
-        Arc::new(move || {
-            Duration::from_millis(match max_stall_ms.load(Ordering::Relaxed) {
-                0 if random.draw_bool(probability) => random.draw_from(1..=4),
-                0 => 0,
-                max_stall_ms => random.draw_from(0..=max_stall_ms),
+        Arc::new(move |name| {
+            Duration::from_millis(match *stall.lock() {
+                Some(stall) if name.starts_with(stall.name_prefix) => random.draw_from(0..=stall.max_delay_ms),
+                _ if random.draw_bool(probability) => random.draw_from(1..=4),
+                _ => 0,
             })
         })
     }

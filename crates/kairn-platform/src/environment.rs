@@ -19,7 +19,8 @@ use crate::{FileSystem, LocalFileSystem, MemoryFileSystem};
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 /// Returns the time that the next step of a simulated thread waits for its core or its disk.
-pub type ThreadDelay = Arc<dyn Fn() -> Duration + Send + Sync>;
+/// The argument is the worker's name, or `blocking` for a job.
+pub type ThreadDelay = Arc<dyn Fn(&str) -> Duration + Send + Sync>;
 
 /// Where blocking work runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +85,7 @@ impl Environment {
     /// Runs `worker`, which may block and compute between its awaits, on its own thread.
     pub fn spawn_worker(&self, name: &str, worker: impl Future<Output = ()> + Send + 'static) {
         match self.threading {
-            Threading::Inline => drop(tokio::spawn(delay_polls(self.thread_delay.clone(), worker))),
+            Threading::Inline => drop(tokio::spawn(delay_polls(self.thread_delay.clone(), name.to_owned(), worker))),
             Threading::Threads => {
                 let runtime = Handle::current();
                 let builder = std::thread::Builder::new().name(name.to_owned());
@@ -136,7 +137,7 @@ impl Environment {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self.threading {
-            Threading::Inline => delay_polls(self.thread_delay.clone(), async { job() }).await,
+            Threading::Inline => delay_polls(self.thread_delay.clone(), "blocking", async { job() }).await,
             Threading::Threads => match tokio::task::spawn_blocking(job).await {
                 Ok(value) => value,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -148,13 +149,13 @@ impl Environment {
 }
 
 /// Runs `future`, with a pause from `thread_delay` before each poll.
-async fn delay_polls<T>(thread_delay: Option<ThreadDelay>, future: impl Future<Output = T>) -> T {
+async fn delay_polls<T>(thread_delay: Option<ThreadDelay>, name: impl AsRef<str>, future: impl Future<Output = T>) -> T {
     let Some(thread_delay) = thread_delay else { return future.await };
     let mut future = pin!(future);
     let mut pause = None;
     poll_fn(|context| {
         if pause.is_none() {
-            let delay = thread_delay();
+            let delay = thread_delay(name.as_ref());
             pause = (!delay.is_zero()).then(|| Box::pin(tokio::time::sleep(delay)));
         }
         if let Some(sleep) = &mut pause {

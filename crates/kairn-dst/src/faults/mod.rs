@@ -59,6 +59,8 @@ define_faults! {
     OldDisk => replica::restore_old_disk,
     /// Bits flip in random files.
     CorruptDisk => replica::corrupt_disk,
+    /// The leader delays `Settle`, so that three batches are in flight and debits stay reserved.
+    DelayedSettlement => replica::delay_settlement,
     /// The leader crashes at a `Freeze` with three batches in flight, before or after it commits.
     CrashAtFreeze => replica::crash_at_freeze,
     WrongResult => replica::compute_wrong_result,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use kairn_protocol::ReplicaId;
 use kairn_replica::testing::get_replica_host;
 
 use super::Fault;
@@ -24,6 +25,13 @@ fn list_links(from_hosts: &[String], to_hosts: &[String]) -> Links {
 
 fn list_two_way_links(left: &[String], right: &[String]) -> Links {
     [list_links(left, right), list_links(right, left)].concat()
+}
+
+/// Returns the links, in both directions, between two sets of replicas.
+pub(super) fn list_replica_links(left: &[ReplicaId], right: &[ReplicaId]) -> Links {
+    let [left, right] =
+        [left, right].map(|ids| ids.iter().copied().map(get_replica_host).collect::<Vec<_>>());
+    list_two_way_links(&left, &right)
 }
 
 async fn block_for_duration(fault: Fault<'_>, links: Links) -> Verdict {
@@ -52,10 +60,8 @@ pub(super) async fn cut_off_minority(fault: Fault<'_>) -> Verdict {
     // A replacement may add a replica meanwhile.
     others.extend(world.list_future_replicas());
     fault.trace_start(&minority);
-    let hosts = [&minority, &others]
-        .map(|ids| ids.iter().copied().map(get_replica_host).collect::<Vec<_>>());
     let checks = try_join_all(minority.iter().map(|id| check_refusal(world, *id)));
-    world.block_links(&list_two_way_links(&hosts[0], &hosts[1]), checks).await.map(drop)
+    world.block_links(&list_replica_links(&minority, &others), checks).await.map(drop)
 }
 
 pub(super) async fn partition_hosts(fault: Fault<'_>) -> Verdict {

@@ -10,7 +10,7 @@ use kairn_replica::{
     testing::{CONTROL_FILE, DATA_DIRECTORY, MemoryCluster},
 };
 
-use super::Fault;
+use super::{Fault, MAX_DURATION_MS, network::list_replica_links, timing::stall_log_writers};
 use crate::{failure::Verdict, world::sleep_ms};
 
 /// The time after which a machine loses power even if it has not reached the chosen write.
@@ -90,6 +90,27 @@ impl Claim<'_> {
         self.fault.world.cluster.borrow_mut().set_faults(self.id, faults);
     }
 
+    /// Replaces the disk with `image`, or an empty one, after a random time.
+    ///
+    /// Half of the time this is the case that Rejoin exists for: a minority is cut off while the
+    /// replica acknowledges entries, and afterwards is all that it can reach.
+    async fn replace_disk(&self, image: Option<MemoryFileSystem>) -> Verdict {
+        let (fault, world) = (self.fault, self.fault.world);
+        let replace = self.damage_disk(|cluster, id| cluster.replace_disk(id, image));
+        if world.random.draw_bool(0.5) {
+            fault.wait_for_duration().await;
+            return replace.await;
+        }
+        let mut stale = world.shuffle_replicas().await;
+        stale.retain(|id| *id != self.id);
+        let current = stale.split_off(fault.get_max_minority().min(stale.len()));
+        let with_own = |ids: &[ReplicaId]| [ids, &[self.id]].concat();
+        let links = list_replica_links(&stale, &with_own(&current));
+        world.block_links(&links, sleep_ms(world.random.draw_from(300..=1_500))).await;
+        let links = list_replica_links(&current, &with_own(&stale));
+        futures::join!(replace, world.block_links(&links, sleep_ms(MAX_DURATION_MS))).0
+    }
+
     /// Leaves the replica claimed, and counted as damaged, for the rest of the run.
     fn keep_until_end(self) {
         std::mem::forget(self);
@@ -134,7 +155,11 @@ pub(super) async fn cut_power(fault: Fault<'_>) -> Verdict {
         }
         fault.stop_replica(id, MemoryCluster::cut_power).await
     };
-    try_join_all(fault.choose_replicas().await.into_iter().map(cut_one)).await.map(drop)
+    let ids = fault.choose_replicas().await;
+    if !is_within_write && random.draw_bool(0.7) {
+        stall_log_writers(fault.world, &ids).await;
+    }
+    try_join_all(ids.into_iter().map(cut_one)).await.map(drop)
 }
 
 /// The process restarts on the same page cache, which may show data that never became durable. The
@@ -162,14 +187,13 @@ pub(super) async fn fill_disk(fault: Fault<'_>) -> Verdict {
 
 pub(super) async fn erase_disk(fault: Fault<'_>) -> Verdict {
     let Some(claim) = fault.claim_damage(|_| false).await else { return Ok(()) };
-    claim.damage_disk(|cluster, id| cluster.replace_disk(id, None)).await
+    claim.replace_disk(None).await
 }
 
 pub(super) async fn restore_old_disk(fault: Fault<'_>) -> Verdict {
     let Some(claim) = fault.claim_damage(|_| false).await else { return Ok(()) };
     let image = claim.get_disk().clone_image();
-    fault.wait_for_duration().await;
-    claim.damage_disk(|cluster, id| cluster.replace_disk(id, Some(image))).await
+    claim.replace_disk(Some(image)).await
 }
 
 pub(super) async fn corrupt_disk(fault: Fault<'_>) -> Verdict {
@@ -190,6 +214,16 @@ pub(super) async fn corrupt_disk(fault: Fault<'_>) -> Verdict {
     if paths.iter().any(|path| path.starts_with(&index_directory) && files.contains(path)) {
         claim.keep_until_end();
     }
+    Ok(())
+}
+
+pub(super) async fn delay_settlement(fault: Fault<'_>) -> Verdict {
+    let leader = fault.world.find_leader().await;
+    let Some(claim) = fault.claim_replica(leader.as_slice(), |_| false) else { return Ok(()) };
+    fault.trace_start(claim.id);
+    claim.set_faults(&Faults { delay_settle: true, ..Faults::default() });
+    sleep_ms(MAX_DURATION_MS).await;
+    claim.set_faults(&Faults::default());
     Ok(())
 }
 

@@ -2,11 +2,16 @@
 
 use std::sync::atomic::Ordering;
 
+use kairn_protocol::ReplicaId;
+
 use super::Fault;
 use crate::{
     failure::Verdict,
-    world::{Timing, World},
+    world::{Stall, Timing, World, sleep_ms},
 };
+
+/// The name of the thread that writes and syncs the Raft log.
+const LOG_WRITER: &str = "raft-log";
 
 /// Returns the name and the timing of a machine, which is usually a replica's.
 async fn choose_machine(world: &World) -> (String, Timing) {
@@ -34,10 +39,24 @@ pub(super) async fn shift_clock(fault: Fault<'_>) -> Verdict {
 
 pub(super) async fn stall_threads(fault: Fault<'_>) -> Verdict {
     let (name, timing) = choose_machine(fault.world).await;
-    let max_stall_ms = fault.world.random.choose_item([30, 300, 1_500]);
-    fault.trace_start((name, max_stall_ms));
-    timing.max_stall_ms.store(max_stall_ms, Ordering::Relaxed);
+    let random = &fault.world.random;
+    let stall = Stall {
+        name_prefix: random.choose_item(["", "", LOG_WRITER, "admission", "settlement", "snapshot", "blocking"]),
+        max_delay_ms: random.choose_item([30, 300, 1_500]),
+    };
+    fault.trace_start((name, stall));
+    *timing.stall.lock() = Some(stall);
     fault.wait_for_duration().await;
-    timing.max_stall_ms.store(0, Ordering::Relaxed);
+    *timing.stall.lock() = None;
     Ok(())
+}
+
+/// Slows the log writer of each of `ids` for a while, so that entries wait unwritten.
+pub(super) async fn stall_log_writers(world: &World, ids: &[ReplicaId]) {
+    let set_stall = |stall| {
+        ids.iter().for_each(|id| world.update_replica(*id, |replica| *replica.timing.stall.lock() = stall));
+    };
+    set_stall(Some(Stall { name_prefix: LOG_WRITER, max_delay_ms: 600 }));
+    sleep_ms(world.random.draw_from(100..=600)).await;
+    set_stall(None);
 }

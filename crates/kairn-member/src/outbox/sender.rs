@@ -202,6 +202,11 @@ impl Sender {
     }
 
     fn sign_next(&mut self, command: &Command) -> SignedCommand {
+        // A process that lost its disk may have had the same command in flight under this sequence.
+        // Signing it again would return that outcome, whose event the stream has already passed.
+        while self.recorded_sequences.contains(&self.next_sequence) {
+            self.next_sequence += 1;
+        }
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let Context { client, member, .. } = &*self.context;

@@ -222,3 +222,25 @@ async fn steady_commands_do_not_starve_the_trades_from_before_an_outage() {
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 50, 0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_copy_of_a_group_from_a_lost_disk_is_not_a_rollback() {
+    let mut fixture = Fixture::start(9, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let earlier_process = fixture.connect(&get_bic(BUYER));
+    let trades = create_trades(BUYER, 0..2);
+    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
+    let late_copy = SignedCommand::sign(
+        earlier_process.network_id(),
+        Principal::Member(BUYER),
+        earlier_process.get_identity().await.unwrap().next_sequence,
+        &Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows)),
+        earlier_process.key(),
+    );
+    earlier_process.submit(late_copy).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let acks = submit_trades(&buyer, 0..2).await;
+    wait_for_batches(&buyer, 3).await;
+    assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Duplicate(_))), "{acks:?}");
+    assert_buyer_books(&buyer, 20, 0).await;
+}
