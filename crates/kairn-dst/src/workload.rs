@@ -155,7 +155,7 @@ impl<'a> Workload<'a> {
                     .await;
             }
             61..65 => return self.withdraw_reserved(member).await,
-65..70 => Command::Withdraw(AssetAmount { asset, amount }),
+            65..70 => Command::Withdraw(AssetAmount { asset, amount }),
             70..79 => Command::Authorise(vec![AssetAmount { asset, amount }]),
             79..83 => Command::Revoke { asset },
             83..86 => Command::SetAgreements(vec![Agreement {
@@ -277,9 +277,11 @@ impl<'a> Workload<'a> {
 
     /// Asks for the whole balance of an asset from which a closed batch has reserved a debit.
     async fn withdraw_reserved(&self, member: &Member) -> Verdict {
-        let account = member.call_node(async |node| node.client().get_account(member.id).await.ok());
+        let account =
+            member.call_node(async |node| node.client().get_account(member.id).await.ok());
         let holdings = account.await.flatten().into_iter().flat_map(|account| account.holdings);
-        let reserved = self.world.random.try_choose(holdings.filter(|holding| holding.reserved > 0));
+        let reserved =
+            self.world.random.try_choose(holdings.filter(|holding| holding.reserved > 0));
         let Some(Holding { asset, balance: amount, .. }) = reserved else { return Ok(()) };
         self.execute_on_node(member, Command::Withdraw(AssetAmount { asset, amount })).await
     }

@@ -113,7 +113,9 @@ impl World {
         let probability = self.settings.thread_delay_probability;
         Arc::new(move |name| {
             Duration::from_millis(match *stall.lock() {
-                Some(stall) if name.starts_with(stall.name_prefix) => random.draw_from(0..=stall.max_delay_ms),
+                Some(stall) if name.starts_with(stall.name_prefix) => {
+                    random.draw_from(0..=stall.max_delay_ms)
+                }
                 _ if random.draw_bool(probability) => random.draw_from(1..=4),
                 _ => 0,
             })

@@ -85,7 +85,9 @@ impl Environment {
     /// Runs `worker`, which may block and compute between its awaits, on its own thread.
     pub fn spawn_worker(&self, name: &str, worker: impl Future<Output = ()> + Send + 'static) {
         match self.threading {
-            Threading::Inline => drop(tokio::spawn(delay_polls(self.thread_delay.clone(), name.to_owned(), worker))),
+            Threading::Inline => {
+                drop(tokio::spawn(delay_polls(self.thread_delay.clone(), name.to_owned(), worker)))
+            }
             Threading::Threads => {
                 let runtime = Handle::current();
                 let builder = std::thread::Builder::new().name(name.to_owned());
@@ -137,7 +139,9 @@ impl Environment {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self.threading {
-            Threading::Inline => delay_polls(self.thread_delay.clone(), "blocking", async { job() }).await,
+            Threading::Inline => {
+                delay_polls(self.thread_delay.clone(), "blocking", async { job() }).await
+            }
             Threading::Threads => match tokio::task::spawn_blocking(job).await {
                 Ok(value) => value,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -149,7 +153,11 @@ impl Environment {
 }
 
 /// Runs `future`, with a pause from `thread_delay` before each poll.
-async fn delay_polls<T>(thread_delay: Option<ThreadDelay>, name: impl AsRef<str>, future: impl Future<Output = T>) -> T {
+async fn delay_polls<T>(
+    thread_delay: Option<ThreadDelay>,
+    name: impl AsRef<str>,
+    future: impl Future<Output = T>,
+) -> T {
     let Some(thread_delay) = thread_delay else { return future.await };
     let mut future = pin!(future);
     let mut pause = None;

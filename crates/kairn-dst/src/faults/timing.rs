@@ -41,7 +41,15 @@ pub(super) async fn stall_threads(fault: Fault<'_>) -> Verdict {
     let (name, timing) = choose_machine(fault.world).await;
     let random = &fault.world.random;
     let stall = Stall {
-        name_prefix: random.choose_item(["", "", LOG_WRITER, "admission", "settlement", "snapshot", "blocking"]),
+        name_prefix: random.choose_item([
+            "",
+            "",
+            LOG_WRITER,
+            "admission",
+            "settlement",
+            "snapshot",
+            "blocking",
+        ]),
         max_delay_ms: random.choose_item([30, 300, 1_500]),
     };
     fault.trace_start((name, stall));
@@ -54,7 +62,9 @@ pub(super) async fn stall_threads(fault: Fault<'_>) -> Verdict {
 /// Slows the log writer of each of `ids` for a while, so that entries wait unwritten.
 pub(super) async fn stall_log_writers(world: &World, ids: &[ReplicaId]) {
     let set_stall = |stall| {
-        ids.iter().for_each(|id| world.update_replica(*id, |replica| *replica.timing.stall.lock() = stall));
+        ids.iter().for_each(|id| {
+            world.update_replica(*id, |replica| *replica.timing.stall.lock() = stall)
+        });
     };
     set_stall(Some(Stall { name_prefix: LOG_WRITER, max_delay_ms: 600 }));
     sleep_ms(world.random.draw_from(100..=600)).await;
