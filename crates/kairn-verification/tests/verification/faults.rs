@@ -105,6 +105,9 @@ async fn resubmission_after_an_outage_across_midnight_duplicates_nothing() {
         fixture.cluster.start_all();
         let parameters = Parameters { max_clock_step_ms: DAY_MS, ..parameters };
         fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+        sleep_ms(4000).await;
+        let next_close_ms = fixture.get_status(ReplicaId(1)).await.unwrap().pipeline.next_close_ms;
+        assert!(next_close_ms > Some(START_TIME_MS + DAY_MS), "the ledger's date did not change");
     })
     .await;
 }

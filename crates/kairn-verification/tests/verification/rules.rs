@@ -1,4 +1,4 @@
-//! Directed cases from public incidents, through the replicas' API alone.
+//! Directed cases from the requirements and from public incidents, through the replicas' API alone.
 
 use std::time::Duration;
 
@@ -87,6 +87,13 @@ impl Market {
     async fn start_schedule(&self) {
         let first_close_ms = (self.fixture.cluster.wall_clock)() + 100;
         self.fixture.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    }
+
+    async fn settle_first_batch(&self) -> BatchCounts {
+        self.start_schedule().await;
+        sleep_ms(1000).await;
+        let batch = self.fixture.operator.get_batch(BatchId::FIRST).await.unwrap().unwrap();
+        batch.report.unwrap().counts
     }
 
     async fn get_balances(&self, asset: AssetId) -> Vec<u64> {
@@ -179,10 +186,7 @@ async fn self_trade_is_rejected_and_cycles_settle_without_assets() {
     for (buyer, seller) in [(0, 1), (1, 0), (0, 1), (1, 2), (2, 0)] {
         market.buy_bonds(buyer, seller, 100, 1).await.unwrap();
     }
-    market.start_schedule().await;
-    sleep_ms(1000).await;
-    let batch = market.fixture.operator.get_batch(BatchId::FIRST).await.unwrap().unwrap();
-    let counts = batch.report.unwrap().counts;
+    let counts = market.settle_first_batch().await;
     assert_eq!((counts.settled_count, counts.transfer_count), (5, 0));
 }
 
@@ -213,4 +217,53 @@ async fn limits_are_enforced_on_entry_and_the_largest_amounts_stop_no_replica() 
     market.fixture.wait_for_recovery().await;
     assert_eq!(market.get_balances(CASH).await, [0, MAX_AMOUNT, 0]);
     assert_eq!(market.get_balances(BOND).await, [1, MAX_AMOUNT - 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn exclusion_work_follows_the_edges_and_not_the_trades() {
+    let mut work = Vec::new();
+    for trade_count in [10, 1000] {
+        let mut market = Market::start().await;
+        market.fund_member(1, BOND, trade_count, trade_count).await;
+        market.fund_member(2, BOND, trade_count, trade_count).await;
+        // Member 0 has no cash, and member 1 needs its payments.
+        market.buy_bonds(0, 1, 100, trade_count).await.unwrap();
+        market.buy_bonds(1, 2, 100, trade_count).await.unwrap();
+        let counts = market.settle_first_batch().await;
+        assert_eq!(counts.rolled_count, 2 * trade_count);
+        work.push((
+            counts.exclusion_rounds,
+            counts.exclusion_edge_visits,
+            counts.exclusion_leg_visits,
+        ));
+    }
+    assert!(work[0].0 >= 2 && work[0].1 > 0, "no cascade: {work:?}");
+    assert_eq!(work[0], work[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_member_can_put_its_assets_at_risk() {
+    let mut market = Market::start().await;
+    market.fund_member(0, CASH, 100, 0).await;
+    market.fund_member(1, BOND, 1, 1).await;
+    let amount = AssetAmount { asset: CASH, amount: 100 };
+    let deposit = Command::Deposit(vec![Deposit { member: MemberId(0), asset: CASH, amount: 1 }]);
+    for (client, command) in [
+        (&market.fixture.operator, Command::Withdraw(amount)),
+        (&market.fixture.operator, Command::Authorise(vec![amount])),
+        (&market.fixture.operator, deposit.clone()),
+        (&market.central_bank, Command::Withdraw(amount)),
+        (&market.members[0], deposit),
+    ] {
+        let expected = Err(ClientError::Rejected(Rejection::NotPermitted));
+        assert_eq!(client.execute(&command).await, expected, "{command:?}");
+    }
+    let revocation = Agreement { submitter: MemberId(2), limit: AgreementLimit::Revoked };
+    market.members[1].execute(&Command::SetAgreements(vec![revocation])).await.unwrap();
+    let acks = market.buy_bonds(2, 1, 1, 1).await.unwrap();
+    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::NoAgreement)]);
+    // The buyer has the cash, but has granted no cap.
+    market.buy_bonds(0, 1, 100, 1).await.unwrap();
+    assert_eq!(market.settle_first_batch().await.rolled_count, 1);
+    assert_eq!(market.get_balances(CASH).await, [100, 0, 0]);
 }
