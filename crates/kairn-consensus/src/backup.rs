@@ -3,9 +3,8 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use kairn_coordinator::rejoin::Ballot;
 use kairn_platform::Environment;
-use kairn_protocol::{DecodeError, LogIndex, ReplicaId};
+use kairn_protocol::{DecodeError, LogIndex};
 use kairn_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
@@ -39,9 +38,7 @@ impl Consensus {
 
 /// Writes `pages`, the records that follow `snapshot`, as the log in the empty `config.directory`.
 ///
-/// The log counts as a lost disk, because it may lack committed entries. Its term is at least the
-/// Unix time in seconds, so that a surviving log of the abandoned history cannot share a log id
-/// with a new entry, or win an election.
+/// The log counts as a lost disk, because it may lack committed entries.
 pub fn restore_log(
     environment: &Environment,
     config: &ConsensusConfig,
@@ -52,15 +49,14 @@ pub fn restore_log(
     if let Some(point) = snapshot {
         disk.purge(point.log_id)?;
     }
-    let mut term = snapshot.map_or(0, ApplyPoint::get_term);
+    let mut vote = snapshot.map(|point| point.log_id.ballot).unwrap_or_default();
     for page in pages {
         let records: Vec<_> = page?.into_iter().map(|record| record.0).collect();
         disk.log.append(disk.log.get_range().end, &records)?;
         if let Some(Ok(last)) = records.last().map(Entry::decode_record) {
-            term = last.header.log_id.ballot.term;
+            vote = last.header.log_id.ballot;
         }
     }
     disk.log.sync()?;
-    let term = (term + 1).max(environment.get_time_ms() / 1000);
-    disk.update_metadata(|metadata| metadata.vote = Ballot { term, candidate: ReplicaId(0) })
+    disk.update_metadata(|metadata| metadata.vote = vote)
 }

@@ -7,6 +7,7 @@
 use std::{io, sync::Arc};
 
 use futures::{Stream, TryStreamExt};
+use kairn_coordinator::rejoin::LogId;
 use kairn_protocol::{LogIndex, ReplicaId};
 use openraft::{
     RaftSnapshotBuilder,
@@ -29,6 +30,8 @@ pub(crate) struct Delivery {
     output: mpsc::Sender<Output>,
     /// The owner's position. The lock is held for the whole of a delivery.
     delivered: tokio::sync::Mutex<Option<ApplyPoint>>,
+    /// The log id of `delivered`, for readers that must not wait for a delivery.
+    delivered_log_id: parking_lot::Mutex<Option<LogId>>,
     published: parking_lot::Mutex<Option<SnapshotPoint>>,
 }
 
@@ -39,11 +42,22 @@ impl Delivery {
         restored: Option<SnapshotPoint>,
     ) -> Self {
         let delivered = restored.as_ref().map(|snapshot| snapshot.point.clone());
-        Self { log, output, delivered: delivered.into(), published: restored.into() }
+        let delivered_log_id = delivered.as_ref().map(|point| point.log_id).into();
+        Self {
+            log,
+            output,
+            delivered: delivered.into(),
+            delivered_log_id,
+            published: restored.into(),
+        }
     }
 
     pub async fn get_delivered(&self) -> Option<ApplyPoint> {
         self.delivered.lock().await.clone()
+    }
+
+    pub fn get_delivered_log_id(&self) -> Option<LogId> {
+        *self.delivered_log_id.lock()
     }
 
     pub fn get_published(&self) -> Option<SnapshotPoint> {
@@ -74,6 +88,7 @@ impl Delivery {
         self.output.send(request).await.map_err(|error| error.to_string())?;
         result.await.map_err(|_| "the installation was abandoned".to_owned())??;
         *delivered = Some(snapshot.point.clone());
+        *self.delivered_log_id.lock() = Some(snapshot.point.log_id);
         self.publish_snapshot(snapshot);
         Ok(())
     }
@@ -97,6 +112,7 @@ impl Delivery {
                 Committed { point, payload }
             });
             permit.send(Output::Entries(batch.collect()));
+            *self.delivered_log_id.lock() = delivered.as_ref().map(|point| point.log_id);
         }
     }
 }

@@ -36,6 +36,12 @@ pub enum FatalError {
     Storage(String),
     #[error("Raft failed: {0}")]
     Raft(String),
+    /// The cluster continued from an older state, after a restore or the loss of a majority.
+    #[error(
+        "the cluster has abandoned entries that this replica applied, up to index {index}; move the \
+         data directory away, keep it as evidence, and start again"
+    )]
+    AbandonedHistory { index: u64 },
 }
 
 impl FatalError {

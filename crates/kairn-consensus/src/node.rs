@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_api::Connector;
-use kairn_coordinator::rejoin::{Floors, Rejoin, RejoinConfig};
+use kairn_coordinator::rejoin::{Ballot, Floors, Rejoin, RejoinConfig};
 use kairn_platform::Environment;
 use kairn_protocol::ReplicaId;
 use openraft::async_runtime::WatchReceiver;
@@ -115,6 +115,15 @@ impl Node {
             LogStore::open(&environment, &config, restored_log_id, &lifecycle).await?;
         if let Some(log_id) = restored_log_id {
             log.reconcile_with_snapshot(log_id).await?;
+        }
+        if config.allow_lost_majority {
+            tracing::warn!("allow_lost_majority is set; unset it once the cluster serves");
+            if log.has_lost_disk() {
+                // The new history must have higher terms than the abandoned one, so that a disk of
+                // that one can neither win an election nor share a log id with a new entry.
+                let term = environment.get_time_ms() / 1000;
+                log.raise_vote(Ballot { term, ..Ballot::default() }).await?;
+            }
         }
         let mut rejoin = Rejoin::new(RejoinConfig {
             replica_id: config.replica_id,

@@ -15,7 +15,7 @@ use serde::Serialize;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    SnapshotPoint,
+    FatalError, SnapshotPoint,
     failover::StreamWatch,
     node::Node,
     raft_types::*,
@@ -91,6 +91,26 @@ impl Call<Envelope> {
     }
 }
 
+/// Stops this replica if it has applied entries that the leader at `ballot` has replaced, which
+/// happens only after the loss of a majority. `log_ids` are ascending ids of the leader's log.
+///
+/// Raft assumes that every log agrees below the commit index, and would continue on the wrong state.
+fn check_same_history(
+    node: &Node,
+    ballot: Ballot,
+    log_ids: impl Iterator<Item = LogId>,
+) -> Result<(), Status> {
+    let Some(applied) = node.delivery.get_delivered_log_id() else { return Ok(()) };
+    let mut covered = log_ids.take_while(|log_id| log_id.index <= applied.index);
+    // A deposed leader may hold entries that were never committed.
+    if covered.any(|log_id| log_id.ballot > applied.ballot) && ballot >= node.log.get_vote() {
+        let error = FatalError::AbandonedHistory { index: applied.index };
+        node.lifecycle.fail(error.clone());
+        return Err(to_refusal(error));
+    }
+    Ok(())
+}
+
 fn accept_append(
     node: &Node,
     key: &PublicKey,
@@ -98,6 +118,8 @@ fn accept_append(
 ) -> Result<AppendEntriesRequest<Types>, Status> {
     let caller = node.transport.authorize_caller(key)?;
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
+    let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
+    check_same_history(node, get_ballot(&request.vote), log_ids.map(from_raft_log_id))?;
     if has_majority {
         node.majority_contact.record(tokio::time::Instant::now());
     }
@@ -166,6 +188,7 @@ impl raft_server::Raft for Service {
         wire::check_ballot_owner(ballot, call.caller)?;
         wire::join_entries(Some(log_id), ballot, Vec::new(), Vec::new())?;
         let raft = call.get_raft()?;
+        check_same_history(&call.node, ballot, std::iter::once(log_id))?;
         let vote = to_raft_vote(ballot, true);
         if let Some(higher_vote) = prepare_installation(&call.node, &raft, vote, log_id).await? {
             return call.reply(Envelope::from_header(&higher_vote));

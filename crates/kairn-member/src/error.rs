@@ -31,7 +31,7 @@ pub enum MemberError {
         "the cluster has gone back behind what this member holds: {0}. Keep data_directory as \
          evidence, and contact the operator"
     )]
-    RolledBack(#[from] Rollback),
+    RolledBack(Rollback),
     #[error("every replica sent data that the books refuse, the last time because {0}")]
     Unverifiable(BooksError),
 }
@@ -47,6 +47,12 @@ pub enum Rollback {
     LogIndex { held: LogIndex, last: LogIndex },
     #[error("the acknowledged command with sequence {0} is not in the log")]
     Acknowledgement(u64),
+}
+
+impl From<Rollback> for MemberError {
+    fn from(rollback: Rollback) -> Self {
+        Self::RolledBack(rollback)
+    }
 }
 
 impl From<StorageError> for MemberError {

@@ -93,6 +93,39 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
 }
 
 #[test]
+fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
+    let mut workspace = start_settling_network();
+    workspace.get_text("backup backup");
+    workspace.submit_purchases(&["LOST"]);
+    workspace.wait_for_snapshot();
+    MEMBERS.iter().for_each(|bic| workspace.kill_node(&format!("members/{bic}")));
+    (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    for id in 1..=2 {
+        remove_data(&workspace, &format!("replicas/{id}"));
+        restore_replica(&workspace, id);
+        workspace.prepend_config(id, "allow_lost_majority = true\nlost_replicas = [3]");
+        workspace.start_replica(id);
+    }
+    workspace.wait_until("status", |_| true);
+    for id in 1..=2 {
+        workspace.kill_node(&format!("replicas/{id}"));
+        let name = format!("network/replicas/{id}/replica.toml");
+        workspace.write_file(&name, &workspace.read_file(&name).replace("[3]", "[]"));
+        workspace.start_replica(id);
+    }
+    workspace.wait_until("status", |_| true);
+    workspace.start_replica(3);
+    workspace.wait_for_log("replicas/3", "the cluster has abandoned entries");
+    assert!(!workspace.wait_for_exit("replicas/3").success());
+    assert!(!workspace.read_file("network/replicas/3/log").contains("readiness: serving"));
+
+    remove_data(&workspace, "replicas/3");
+    workspace.start_replica(3);
+    workspace.wait_for_replicas(3);
+    assert_eq!(workspace.get_json("backup backup --replica 3")["accepted_trade_count"], 1);
+}
+
+#[test]
 fn a_repeated_backup_copies_only_new_files_and_repairs_damaged_ones() {
     use std::os::unix::fs::MetadataExt;
 
