@@ -88,13 +88,25 @@ pub(crate) fn run_in_scratch_directory<T: Send>(
     // The thread's core affinity passes to the runtime's threads, and ends with the run.
     let run_on_thread = || {
         pin_thread(&cores.driver)?;
-        let runtime = tokio::runtime::Runtime::new()?;
+        let runtime = build_runtime()?;
         let report = runtime.block_on(run_until_signal(run(layout, cores.clone())));
         runtime.shutdown_timeout(Duration::from_secs(5));
         report?.context("the run was interrupted")
     };
     let result = std::thread::scope(|scope| scope.spawn(run_on_thread).join());
     result.map_err(|_| anyhow!("the run panicked"))?
+}
+
+/// Every member verifies its funding call and its statement at the same moment, on a blocking thread.
+/// By default tokio would start hundreds of threads for that, and end them before the next batch.
+fn build_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    /// Threads beyond one per core, for jobs that wait for the disk.
+    const SPARE_THREAD_COUNT: usize = 8;
+    tokio::runtime::Builder::new_multi_thread()
+        .max_blocking_threads(std::thread::available_parallelism()?.get() + SPARE_THREAD_COUNT)
+        .thread_keep_alive(Duration::from_secs(3600))
+        .enable_all()
+        .build()
 }
 
 impl LocalRunOptions {
