@@ -41,7 +41,8 @@ pub(crate) fn start_stages(
     let (admitted_sender, admitted) = mpsc::unbounded_channel();
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);
-    let (preparation, admission) = (prepare_output(node.clone(), output, prepared_sender), admission.run(prepared));
+    let (preparation, admission) =
+        (prepare_output(node.clone(), output, prepared_sender), admission.run(prepared));
     // On one core, a further thread for preparation only adds context switches.
     if node.core_count == 1 {
         let stages = async { tokio::try_join!(biased; preparation, admission).map(drop) };
