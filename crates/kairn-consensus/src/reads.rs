@@ -7,7 +7,7 @@ use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ConsensusError,
+    ConsensusError, Status,
     node::Node,
     transport::{CALL_TIMEOUT, ControlMethod},
 };
@@ -53,7 +53,7 @@ pub(crate) async fn answer_reads(node: Arc<Node>, mut queue: mpsc::UnboundedRece
 
 async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
     let raft = node.get_rejoined_raft()?;
-    let leader = node.status.borrow().leader;
+    let Status { leader, term, .. } = *node.status.borrow();
     match leader.ok_or_else(|| ConsensusError::from_cause("no leader is known"))? {
         leader if leader == node.config.replica_id => {
             let result =
@@ -64,7 +64,14 @@ async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
         leader => {
             let result =
                 node.transport.call_control(leader, ControlMethod::GetReadIndex, &()).await;
-            result.map_err(|status| ConsensusError::from_cause(status.message()))
+            let index = result.map_err(|status| ConsensusError::from_cause(status.message()))?;
+            // A read index is in the leader's term. A replica that has applied it in an earlier term
+            // holds an abandoned history, and will stop at the leader's next append.
+            let applied = node.delivery.get_delivered_log_id();
+            if applied.is_some_and(|applied| applied.index >= index && applied.ballot.term < term) {
+                return Err(ConsensusError::from_cause("the log differs from the leader's"));
+            }
+            Ok(index)
         }
     }
 }
