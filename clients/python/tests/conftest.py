@@ -27,7 +27,8 @@ class Cluster:
         self.network = directory / "network"
 
     def run_command(self, *arguments):
-        subprocess.run([self.executable, *arguments], cwd=self.directory, check=True, timeout=120)
+        command = [self.executable, *arguments]
+        return subprocess.check_output(command, cwd=self.directory, text=True, timeout=120)
 
     def get_config_path(self, bic):
         return self.network / "members" / bic / "member.toml"

@@ -16,10 +16,19 @@ impl Output {
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> anyhow::Result<()> {
+        self.try_print(value, format_text).map(drop)
+    }
+
+    /// Like [`Self::print`], and returns whether the pipe is still open.
+    pub fn try_print(
+        self,
+        value: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> anyhow::Result<bool> {
         let text = if self.is_json { serde_json::to_string(value)? } else { format_text() };
         match writeln!(io::stdout().lock(), "{}", text.trim_end()) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
+            result => Ok(result.is_ok()),
         }
     }
 }

@@ -5,6 +5,7 @@ import ssl
 import tomllib
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import date
 from os import PathLike
@@ -116,24 +117,30 @@ class MemberClient:
         submit all of them again.
         """
         results: list[TradeResult] = []
-        iterator = iter(trades)
-        while request := list(itertools.islice(iterator, REQUEST_TRADES)):
-            try:
-                results += self._submit_until_answered(request)
-            except (ApiError, UnavailableError) as error:
-                if not results:
-                    raise
-                raise OutcomeUnknownError(
-                    f"the first {len(results)} trades were answered, then: {error}. "
-                    "Submit the trades again"
-                ) from error
+        encoded = map(_encode_trade, trades)
+        request = list(itertools.islice(encoded, REQUEST_TRADES))
+        # This thread builds the next request while the node handles the current one. Only one is
+        # in flight, because the order decides between trades with the same id.
+        with ThreadPoolExecutor(max_workers=1) as executor:
+            while request:
+                response = executor.submit(self._submit_until_answered, request)
+                request = list(itertools.islice(encoded, REQUEST_TRADES))
+                try:
+                    results += response.result()
+                except (ApiError, UnavailableError) as error:
+                    if not results:
+                        raise
+                    raise OutcomeUnknownError(
+                        f"the first {len(results)} trades were answered, then: {error}. "
+                        "Submit the trades again"
+                    ) from error
         return results
 
-    def _submit_until_answered(self, trades: list[Trade]) -> list[TradeResult]:
+    def _submit_until_answered(self, trades: list[dict[str, object]]) -> list[TradeResult]:
         results: dict[int, TradeResult] = {}
         unanswered = list(range(len(trades)))
         for remaining_seconds in iterate_attempts(self._timeout_seconds):
-            body = {"trades": [_encode_trade(trades[index]) for index in unanswered]}
+            body = {"trades": [trades[index] for index in unanswered]}
             try:
                 response = self._transport.send_request(
                     "POST", "/v1/trades", remaining_seconds, body=body

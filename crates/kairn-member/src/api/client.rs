@@ -224,8 +224,14 @@ impl ApiClient {
             .await
     }
 
-    pub async fn get_statement_csv(&self, date: &str) -> Result<String, ApiClientError> {
-        let request = self.create_request(Method::GET, &["statements", date]);
+    pub async fn get_statement_csv(
+        &self,
+        date: &str,
+        first_batch: Option<u64>,
+        last_batch: Option<u64>,
+    ) -> Result<String, ApiClientError> {
+        let range = [("first_batch", first_batch), ("last_batch", last_batch)];
+        let request = self.create_request(Method::GET, &["statements", date]).query(&range);
         Ok(send_request(request.query(&[("format", "csv")])).await?.text().await?)
     }
 }

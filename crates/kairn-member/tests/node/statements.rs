@@ -81,7 +81,7 @@ async fn statements_of_two_dates_join_and_verify_offline() {
     assert_eq!(verify_daily_statement(&part, genesis).unwrap().certified_balance_count, 2);
     assert_eq!(get_error_code(api.get_statement("2020-01-01").await), "not_found");
 
-    let text = api.get_statement_csv(&second_date).await.unwrap();
+    let text = api.get_statement_csv(&second_date, None, None).await.unwrap();
     let rows: Vec<_> =
         csv::Reader::from_reader(text.as_bytes()).records().map(Result::unwrap).collect();
     assert!(rows.iter().flatten().all(|field| !field.starts_with(['=', '+', '-', '@'])), "{text}");

@@ -2,6 +2,7 @@
 //! outbox and the books.
 
 mod agreements;
+mod events;
 mod instructions;
 mod node_args;
 mod reports;
@@ -22,6 +23,8 @@ pub enum BackOfficeCommand {
     Pending(WithNode<reports::PendingArgs>),
     /// Member: show balances and standing caps
     Balances(NodeArgs),
+    /// Member: print the events after a cursor, or follow them
+    Events(WithNode<events::EventsArgs>),
     /// Member: show the node's state and its funding calls, or stop or resume answering them
     Funding(WithNode<reports::FundingArgs>),
     /// Member: raise a standing cap, or authorise one batch
@@ -53,6 +56,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Trade(it) => it.run(reports::show_trade, output),
         Pending(it) => it.run(reports::list_pending, output),
         Balances(node) => node.run(reports::show_balances, output),
+        Events(it) => it.run(events::list_events, output),
         Funding(it) => it.run(reports::show_funding, output),
         Authorise(it) => it.run(instructions::authorise_debit, output),
         Revoke(it) => it.run(instructions::revoke_cap, output),

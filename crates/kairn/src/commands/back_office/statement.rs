@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use kairn_member::{api::ApiClient, verify_daily_statement};
 use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
@@ -14,10 +14,10 @@ pub struct StatementArgs {
     /// The day [default: today, in UTC]
     #[arg(value_name = "YYYY-MM-DD")]
     date: Option<TradeDate>,
-    /// With --json: start at this batch, to split a day that is too large for one statement
+    /// Start at this batch, to split a day that is too large for one statement
     #[arg(long, value_name = "BATCH_ID")]
     first_batch: Option<u64>,
-    /// With --json: end at this batch
+    /// End at this batch
     #[arg(long, value_name = "BATCH_ID")]
     last_batch: Option<u64>,
 }
@@ -45,9 +45,7 @@ pub async fn write_statement(
             client.get_statement_range(&date, args.first_batch, args.last_batch).await?;
         output.print(&statement, String::new)
     } else {
-        let has_range = args.first_batch.or(args.last_batch).is_some();
-        ensure!(!has_range, "--first-batch and --last-batch need --json");
-        let csv = client.get_statement_csv(&date).await?;
+        let csv = client.get_statement_csv(&date, args.first_batch, args.last_batch).await?;
         output.print(&(), || csv)
     }
 }

@@ -1,0 +1,224 @@
+#!/usr/bin/env python3
+"""Time a member's daily work through each interface, on a new local cluster.
+
+Each interface has its own pair of members. The buyer stops funding, so that all its trades are
+pending while they are read, and then resumes. Prints the seconds of each step as one line of JSON.
+"""
+
+import argparse
+import json
+import random
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+
+import kairn
+
+WAIT_TIMEOUT_SECONDS = 90
+
+Row = dict[str, str]
+
+
+class Session:
+    def __init__(self, executable: Path, directory: Path, trade_count: int) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.trade_count = trade_count
+        self.today = datetime.now(UTC).date()
+        self.seconds: dict[str, float] = {}
+
+    @contextmanager
+    def measure(self, step: str) -> Iterator[None]:
+        start_time = time.monotonic()
+        yield
+        self.seconds[step] = round(time.monotonic() - start_time, 3)
+
+    def run_program(self, *command: str | Path, output_name: str = "output") -> bytes:
+        path = self.directory / output_name
+        with path.open("wb") as output:
+            subprocess.run(command, cwd=self.directory, stdout=output, check=True)
+        return path.read_bytes()
+
+    def run_kairn(self, *arguments: str, output_name: str = "output") -> bytes:
+        return self.run_program(self.executable, *arguments, output_name=output_name)
+
+    def get_config_path(self, bic: str) -> Path:
+        return self.directory / "network" / "members" / bic / "member.toml"
+
+    def check_count(self, actual_count: int) -> None:
+        if actual_count != self.trade_count:
+            raise RuntimeError(f"got {actual_count} trades, expected {self.trade_count}")
+
+
+def wait_until(predicate: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the batches did not settle within {WAIT_TIMEOUT_SECONDS} s")
+        time.sleep(0.1)
+
+
+def wait_until_rolled(client: kairn.MemberClient) -> None:
+    # The last trade is in the collecting batch, which is at most two after the last settled one.
+    batch_id = client.get_status().settled_batch + 2
+    wait_until(lambda: client.get_status().settled_batch >= batch_id)
+
+
+def time_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    lines = [",".join(rows[0]), *(",".join(row.values()) for row in rows)]
+    (session.directory / "trades.csv").write_text("\n".join(lines))
+    member = f"--as={rows[0]['buyer']}"
+    with session.measure("cli submit"):
+        session.run_kairn("submit", "trades.csv", member)
+    wait_until_rolled(client)
+    with session.measure("cli trade"):
+        session.run_kairn("trade", rows[-1]["trade_id"], member)
+    with session.measure("cli pending"):
+        output = session.run_kairn("pending", f"--limit={len(rows)}", member)
+    session.check_count(output.count(b"rolled: own_cash"))
+    with session.measure("cli balances"):
+        session.run_kairn("balances", member)
+    with session.measure("cli events"):
+        output = session.run_kairn("events", "--json", member)
+    session.check_count(output.count(b'"trade_accepted"'))
+    with session.measure("cli statement"):
+        session.run_kairn("statement", "--json", member, output_name="statement.json")
+    with session.measure("cli verify"):
+        session.run_kairn("verify", "statement.json")
+
+
+def time_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    path = session.get_config_path(rows[0]["buyer"])
+    api = tomllib.loads(path.read_text())["api"]
+    token = (path.parent / api["token_file"]).read_text().strip()
+    (session.directory / "headers").write_text(f"Authorization: Bearer {token}")
+    (session.directory / "trades.json").write_text(json.dumps({"trades": rows}))
+
+    def run_curl(route: str, *options: str) -> bytes:
+        url = f"http://{api['listen_address']}/v1/{route}"
+        return session.run_program("curl", "-sSf", "--noproxy", "*", "-H@headers", url, *options)
+
+    with session.measure("http submit"):
+        output = run_curl("trades", "--json", "@trades.json")
+    session.check_count(output.count(b'"accepted"'))
+    wait_until_rolled(client)
+    with session.measure("http trade"):
+        run_curl(f"trade?trade_id={rows[-1]['trade_id']}")
+    with session.measure("http pending"):
+        output = run_curl(f"pending?limit={len(rows)}")
+    session.check_count(output.count(b'"own_cash"'))
+    with session.measure("http balances"):
+        run_curl("balances")
+    cursor, end_cursor, accepted_count = 0, client.get_status().cursor, 0
+    with session.measure("http events"):
+        while cursor < end_cursor:
+            output = run_curl(f"events?after={cursor}")
+            accepted_count += output.count(b'"trade_accepted"')
+            cursor = int(output.rpartition(b'"next_cursor":')[2].strip(b'"}'))
+    session.check_count(accepted_count)
+    with session.measure("http statement"):
+        run_curl(f"statements/{session.today}")
+
+
+def time_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    with session.measure("python submit"):
+        results = client.submit_trades(
+            kairn.Trade(
+                trade_id=row["trade_id"],
+                trade_date=session.today,
+                buyer=row["buyer"],
+                seller=row["seller"],
+                isin=row["isin"],
+                quantity=int(row["quantity"]),
+                amount=int(row["amount"]),
+            )
+            for row in rows
+        )
+    session.check_count(sum(result.is_acknowledged for result in results))
+    wait_until_rolled(client)
+    with session.measure("python trade"):
+        client.get_trade(rows[-1]["trade_id"])
+    with session.measure("python pending"):
+        session.check_count(sum(1 for _ in client.iterate_pending()))
+    with session.measure("python balances"):
+        client.get_balances()
+    cursor, end_cursor, accepted_count = 0, client.get_status().cursor, 0
+    with session.measure("python events"):
+        while cursor < end_cursor:
+            page = client.get_events(cursor)
+            accepted_count += sum(isinstance(event, kairn.TradeAccepted) for event in page.events)
+            cursor = page.next_cursor
+    session.check_count(accepted_count)
+    with session.measure("python statement"):
+        document = client.download_statement(session.today)
+    with session.measure("python verify"):
+        verified = kairn.verify_statement(
+            document, session.directory / "network", session.executable
+        )
+    session.check_count(len(verified.statement.pending or []))
+
+
+def generate_rows(session: Session, buyer: str, seller: str) -> list[Row]:
+    with kairn.MemberClient.from_config(session.get_config_path(seller)) as client:
+        isins = [item.asset for item in client.get_balances().holdings if item.asset != "EUR"]
+    rng = random.Random(buyer)
+    return [
+        {
+            "trade_id": f"549300{buyer}000000{rng.getrandbits(64):016X}",
+            "trade_date": str(session.today),
+            "buyer": buyer,
+            "seller": seller,
+            "isin": rng.choice(isins),
+            "quantity": str(rng.randrange(1, 1000)),
+            "amount": str(rng.randrange(1, 10**7)),
+        }
+        for _ in range(session.trade_count)
+    ]
+
+
+def time_interfaces(session: Session, bics: list[str]) -> None:
+    for index, time_interface in enumerate([time_command_line, time_http, time_python]):
+        buyer, seller = bics[2 * index : 2 * index + 2]
+        rows = generate_rows(session, buyer, seller)
+        with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
+            client.set_funding_enabled(False)
+            time_interface(session, client, rows)
+            client.set_funding_enabled(True)
+            wait_until(lambda: client.get_status().pending_count == 0)
+        if index == 0:
+            with session.measure("cli audit"):
+                session.run_kairn("audit")
+            with session.measure("cli audit trade"):
+                session.run_kairn("audit", "trade", rows[-1]["trade_id"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("executable", type=Path, help="a release build of kairn")
+    parser.add_argument("--trades", type=int, default=1_000_000, help="trades per interface")
+    parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        session = Session(arguments.executable.resolve(), Path(directory), arguments.trades)
+        options = ["--members=6", "--instruments=10000", f"--first-port={arguments.first_port}"]
+        session.run_kairn("init", *options)
+        command = [str(session.executable), "cluster", "up", "--json"]
+        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout
+                network = json.loads(process.stdout.readline())
+                bics = [member["bic"] for member in network["members"]]
+                time_interfaces(session, bics)
+            finally:
+                process.send_signal(signal.SIGINT)
+                print(json.dumps(session.seconds), flush=True)
+
+
+if __name__ == "__main__":
+    main()

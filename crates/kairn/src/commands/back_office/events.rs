@@ -1,0 +1,82 @@
+//! `kairn events`: the member's events from a cursor.
+
+use kairn_member::api::{
+    ApiClient,
+    types::{EventPage, EventView, TradeView},
+};
+
+use crate::output::Output;
+
+const LONG_POLL_MS: u64 = 20_000;
+
+#[derive(Debug, clap::Args)]
+pub struct EventsArgs {
+    /// The last cursor of an earlier run. 0 starts at the member's admission
+    #[arg(long, default_value_t = 0, value_name = "CURSOR")]
+    after: u64,
+    /// Keep printing new events until Ctrl-C
+    #[arg(long)]
+    follow: bool,
+}
+
+/// Prints each page as it arrives, so memory does not grow with the history.
+pub async fn list_events(
+    client: &ApiClient,
+    args: EventsArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let status = client.get_status().await?;
+    anyhow::ensure!(status.is_ready, "the member node is reading its event stream; try again");
+    let mut cursor = args.after;
+    loop {
+        let wait_ms = if args.follow || cursor < status.cursor.0 { LONG_POLL_MS } else { 0 };
+        let page = client.list_events(cursor, wait_ms).await?;
+        cursor = page.next_cursor.0;
+        let is_last = !args.follow && cursor >= status.cursor.0;
+        if is_last || !page.events.is_empty() {
+            let is_open = output.try_print(&page, || format_page(&page))?;
+            if is_last || !is_open {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn format_page(page: &EventPage) -> String {
+    let mut lines: Vec<_> = page.events.iter().map(describe_event).collect();
+    lines.push(format!("cursor {}", page.next_cursor));
+    lines.join("\n")
+}
+
+fn describe_event(event: &EventView) -> String {
+    match event {
+        EventView::TradeAccepted { trade, .. } => {
+            let TradeView { trade_id, trade_number, buyer, seller, isin, quantity, .. } = trade;
+            let TradeView { trade_date, batch_id, amount, .. } = trade;
+            format!(
+                "accepted {trade_id} of {trade_date} as trade {trade_number} in batch {batch_id}: \
+                 {buyer} buys {quantity} {isin} from {seller} for {amount}"
+            )
+        }
+        EventView::TradeRejected { trade_id, trade_date, reason } => {
+            format!("rejected {trade_id} of {trade_date}: {reason}")
+        }
+        EventView::Deposited { asset, amount } => format!("deposited {amount} {asset}"),
+        EventView::Withdrawn { asset, amount } => format!("withdrew {amount} {asset}"),
+        EventView::Instructed { trade_number, instruction, is_own } => {
+            let party = if *is_own { "this member" } else { "the counterparty" };
+            format!("{instruction} of trade {trade_number} by {party}")
+        }
+        EventView::SuspensionChanged { is_suspended: true } => "suspended".to_owned(),
+        EventView::SuspensionChanged { is_suspended: false } => "reinstated".to_owned(),
+        EventView::FundingCalled { batch_id, positions, .. } => {
+            format!("funding call of batch {batch_id}: {} positions", positions.len())
+        }
+        EventView::Settled { batch_id, transfers, rolled, cancelled, .. } => format!(
+            "settled batch {batch_id}: {} transfers, {} trades rolled, {} cancelled",
+            transfers.len(),
+            rolled.iter().map(|group| group.trade_numbers.len()).sum::<usize>(),
+            cancelled.len(),
+        ),
+    }
+}
