@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     panic,
+    task::Poll,
     sync::{
         Arc, Once,
         atomic::{AtomicU64, Ordering},
@@ -15,7 +16,7 @@ use futures::future::try_join_all;
 use kairn_protocol::{Digest, ReplicaId};
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::runtime::{Builder, RngSeed};
 
 use crate::{
     Check, Failure, check,
@@ -100,11 +101,20 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
     thread.expect("cannot start a thread").join().expect("the thread catches panics")
 }
 
+/// Ends a run once any of its tasks has panicked. It needs no waker, since the supervisors wake the
+/// same task often. tokio's `UnhandledPanic::ShutdownRuntime` can abort the whole process instead.
+fn wait_for_panic() -> impl Future<Output = Failure> {
+    std::future::poll_fn(|_| match FIRST_PANIC.with_borrow(Clone::clone) {
+        Some(message) => Poll::Ready(Check::Panic.to_failure(message)),
+        None => Poll::Pending,
+    })
+}
+
 fn run_in_runtime(seed: u64) -> Verdict<Report> {
     let poll_count = Arc::new(AtomicU64::new(0));
     let counter = poll_count.clone();
     let mut builder = Builder::new_current_thread();
-    builder.enable_time().start_paused(true).unhandled_panic(UnhandledPanic::ShutdownRuntime);
+    builder.enable_time().start_paused(true);
     builder.rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
     logging::track_hosts(&mut builder, move || {
         let count = counter.fetch_add(1, Ordering::Relaxed);
@@ -118,6 +128,7 @@ fn run_in_runtime(seed: u64) -> Verdict<Report> {
         (1..=world.settings.replica_count).for_each(|id| world.register_replica(ReplicaId(id)));
         let verdict = tokio::select! {
             biased;
+            failure = wait_for_panic() => Err(failure),
             failure = world.record.wait_for_failure() => Err(failure),
             result = world.supervise_replicas() => result,
             result = run_phases(&world) => result,
