@@ -5,11 +5,11 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     panic,
-    task::Poll,
     sync::{
         Arc, Once,
         atomic::{AtomicU64, Ordering},
     },
+    task::Poll,
 };
 
 use futures::future::try_join_all;

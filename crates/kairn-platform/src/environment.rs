@@ -1,6 +1,7 @@
 //! A node's handle on its file system, wall clock, randomness and threads.
 
 use std::{
+    borrow::Cow,
     future::poll_fn,
     pin::pin,
     sync::Arc,
@@ -85,9 +86,11 @@ impl Environment {
     /// Runs `worker`, which may block and compute between its awaits, on its own thread.
     pub fn spawn_worker(&self, name: &str, worker: impl Future<Output = ()> + Send + 'static) {
         match self.threading {
-            Threading::Inline => {
-                drop(tokio::spawn(delay_polls(self.thread_delay.clone(), name.to_owned(), worker)))
-            }
+            Threading::Inline => drop(tokio::spawn(delay_polls(
+                self.thread_delay.clone(),
+                name.to_owned().into(),
+                worker,
+            ))),
             Threading::Threads => {
                 let runtime = Handle::current();
                 let builder = std::thread::Builder::new().name(name.to_owned());
@@ -140,7 +143,7 @@ impl Environment {
     ) -> T {
         match self.threading {
             Threading::Inline => {
-                delay_polls(self.thread_delay.clone(), "blocking", async { job() }).await
+                delay_polls(self.thread_delay.clone(), "blocking".into(), async { job() }).await
             }
             Threading::Threads => match tokio::task::spawn_blocking(job).await {
                 Ok(value) => value,
@@ -155,7 +158,7 @@ impl Environment {
 /// Runs `future`, with a pause from `thread_delay` before each poll.
 async fn delay_polls<T>(
     thread_delay: Option<ThreadDelay>,
-    name: impl AsRef<str>,
+    name: Cow<'static, str>,
     future: impl Future<Output = T>,
 ) -> T {
     let Some(thread_delay) = thread_delay else { return future.await };
@@ -163,7 +166,7 @@ async fn delay_polls<T>(
     let mut pause = None;
     poll_fn(|context| {
         if pause.is_none() {
-            let delay = thread_delay(name.as_ref());
+            let delay = thread_delay(&name);
             pause = (!delay.is_zero()).then(|| Box::pin(tokio::time::sleep(delay)));
         }
         if let Some(sleep) = &mut pause {
