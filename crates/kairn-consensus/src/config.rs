@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::FatalError;
 
-/// The largest payload of one entry.
-pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// The largest payload of one entry. It must hold a `Settle` entry with a backlog between every
+/// pair of members, or that batch could never settle. Entries of commands stay below 4 MiB.
+pub const MAX_PAYLOAD_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {

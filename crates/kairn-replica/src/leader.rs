@@ -127,8 +127,8 @@ async fn schedule_batches(
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
     let (mut scheduler, start) = (Scheduler::default(), Instant::now());
     loop {
-        let settle_entry = certificates.borrow_and_update().clone();
-        let last_certified = settle_entry
+        let last_certified = certificates
+            .borrow_and_update()
             .as_ref()
             .map(|entry| entry.certificate.result.batch_id)
             .unwrap_or_default();
@@ -156,8 +156,8 @@ async fn schedule_batches(
                     drop(propose_entry(node, &Entry::CloseFunding { batch_id }))
                 }
                 Action::Settle { .. } => {
-                    let entry =
-                        settle_entry.clone().expect("the scheduler settles only a certified batch");
+                    let entry = certificates.borrow().clone();
+                    let entry = entry.expect("the scheduler settles only a certified batch");
                     propose_settlement(node, entry, &view, now).await?;
                 }
                 Action::StepDown => {
@@ -239,5 +239,33 @@ async fn reconcile_membership(node: &Node) {
             result = node.consensus.set_membership(replicas.clone()) => tracing::info!(?replicas, ?result, "membership change ended"),
             () = superseded => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_consensus::MAX_PAYLOAD_BYTES;
+    use kairn_protocol::{
+        AgreementBacklog, MemberId, encode,
+        limits::{MAX_AMOUNT, MAX_MEMBERS},
+    };
+
+    #[test]
+    fn a_settle_entry_with_a_backlog_between_all_members_fits_one_payload() {
+        const MAX_CERTIFICATE_BYTES: usize = 4096;
+        // More trades under one agreement than any replica's memory holds.
+        let trade_count = 1 << 40;
+        let last_member = MemberId(MAX_MEMBERS as u16 - 1);
+        let largest_item = AgreementBacklog {
+            submitter: last_member,
+            counterparty: last_member,
+            trade_count,
+            value: u128::from(trade_count) * u128::from(MAX_AMOUNT),
+        };
+        let backlog_bytes = encode(&largest_item).len() * MAX_MEMBERS * (MAX_MEMBERS - 1);
+        assert!(
+            backlog_bytes + MAX_CERTIFICATE_BYTES <= MAX_PAYLOAD_BYTES,
+            "{backlog_bytes} bytes"
+        );
     }
 }
