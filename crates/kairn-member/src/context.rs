@@ -9,12 +9,13 @@ use kairn_client::Client;
 use kairn_protocol::{
     BatchId, Command, LogIndex, MemberId, Receipt, Rejection, encode, limits::MAX_COMMAND_BYTES,
 };
-use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, Notify, RwLock, mpsc, oneshot, watch};
 
 use crate::{
     Books, MemberError, Observer,
     archive::HeldCertificate,
     disk::Disk,
+    funding::HoldOwners,
     metrics::Metrics,
     outbox::{CommandRequest, Message, OutboxLog, RequestKey},
 };
@@ -59,6 +60,7 @@ pub(crate) struct Context {
     pub start_index: LogIndex,
     /// Notified when a batch freezes or closes, or funding is switched on.
     pub funding_changed: Notify,
+    pub hold_owners: Arc<Mutex<HoldOwners>>,
     pub messages: mpsc::UnboundedSender<Message>,
     /// The highest sequence that the network has confirmed.
     pub applied_sequence: AtomicU64,
@@ -71,6 +73,16 @@ impl Context {
 
     pub fn send_message(&self, message: Message) -> Result<(), MemberError> {
         self.messages.send(message).map_err(|_| MemberError::Stopped)
+    }
+
+    /// Stores and executes a command of the back office.
+    pub async fn execute_back_office_command(
+        &self,
+        command: Command,
+        key: Option<RequestKey>,
+    ) -> Result<Receipt, MemberError> {
+        HoldOwners::record_command(self, &command).await?;
+        self.execute_command(command, key, true).await
     }
 
     /// Sends `command` ahead of all queued trades, and waits for its final outcome.

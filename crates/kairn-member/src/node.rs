@@ -26,7 +26,7 @@ use crate::{
     continuity::{check_identity, monitor_continuity, wait_for_identity},
     disk::{Disk, ValueFile},
     follower::{archive_batches, follow_stream},
-    funding::{Funder, FundingSwitch},
+    funding::{Funder, FundingSwitch, HoldOwners},
     metrics::Metrics,
     outbox::{Message, OutboxLog, QueuedTrades, RequestKey, Sender},
 };
@@ -77,9 +77,9 @@ impl MemberNode {
         let network_id = client.network_id();
         let recovery = disk.run(move |disk| {
             claim_directory(disk, network_id, member)?;
-            Ok((disk.open_archive()?, FundingSwitch::load(disk)?))
+            Ok((disk.open_archive()?, FundingSwitch::load(disk)?, HoldOwners::load(disk)?))
         });
-        let ((checkpoint, held), funding_switch) = recovery.await?;
+        let ((checkpoint, held), funding_switch, hold_owners) = recovery.await?;
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
         let (outbox, recovered) = OutboxLog::open(&disk, books.settled_batch()).await?;
@@ -97,6 +97,7 @@ impl MemberNode {
             archived_batch: watch::Sender::new(progress.settled_batch),
             start_index: identity.log_index,
             funding_changed: Notify::new(),
+            hold_owners,
             messages,
             applied_sequence: AtomicU64::new(0),
         });
@@ -159,7 +160,7 @@ impl MemberNode {
         idempotency_key: Option<&str>,
     ) -> Result<Receipt, MemberError> {
         let key = idempotency_key.map(|key| RequestKey::new(key.as_bytes(), &command));
-        self.0.context.execute_command(command, key, true).await
+        self.0.context.execute_back_office_command(command, key).await
     }
 
     pub fn is_funding_enabled(&self) -> bool {

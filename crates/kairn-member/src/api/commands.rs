@@ -46,7 +46,7 @@ pub(super) async fn execute_command(
     let node = state.get_node()?;
     let command = resolve_command(&state, &node, request.clone()).await?;
     let receipt =
-        timeout(NETWORK_TIMEOUT, node.context().execute_command(command, Some(key), true));
+        timeout(NETWORK_TIMEOUT, node.context().execute_back_office_command(command, Some(key)));
     let receipt = receipt.await.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
     })?;

@@ -1,7 +1,7 @@
 //! The task that applies the funding policy to each verified funding call.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, Rejection, TradeNumber};
 use parking_lot::Mutex;
 
-use super::{FundingDecision, FundingPolicy, FundingRule};
+use super::{FundingDecision, FundingPolicy, FundingRule, HoldOwners};
 use crate::{
     CallState, MemberError,
     context::Context,
@@ -26,10 +26,6 @@ const CONCURRENT_INSTRUCTIONS: usize = 64;
 
 fn get_switch_file() -> ValueFile {
     ValueFile::new("funding-switch", b"KAIRNMFS")
-}
-
-fn get_holds_file() -> ValueFile {
-    ValueFile::new("policy-holds", b"KAIRNMPH")
 }
 
 /// Whether the node answers funding calls. A restart keeps the setting.
@@ -78,8 +74,6 @@ pub(crate) struct Funder {
     answers: BTreeMap<BatchId, Answer>,
     /// A missed call up to this batch needs no `ReportReady`: it was sent, or the node declined.
     reported_batch: BatchId,
-    /// The trades that the policy holds, as opposed to the back office.
-    holds: BTreeSet<TradeNumber>,
 }
 
 impl Funder {
@@ -89,14 +83,12 @@ impl Funder {
         rule: Option<FundingRule>,
         switch: Arc<FundingSwitch>,
     ) -> Self {
-        let (answers, reported_batch, holds) = Default::default();
-        Self { context, policy, rule, switch, answers, reported_batch, holds }
+        let (answers, reported_batch) = Default::default();
+        Self { context, policy, rule, switch, answers, reported_batch }
     }
 
     pub async fn run(mut self) -> Result<(), MemberError> {
         let context = self.context.clone();
-        self.holds =
-            context.disk.run(|disk| disk.read(&get_holds_file())).await?.unwrap_or_default();
         let mut progress = context.progress.subscribe();
         loop {
             // Calls from before the start have mostly closed, and may have been answered.
@@ -107,9 +99,10 @@ impl Funder {
             {
                 self.answer_calls().await?;
             }
+            let has_holds = !HoldOwners::lock(&context).await.policy.is_empty();
             tokio::select! {
                 () = context.funding_changed.notified() => {}
-                _ = progress.changed(), if !self.holds.is_empty() => {}
+                _ = progress.changed(), if has_holds => {}
             }
         }
     }
@@ -209,35 +202,36 @@ impl Funder {
             return Ok(false);
         }
         if !unmatched.is_empty() {
-            self.holds.extend(&unmatched);
-            self.save_holds().await?;
+            let mut owners = HoldOwners::lock(&self.context).await;
+            let HoldOwners { policy, back_office } = &mut *owners;
+            policy.extend(unmatched.iter().filter(|trade| !back_office.contains(trade)));
+            HoldOwners::save(owners, &self.context).await?;
         }
         self.execute_commands(unmatched.into_iter().map(|trade| Command::Hold { trade }).collect())
             .await
     }
 
     /// Releases the policy's holds on trades that now have an own record.
-    async fn release_matched(&mut self) -> Result<(), MemberError> {
+    async fn release_matched(&self) -> Result<(), MemberError> {
+        // The lock delays a hold by the back office until these releases have applied.
+        let mut owners = HoldOwners::lock(&self.context).await;
         let books = self.context.books.read().await;
-        let hold_count = self.holds.len();
-        let mut releases = Vec::new();
-        self.holds.retain(|trade| match books.find_pending(*trade) {
-            Some(pending) if pending.has_own_record => {
-                releases.push(Command::Release { trade: *trade });
-                false
-            }
-            pending => pending.is_some() || trade.batch_id() > books.settled_batch(),
-        });
+        let may_be_pending = |trade: &TradeNumber| {
+            trade.batch_id() > books.settled_batch() || books.find_pending(*trade).is_some()
+        };
+        let has_own_record = |trade: &TradeNumber| {
+            books.find_pending(*trade).is_some_and(|pending| pending.has_own_record)
+        };
+        let hold_count = owners.policy.len();
+        let matched = owners.policy.extract_if(.., has_own_record);
+        let releases = matched.map(|trade| Command::Release { trade }).collect();
+        owners.policy.retain(may_be_pending);
+        owners.back_office.retain(may_be_pending);
         drop(books);
-        if self.holds.len() < hold_count {
+        if owners.policy.len() < hold_count {
             self.execute_commands(releases).await?;
-            self.save_holds().await?;
+            HoldOwners::save(owners, &self.context).await?;
         }
         Ok(())
-    }
-
-    async fn save_holds(&self) -> Result<(), MemberError> {
-        let holds = self.holds.clone();
-        self.context.disk.run(move |disk| disk.write(&get_holds_file(), &holds)).await
     }
 }

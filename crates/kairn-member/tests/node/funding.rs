@@ -66,6 +66,21 @@ async fn holds_a_trade_until_the_back_office_has_its_own_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_policy_keeps_a_hold_that_the_back_office_placed_after_its_own() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
+    let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..2).await[0] else { panic!() };
+    wait_for_batches(&buyer, 2).await;
+    buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+    fixture.cut_power(buyer);
+    let buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
+    submit_trades(&buyer, 0..2).await;
+    wait_for_batches(&buyer, 4).await;
+    assert_buyer_books(&buyer, 10, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn commands_pass_trades_that_stay_refused_beyond_the_sequence_window() {
     let mut fixture =
         Fixture::start(4, Parameters { max_pending_trades: 5, ..create_parameters() }).await;
