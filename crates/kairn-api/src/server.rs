@@ -5,6 +5,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kairn_protocol::{NetworkId, PublicKey, SecretKey};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -85,7 +86,8 @@ pub async fn serve(
     let handler = Handler { metadata: NetworkMetadata::new(network_id), routes: routes.prepare() };
     match listener {
         Listener::Tcp(listener) => {
-            shutdown.run_until_cancelled(accept_connections(listener, &key, handler)).await;
+            let accept = accept_connections(listener, &key, handler, compute_max_connections());
+            shutdown.run_until_cancelled(accept).await;
         }
         Listener::Memory(listener) => {
             let _registration = listener.register_server(key.public_key(), handler);
@@ -112,12 +114,27 @@ impl Handler {
     }
 }
 
-async fn accept_connections(listener: TcpListener, key: &SecretKey, handler: Handler) {
+/// Anyone can open a connection, and a replica stops if it cannot open a file. A quarter of the
+/// process's file descriptors therefore stays free for files and outgoing connections.
+fn compute_max_connections() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 4 * 3)
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    key: &SecretKey,
+    handler: Handler,
+    max_connections: usize,
+) {
     let acceptor = TlsAcceptor::from(Credentials::new(key).create_server_config());
     let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     let mut connections = JoinSet::new();
     while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
         while connections.try_join_next().is_some() {}
+        if connections.len() >= max_connections {
+            tracing::warn!(max_connections, "accepting no connection until another ends");
+            connections.join_next().await;
+        }
         match listener.accept().await {
             Ok((stream, peer)) => {
                 let connection =
@@ -162,4 +179,31 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), service)
         .await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn accepts_a_connection_above_the_limit_only_after_another_ends() {
+        let key = SecretKey::from_seed([1; 32]);
+        let config = Credentials::new(&key).create_client_config(key.public_key());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let metadata = NetworkMetadata::new(NetworkId([0; 32]));
+        let handler = Handler { metadata, routes: Routes::default() };
+        tokio::spawn(async move { accept_connections(listener, &key, handler, 1).await });
+        let connector = tokio_rustls::TlsConnector::from(config);
+        let connect = async || {
+            connector.connect(address.ip().into(), TcpStream::connect(address).await?).await
+        };
+        let first = connect().await.unwrap();
+        let mut second = std::pin::pin!(connect());
+        assert!(timeout(Duration::from_millis(200), &mut second).await.is_err());
+        drop(first);
+        second.await.unwrap();
+    }
 }
