@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AssetId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters, Principal,
     PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode,
-    encode,
+    decode_next, encode,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -154,6 +154,26 @@ impl SignedCommand {
 
     /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.
     pub fn is_trade_group(&self) -> bool {
-        self.payload.first() == Some(&0)
+        // The decoder also accepts a variant index that is padded to several bytes.
+        decode_next::<u32>(&mut &self.payload[..]) == Ok(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TradeDate;
+
+    #[test]
+    fn recognises_a_trade_group_whose_variant_index_is_padded() {
+        let command = Command::SubmitTrades(TradeGroup::pack(TradeDate(1), std::iter::empty()));
+        let signed = SignedCommand {
+            signer: Principal::Member(MemberId(0)),
+            sequence: 1,
+            payload: [&[0x80], &encode(&command)[..]].concat().into(),
+            signature: Signature([0; 64]),
+        };
+        assert_eq!(signed.decode_command(), Ok(command));
+        assert!(signed.is_trade_group());
     }
 }
