@@ -140,4 +140,27 @@ mod tests {
             }
         }
     }
+
+    /// A verifier that omitted the cofactor would reject most of these, depending on the batch.
+    #[test]
+    fn agrees_with_single_verification_on_mixed_order_points() {
+        let (secret, nonce) = (Scalar::from(7u8).invert(), Scalar::from(11u8).invert());
+        for key_torsion in EIGHT_TORSION {
+            for commitment_torsion in EIGHT_TORSION {
+                let key = (ED25519_BASEPOINT_POINT * secret + key_torsion).compress().0;
+                let commitment =
+                    (ED25519_BASEPOINT_POINT * nonce + commitment_torsion).compress().0;
+                let message = [commitment, key, Digest::ZERO.0].concat();
+                let challenge = Scalar::from_hash(Sha512::new().chain_update(message));
+                for (error, is_valid) in [(Scalar::ZERO, true), (Scalar::ONE, false)] {
+                    let response = (nonce + challenge * secret + error).to_bytes();
+                    let signature = Signature([commitment, response].concat().try_into().unwrap());
+                    let mut items = build_items();
+                    items.push((PublicKey(key), Digest::ZERO, signature));
+                    assert_eq!(PublicKey(key).verify(&Digest::ZERO, &signature), is_valid);
+                    assert_eq!(is_batch_valid(&items), is_valid);
+                }
+            }
+        }
+    }
 }
