@@ -42,8 +42,8 @@ who is excluded, as cover is below 2^63, but it caps the shortfall that the clos
 | Dealer out, 1,000,000 retried, tight cover | 320 | 319 | 325,409 | 8.6 (9.5) |
 
 **These times, and `exclusion_us`, are the rounds alone.** Building the legs and readmission's debit lists, and reading
-every position's cover, come first: 27 ms, or 96 to 129 ms with the retried trades. `prepare_exclusion` can build the
-indexes while funding is open. They are not built at every freeze, because most batches never need them.
+every position's cover, come first: 27 ms, or 96 to 129 ms with the retried trades. The indexes
+are not built at every freeze, because most batches never need them.
 
 ## Wrong guess
 

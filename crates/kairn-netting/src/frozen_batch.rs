@@ -1,7 +1,5 @@
 //! A frozen batch: its trades and their net positions, which never change.
 
-use std::sync::OnceLock;
-
 use kairn_protocol::{
     AssetId, MemberId, Position, Trade, TradeNumber,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
@@ -13,7 +11,6 @@ use crate::{
     funding::get_capped_cover,
     grouping::group_by_member,
     slots::{Deliveries, Shard, compute_shards},
-    trade_graph::TradeGraph,
 };
 
 /// Keeps trade indexes, and slot numbers (at most two per trade), within 32 bits.
@@ -29,8 +26,6 @@ pub struct FrozenBatch {
     pub(crate) edges: Vec<Edge>,
     pub(crate) deliveries: Deliveries,
     pub(crate) shards: Vec<Shard>,
-    /// Built only if somebody is short.
-    graph: OnceLock<TradeGraph>,
 }
 
 /// Nets `trades`, which are in ascending order of number, among members `0..member_count`.
@@ -50,15 +45,7 @@ pub fn compute_positions(
     let deliveries = Deliveries::new(&trades, max_asset.to_index() + 1, parallelism);
     let shards = compute_shards(&deliveries, &cash_totals, parallelism);
     let positions = group_by_member(&shards, member_count, parallelism);
-    FrozenBatch {
-        trades,
-        positions,
-        cash_totals,
-        edges,
-        deliveries,
-        shards,
-        graph: OnceLock::new(),
-    }
+    FrozenBatch { trades, positions, cash_totals, edges, deliveries, shards }
 }
 
 /// Asserts the preconditions of [`compute_positions`], and returns the highest asset traded.
@@ -88,10 +75,6 @@ fn validate_trades(trades: &[Trade], member_count: usize, parallelism: Paralleli
 impl FrozenBatch {
     pub fn trades(&self) -> &[Trade] {
         &self.trades
-    }
-
-    pub fn into_trades(self) -> Vec<Trade> {
-        self.trades
     }
 
     pub fn member_count(&self) -> usize {
@@ -160,21 +143,6 @@ impl FrozenBatch {
             Parallelism::Sequential => members.any(is_short),
             parallelism => parallelism.map(members, is_short).contains(&true),
         }
-    }
-
-    /// Builds the legs and debit lists ahead of [`crate::resolve_batch`], which otherwise builds
-    /// them when somebody is short. Call it while waiting for authorisations, if that is likely.
-    pub fn prepare_exclusion(&self, parallelism: Parallelism) {
-        self.get_graph(parallelism.limit_to(self.trades.len()));
-    }
-
-    pub(crate) fn get_graph(&self, parallelism: Parallelism) -> &TradeGraph {
-        // `get_or_init` around the build could deadlock: a rayon worker that waits inside it may
-        // steal a job that calls this method again.
-        self.graph.get().unwrap_or_else(|| {
-            let graph = TradeGraph::new(self, parallelism);
-            self.graph.get_or_init(|| graph)
-        })
     }
 
     pub(crate) fn count_slots(&self) -> usize {

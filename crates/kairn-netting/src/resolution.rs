@@ -10,6 +10,7 @@ use crate::{
     readmission::readmit_trades,
     rolled::{Explainer, list_rolled_trades},
     slots::Shard,
+    trade_graph::TradeGraph,
     transfers::{Transfers, build_transfers},
 };
 
@@ -18,7 +19,7 @@ use crate::{
 pub enum Step {
     /// Removes withheld trades, and checks whether anybody is short.
     Cover,
-    /// Builds the legs unless [`FrozenBatch::prepare_exclusion`] did, and reads all cover.
+    /// Builds the legs, and reads all cover.
     Legs,
     Exclusion,
     Readmission,
@@ -129,7 +130,7 @@ fn resolve_all_trades(
         return Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
     }
 
-    let graph = batch.get_graph(parallelism);
+    let graph = &TradeGraph::new(batch, parallelism);
     let (mut liquidity, exposure) = Liquidity::new(batch, graph, funding.cover, parallelism);
     on_step(Step::Legs);
 

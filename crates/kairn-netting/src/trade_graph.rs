@@ -1,5 +1,4 @@
-//! The indexes that exclusion and readmission need. They do not depend on cover, so they can be
-//! built while funding is open, and a fully funded batch never builds them.
+//! The indexes that exclusion and readmission need. A fully funded batch never builds them.
 
 use std::ops::Range;
 

@@ -83,7 +83,6 @@ impl BatchId {
 
 impl TradeNumber {
     const INDEX_BITS: u32 = 28;
-    const OPPOSITE_BIT: u64 = 1 << 27;
 
     /// `index` is below [`crate::limits::MAX_BATCH_TRADES`].
     #[inline]
@@ -100,12 +99,7 @@ impl TradeNumber {
     /// Returns the trade's index among the new trades of its batch.
     #[inline]
     pub const fn index_in_batch(self) -> u32 {
-        (self.0 & (Self::OPPOSITE_BIT - 1)) as u32
-    }
-
-    /// Returns the number of the linked opposite trade that records this trade's cancellation.
-    pub const fn to_opposite(self) -> Self {
-        Self(self.0 | Self::OPPOSITE_BIT)
+        self.0 as u32 % crate::limits::MAX_BATCH_TRADES
     }
 }
 

@@ -65,11 +65,6 @@ impl MemoryFileSystem {
         disk.max_operation_count = disk.operation_count.saturating_add(operation_count);
     }
 
-    /// Returns the number of mutating operations so far, including syncs.
-    pub fn get_operation_count(&self) -> u64 {
-        self.disk.lock().operation_count
-    }
-
     /// Fails the next [`File::sync_data`]. Its data stays readable but may never become durable.
     pub fn fail_next_sync(&self) {
         self.disk.lock().is_next_sync_failing = true;
