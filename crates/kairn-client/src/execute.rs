@@ -45,7 +45,14 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let signer = self.get_principal().await?;
         let signed = SignedCommand::sign(self.network_id(), signer, sequence, command, self.key());
-        let rejection = match self.submit(signed).await? {
+        let outcome = self.submit(signed).await.map_err(|error| match error {
+            // The command may have applied before the key was replaced, and its reply been lost.
+            ClientError::UnknownKey(_) | ClientError::WrongNetwork(_) => {
+                ClientError::OutcomeUnknown { sequence, cause: error.to_string() }
+            }
+            error => error,
+        });
+        let rejection = match outcome? {
             Outcome::Applied(receipt) => return Ok(receipt),
             Outcome::Rejected(rejection) => rejection,
             Outcome::Refused(_) => unreachable!("a Submission retries every refusal"),

@@ -162,6 +162,22 @@ async fn fails_waiting_commands_when_a_majority_does_not_know_the_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_outcome_is_unknown_if_the_key_is_replaced_while_a_command_waits() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().dropping_replicas = list_replica_ids().collect();
+    let client = fixture.create_client().with_timeout(Duration::from_secs(60));
+    let replace_key = async {
+        sleep_ms(500).await;
+        let state = &mut *fixture.state.lock();
+        assert!(!state.received.is_empty());
+        state.failures = list_replica_ids().map(|id| (id, Code::Unauthenticated)).collect();
+    };
+    let (result, ()) = tokio::join!(client.execute(&Command::ReportReady), replace_key);
+    let Err(ClientError::OutcomeUnknown { cause, .. }) = result else { panic!("{result:?}") };
+    assert!(cause.contains("was replaced"), "{cause}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_an_oversized_command_and_a_second_use_of_a_waiting_sequence() {
     let fixture = Fixture::start().await;
     let client = fixture.create_client();
