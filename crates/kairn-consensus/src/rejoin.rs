@@ -124,6 +124,7 @@ pub(crate) fn build_report(node: &Node) -> Report {
         last_log_id,
         voter_sets: membership.map(|membership| membership.voter_sets.clone()).unwrap_or_default(),
         has_lost_disk: node.log.has_lost_disk(),
+        has_abandoned_log: node.log.has_abandoned_log(),
         is_active_leader: status.role == Role::Leader && status.has_majority,
     }
 }

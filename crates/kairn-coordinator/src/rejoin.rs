@@ -55,6 +55,8 @@ pub struct Report {
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// The replica started from an empty or corrupt disk and has not rejoined since.
     pub has_lost_disk: bool,
+    /// The replica once had a log that it could not use, so its empty log is not a new cluster's.
+    pub has_abandoned_log: bool,
     /// The replica leads, and a majority has acknowledged it recently.
     pub is_active_leader: bool,
 }
@@ -173,7 +175,9 @@ impl Rejoin {
         if required.iter().any(|&id| previous.get(id) != Some(&reports[id].incarnation)) {
             return Err(Blocker::Unconfirmed);
         }
-        let is_new_cluster = log_floor == LogId::GENESIS && self.config.lost_replicas.is_empty();
+        let is_new_cluster = log_floor == LogId::GENESIS
+            && self.config.lost_replicas.is_empty()
+            && !reports.values().any(|report| report.has_abandoned_log);
         if !is_new_cluster && !self.config.allow_lost_majority {
             voter_sets.iter().try_for_each(|voters| check_lost_disks(voters, &reports))?;
         }

@@ -20,6 +20,7 @@ mod node;
 mod peer;
 mod pipeline;
 mod process;
+mod quarantine;
 mod readiness;
 mod service;
 mod shedding;

@@ -19,7 +19,9 @@ use crate::{
     monitoring::Console,
     node::Node,
     peer::{self, PeerTable},
-    pipeline, readiness,
+    pipeline,
+    quarantine::Quarantine,
+    readiness,
     service::SettlementService,
     snapshot::{self, Snapshots},
 };
@@ -105,7 +107,13 @@ pub(crate) async fn run_replica_with_console(
     backup::check_restore_finished(&environment, &config)?;
     maintenance::check_directory_owner(&environment, &config, network_id)?;
 
-    let (store, state) = snapshot::restore_state(&environment, &config, &network.genesis)?;
+    let mut quarantine = Quarantine::new(&environment, &config);
+    let (store, state) =
+        snapshot::restore_state(&environment, &config, &network.genesis, &mut quarantine)?;
+    if state.index == 0 {
+        // Opening the history at the genesis removes every chunk, and the log may not cover them.
+        quarantine.move_files("history", None)?;
+    }
     let history_options = HistoryOptions {
         archive_directory: config.archive_directory.clone(),
         ..HistoryOptions::default()
@@ -187,6 +195,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(intake::forward_commands(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
+    supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(snapshot::verify_reported_files(node.clone()));
     node.environment.spawn_background_worker(
         "snapshot",

@@ -25,6 +25,12 @@ pub(crate) struct Metadata {
     pub has_lost_disk: bool,
 }
 
+impl Metadata {
+    pub fn has_abandoned_log(&self) -> bool {
+        self.generation > 1
+    }
+}
+
 pub(crate) struct Disk {
     environment: Environment,
     directory: PathBuf,

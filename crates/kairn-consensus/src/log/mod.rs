@@ -38,6 +38,7 @@ pub(crate) struct LogStore {
     queue: mpsc::UnboundedSender<(Operation, Callback)>,
     durable_log_id: watch::Receiver<Option<LogId>>,
     cache_bytes: u64,
+    has_abandoned_log: bool,
 }
 
 impl LogStore {
@@ -67,6 +68,7 @@ impl LogStore {
             queue,
             durable_log_id: durable_log_id.subscribe(),
             cache_bytes: config.tuning.log_cache_bytes,
+            has_abandoned_log: disk.metadata.has_abandoned_log(),
         };
         let writer = Writer {
             disk,
@@ -95,6 +97,10 @@ impl LogStore {
 
     pub fn has_lost_disk(&self) -> bool {
         self.state.lock().has_lost_disk
+    }
+
+    pub fn has_abandoned_log(&self) -> bool {
+        self.has_abandoned_log
     }
 
     pub fn get_durable_log_id(&self) -> Option<LogId> {

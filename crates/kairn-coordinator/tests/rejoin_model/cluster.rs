@@ -294,6 +294,7 @@ impl Cluster {
             last_log_id: replica.get_last_log_id(),
             voter_sets: Vec::new(),
             has_lost_disk: false,
+            has_abandoned_log: false,
             is_active_leader: matches!(replica.role, Role::Leader(_))
                 && supporters.count() > self.replicas.len() / 2,
         }

@@ -16,7 +16,9 @@ use kairn_storage::{
 use parking_lot::Mutex;
 
 use super::{compute_snapshot_digest, decode_metadata};
-use crate::{ReplicaConfig, ReplicaError, Tuning, node::Node, peer::PeerRequest};
+use crate::{
+    ReplicaConfig, ReplicaError, Tuning, node::Node, peer::PeerRequest, quarantine::Quarantine,
+};
 
 /// Both stages and the trade-id index, after the entry at `index`.
 pub(crate) struct LedgerState {
@@ -30,7 +32,7 @@ fn get_corruption_marker(config: &ReplicaConfig) -> PathBuf {
     config.data_directory.join("snapshot-is-corrupt")
 }
 
-/// Makes the next start discard the snapshot, and take the state from the log or from a peer.
+/// Makes the next start quarantine the snapshot, and take the state from the log or from a peer.
 pub(crate) fn mark_snapshot_corrupt(
     environment: &Environment,
     config: &ReplicaConfig,
@@ -43,6 +45,7 @@ pub(crate) fn restore_state(
     environment: &Environment,
     config: &ReplicaConfig,
     genesis: &Genesis,
+    quarantine: &mut Quarantine,
 ) -> Result<(SnapshotStore, LedgerState), ReplicaError> {
     let (file_system, directory) =
         (&environment.file_system, config.data_directory.join("snapshots"));
@@ -62,7 +65,8 @@ pub(crate) fn restore_state(
         }
         mark_snapshot_corrupt(environment, config)?;
     }
-    tracing::warn!("discarding the corrupt snapshot");
+    quarantine.move_files("snapshots/files", None)?;
+    quarantine.move_files("snapshots", Some("files"))?;
     file_system.remove_directory(&directory)?;
     file_system.sync_directory(&config.data_directory)?;
     file_system.remove_file(&marker)?;

@@ -1,6 +1,8 @@
 //! Replicas with an empty, damaged or failing disk, or with a wrong result.
 
-use kairn_platform::FileSystem;
+use std::path::PathBuf;
+
+use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use kairn_replica::{Faults, ReplicaError};
 
@@ -125,4 +127,56 @@ async fn auditor_read_of_a_corrupt_chunk_starts_its_repair() {
     assert!(auditor.read_history(BatchId::FIRST).await.is_err());
     sleep_ms(2_000).await;
     assert_eq!(auditor.read_history(BatchId::FIRST).await.unwrap(), expected);
+}
+
+fn list_files_named(disk: &MemoryFileSystem, pattern: &str) -> Vec<PathBuf> {
+    let mut paths = disk.list_files();
+    paths.retain(|path| path.to_string_lossy().contains(pattern));
+    paths
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_snapshot_on_every_replica_removes_nothing_and_starts_no_new_network() {
+    let mut fixture = Fixture::start().await;
+    fixture.purchase("first").await;
+    fixture.wait_for_batch(ReplicaId(1), BatchId(12)).await;
+    let replicas = [1, 2, 3, 4, 5].map(ReplicaId);
+    let disks = replicas.map(|replica| {
+        fixture.cluster.kill_replica(replica);
+        let disk = fixture.cluster.get_machine(replica).disk.clone();
+        disk.flip_bit("/data/snapshots/manifest".as_ref(), 8 * 20).unwrap();
+        disk
+    });
+    let count_files = |disk: &MemoryFileSystem| {
+        [".chunk", "snapshots/manifest"].map(|pattern| list_files_named(disk, pattern).len())
+    };
+    let expected = disks.each_ref().map(count_files);
+    for _ in 0..2 {
+        fixture.cluster.start_all();
+        sleep_ms(10_000).await;
+        for replica in replicas {
+            assert!(fixture.cluster.take_failure(replica).await.is_none());
+            assert!(fixture.get_status(replica).await.is_none_or(|status| !status.is_serving));
+        }
+        let operator = create_client(&mut fixture.cluster, "operator");
+        assert!(operator.get_identity().await.is_err(), "a new network is serving");
+        replicas.into_iter().for_each(|replica| fixture.cluster.kill_replica(replica));
+        assert_eq!(disks.each_ref().map(count_files), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quarantine_is_removed_once_the_replica_is_rebuilt() {
+    let mut fixture = Fixture::start().await;
+    let (first, replica) = (fixture.purchase("first").await, fixture.find_follower().await);
+    fixture.wait_for_batch(replica, BatchId(12)).await;
+    fixture.cluster.kill_replica(replica);
+    let disk = fixture.cluster.get_machine(replica).disk.clone();
+    disk.flip_bit("/data/snapshots/manifest".as_ref(), 8 * 20).unwrap();
+    fixture.cluster.start_replica(replica);
+    sleep_ms(100).await;
+    assert!(!list_files_named(&disk, "quarantine").is_empty());
+    check_rebuilt(&mut fixture, replica, first).await;
+    sleep_ms(2_000).await;
+    assert!(list_files_named(&disk, "quarantine").is_empty());
 }
