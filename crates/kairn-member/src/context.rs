@@ -7,7 +7,8 @@ use std::sync::{
 
 use kairn_client::Client;
 use kairn_protocol::{
-    BatchId, Command, LogIndex, MemberId, Receipt, Rejection, encode, limits::MAX_COMMAND_BYTES,
+    BatchId, Command, LogIndex, MemberId, Receipt, Rejection, RequestKey, SignedCommand,
+    limits::MAX_COMMAND_BYTES,
 };
 use tokio::sync::{Mutex, Notify, RwLock, mpsc, oneshot, watch};
 
@@ -17,7 +18,7 @@ use crate::{
     disk::Disk,
     funding::HoldOwners,
     metrics::Metrics,
-    outbox::{CommandRequest, Message, OutboxLog, RequestKey},
+    outbox::{CommandRequest, Message, OutboxLog},
 };
 
 /// How far the books have come.
@@ -28,6 +29,8 @@ pub(crate) struct Progress {
     pub settled_batch: BatchId,
     /// The newest certificate, which is ahead of `settled_batch` while a restarted node catches up.
     pub held: HeldCertificate,
+    /// See [`Books::is_funding_enabled`].
+    pub is_funding_enabled: bool,
 }
 
 impl Progress {
@@ -41,6 +44,7 @@ impl Progress {
             checkpoint_cursor: checkpoint.cursor,
             settled_batch,
             held: held.unwrap_or(HeldCertificate { batch_id: settled_batch, digest }),
+            is_funding_enabled: books.is_funding_enabled(),
         }
     }
 }
@@ -93,7 +97,7 @@ impl Context {
         is_durable: bool,
     ) -> Result<Receipt, MemberError> {
         // The client cannot send such a command, so it would stay in the outbox for ever.
-        if encode(&command).len() > MAX_COMMAND_BYTES {
+        if SignedCommand::encode_payload(&command, key).len() > MAX_COMMAND_BYTES {
             return Err(
                 Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")).into()
             );

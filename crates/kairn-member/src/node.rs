@@ -12,7 +12,9 @@ use std::{
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Command, MemberId, NetworkId, Principal, Receipt, SecretKey};
+use kairn_protocol::{
+    BatchId, Command, MemberId, NetworkId, Principal, Receipt, RequestKey, SecretKey,
+};
 use tokio::{
     sync::{Notify, RwLock, Semaphore, mpsc, watch},
     task::JoinSet,
@@ -28,7 +30,7 @@ use crate::{
     follower::{archive_batches, follow_stream},
     funding::{Funder, FundingSwitch, HoldOwners},
     metrics::Metrics,
-    outbox::{Message, OutboxLog, QueuedTrades, RequestKey, Sender},
+    outbox::{Message, OutboxLog, QueuedTrades, Sender},
 };
 
 /// The longest time for which a record that nobody waits for stays off the disk.
@@ -164,10 +166,13 @@ impl MemberNode {
     }
 
     pub fn is_funding_enabled(&self) -> bool {
-        self.0.funding_switch.is_enabled()
+        self.0.funding_switch.is_enabled() && self.0.context.progress.borrow().is_funding_enabled
     }
 
     /// Stops or resumes answering funding calls. Authorisations already given stay.
+    ///
+    /// A stop applies at once, also without a network. A resumption applies once the member's
+    /// stream records it.
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), MemberError> {
         self.0.funding_switch.set_enabled(&self.0.context, is_enabled).await
     }

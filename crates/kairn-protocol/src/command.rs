@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AssetId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters, Principal,
     PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode,
-    decode_next, encode,
+    decode_next, encode, encode_into,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -64,6 +64,9 @@ pub enum Command {
     ActivateRules { version: u32, first_batch: BatchId },
     /// Replica: reports the newest rules that it implements.
     ReportRules { version: u32 },
+    /// Member: records whether its node answers funding calls, so that a rebuilt node knows. It
+    /// changes nothing in the ledger.
+    ReportFundingEnabled { is_enabled: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +120,20 @@ pub struct MemberAdmission {
     pub recovery_key: PublicKey,
 }
 
+/// The digests of a back office's idempotency key, and of the request that first used it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestKey {
+    pub key: Digest,
+    pub request: Digest,
+}
+
+impl RequestKey {
+    pub fn new(key: &[u8], request: &impl Serialize) -> Self {
+        let key = Digest::hash_parts("kairn idempotency key", &[key]);
+        Self { key, request: Digest::hash_value("kairn request", request) }
+    }
+}
+
 /// An encoded [`Command`] with its signature. Each `(signer, sequence)` applies at most once.
 ///
 /// Sequences start at 1, and need not be consecutive or arrive in order; see
@@ -125,6 +142,8 @@ pub struct MemberAdmission {
 pub struct SignedCommand {
     pub signer: Principal,
     pub sequence: u64,
+    /// A [`Command`], optionally followed by a [`RequestKey`]. The ledger ignores that key; it is
+    /// signed so that a member node recovers it from its stream.
     pub payload: Bytes,
     pub signature: Signature,
 }
@@ -137,7 +156,23 @@ impl SignedCommand {
         command: &Command,
         key: &SecretKey,
     ) -> Self {
-        let payload = encode(command).into();
+        let payload = Self::encode_payload(command, None);
+        Self::sign_payload(network_id, signer, sequence, payload, key)
+    }
+
+    pub fn encode_payload(command: &Command, request_key: Option<RequestKey>) -> Bytes {
+        let mut payload = encode(command);
+        request_key.inspect(|request_key| encode_into(request_key, &mut payload));
+        payload.into()
+    }
+
+    pub fn sign_payload(
+        network_id: NetworkId,
+        signer: Principal,
+        sequence: u64,
+        payload: Bytes,
+        key: &SecretKey,
+    ) -> Self {
         let unsigned = Self { signer, sequence, payload, signature: Signature([0; 64]) };
         Self { signature: key.sign(&unsigned.compute_digest(network_id)), ..unsigned }
     }
@@ -149,7 +184,13 @@ impl SignedCommand {
     }
 
     pub fn decode_command(&self) -> Result<Command, DecodeError> {
-        decode(&self.payload)
+        Ok(self.decode_payload()?.0)
+    }
+
+    pub fn decode_payload(&self) -> Result<(Command, Option<RequestKey>), DecodeError> {
+        let mut remainder = &self.payload[..];
+        let command = decode_next(&mut remainder)?;
+        Ok((command, (!remainder.is_empty()).then(|| decode(remainder)).transpose()?))
     }
 
     /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.

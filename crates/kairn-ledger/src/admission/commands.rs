@@ -63,6 +63,7 @@ impl Admission {
                 return Ok(decide_done(Effect::None));
             }
             Command::ReportReady => return Ok(decide_done(Effect::ReportReady(member))),
+            Command::ReportFundingEnabled { .. } => return Ok(decide_done(Effect::None)),
             Command::Authorise(increments) => {
                 self.check_asset_amounts(&increments)?;
                 Request::Authorise(member, increments)

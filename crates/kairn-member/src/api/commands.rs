@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
     Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest,
-    Receipt,
+    Receipt, RequestKey,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -20,17 +20,14 @@ use super::{
         KeyRotation, U64,
     },
 };
-use crate::{
-    Books, MemberError, MemberNode,
-    outbox::{Message, RequestKey},
-};
+use crate::{Books, MemberError, MemberNode, context::Progress, outbox::Message};
 
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Signs and sends one command, and waits for its outcome.
 ///
-/// The command applies at most once per idempotency key, also across restarts of the node. After a
+/// The command applies at most once per idempotency key, also after a restart or a lost disk. After a
 /// timeout or a lost connection, repeat the request with the same key.
 #[utoipa::path(post, path = "/v1/commands", request_body = CommandRequest,
     params(("Idempotency-Key" = String, Header, description = "A unique value, such as a UUID")),
@@ -154,14 +151,18 @@ fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, A
     Ok(Agreement { submitter: names.find_member(&view.submitter).ok_or_else(unknown)?, limit })
 }
 
-/// Stops or resumes the automatic answers to funding calls. The setting survives a restart.
+/// Stops or resumes the automatic answers to funding calls. The setting survives a lost disk.
 #[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting,
     responses((status = OK, body = FundingSetting)))]
 pub(super) async fn set_funding(
     State(state): State<Arc<ApiState>>,
     JsonBody(setting): JsonBody<FundingSetting>,
 ) -> ApiResult<FundingSetting> {
-    state.get_node()?.set_funding_enabled(setting.is_enabled).await?;
+    let node = state.get_node()?;
+    node.set_funding_enabled(setting.is_enabled).await?;
+    // Lets the books catch up, so that the caller's next read shows that funding has resumed.
+    let is_applied = |progress: &Progress| progress.is_funding_enabled || !setting.is_enabled;
+    drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_progress(is_applied)).await);
     Ok(Json(setting))
 }
 

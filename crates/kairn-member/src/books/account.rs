@@ -91,6 +91,7 @@ pub(crate) struct Account {
     /// `None` before admission.
     pub signing_key: Option<PublicKey>,
     pub is_suspended: bool,
+    pub is_funding_enabled: bool,
     pub balances: Amounts,
     pub standing_caps: Amounts,
     pub agreements: BTreeMap<MemberId, AgreementLimit>,
@@ -113,6 +114,7 @@ impl Account {
         Self {
             signing_key: None,
             is_suspended: false,
+            is_funding_enabled: true,
             balances: Amounts::default(),
             standing_caps: Amounts::default(),
             agreements: BTreeMap::new(),
@@ -173,6 +175,7 @@ impl Account {
                 self.apply_instruction(*trade, Instruction::Release, true)
             }
             Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
+            Command::ReportFundingEnabled { is_enabled } => self.is_funding_enabled = *is_enabled,
             Command::RotateKey { new_key } => self.signing_key = Some(*new_key),
             Command::RecoverKey { new_key } => {
                 self.signing_key = Some(*new_key);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BatchId, Command, Event, FundingCall, LogIndex, Outcome, Principal, Receipt, RecordedCommand,
-    SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId, compute_call_digest, decode_events,
+    RequestKey, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId, compute_call_digest,
+    decode_events,
 };
 
 use super::{
@@ -56,11 +57,14 @@ impl Books {
                 observer.inspect(|observer| observer.on_trade_received(log_index, &trade));
             }
             Event::CommandRecorded(recorded) => {
-                self.apply_recorded_command(&recorded)?;
+                let was_funding_enabled = self.account.is_funding_enabled;
+                let request_key = self.apply_recorded_command(&recorded)?;
+                update.has_funding_changed |=
+                    self.account.is_funding_enabled != was_funding_enabled;
                 observer.inspect(|observer| observer.on_command_recorded(log_index, &recorded));
                 let RecordedCommand { command, outcome, .. } = *recorded;
                 let SignedCommand { sequence, signature, .. } = command;
-                update.recorded.push(RecordedOutcome { sequence, signature, outcome });
+                update.recorded.push(RecordedOutcome { sequence, signature, request_key, outcome });
             }
             Event::Deposited(amounts) => {
                 observer.inspect(|observer| observer.on_deposited(log_index, &amounts));
@@ -120,11 +124,29 @@ impl Books {
         Ok(())
     }
 
-    fn apply_recorded_command(&mut self, recorded: &RecordedCommand) -> Result<(), BooksError> {
-        let Outcome::Applied(receipt) = &recorded.outcome else { return Ok(()) };
-        let signed = &recorded.command;
+    /// Returns the command's idempotency key, if it has one.
+    fn apply_recorded_command(
+        &mut self,
+        recorded: &RecordedCommand,
+    ) -> Result<Option<RequestKey>, BooksError> {
+        let payload = recorded.command.decode_payload();
+        let Outcome::Applied(receipt) = &recorded.outcome else {
+            // The ledger also records its rejection of a malformed payload.
+            return Ok(payload.ok().and_then(|(_, request_key)| request_key));
+        };
+        let (command, request_key) = payload?;
+        self.apply_command(&recorded.command, command, receipt)?;
+        Ok(request_key)
+    }
+
+    fn apply_command(
+        &mut self,
+        signed: &SignedCommand,
+        command: Command,
+        receipt: &Receipt,
+    ) -> Result<(), BooksError> {
         let member = self.checkpoint.member;
-        match (signed.decode_command()?, receipt) {
+        match (command, receipt) {
             // The signature of a group is not verified: the certified call digest covers its
             // trades.
             (Command::SubmitTrades(group), Receipt::Trades(acks)) => {

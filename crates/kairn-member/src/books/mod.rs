@@ -31,7 +31,7 @@ pub use account::{Movement, PartyInstructions, TradeInstructions};
 pub use error::BooksError;
 use kairn_protocol::{
     AssetId, BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, Outcome, Signature, TradeDate, TradeNumber,
+    MemberId, Outcome, RequestKey, Signature, TradeDate, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use settlement::sum_transfers;
@@ -119,6 +119,7 @@ pub struct BooksUpdate {
 pub(crate) struct RecordedOutcome {
     pub sequence: u64,
     pub signature: Signature,
+    pub request_key: Option<RequestKey>,
     pub outcome: Outcome,
 }
 

@@ -38,6 +38,11 @@ impl Books {
         self.frozen.front().is_some_and(|batch| !batch.is_open)
     }
 
+    /// Returns the last setting that the member recorded in its stream, or true.
+    pub fn is_funding_enabled(&self) -> bool {
+        self.account.is_funding_enabled
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.account.is_suspended
     }

@@ -11,12 +11,14 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, Rejection, TradeNumber};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::{FundingDecision, FundingPolicy, FundingRule, HoldOwners};
 use crate::{
     CallState, MemberError,
     context::Context,
     disk::{Disk, ValueFile},
+    outbox::{CommandRequest, Message},
 };
 
 /// The most trades without an own record that the node holds for one batch. With more, it does not
@@ -28,7 +30,8 @@ fn get_switch_file() -> ValueFile {
     ValueFile::new("funding-switch", b"KAIRNMFS")
 }
 
-/// Whether the node answers funding calls. A restart keeps the setting.
+/// Whether the node answers funding calls. A file keeps the setting across a restart, and the
+/// member's stream across a lost or old disk. The node answers only while both allow it.
 pub(crate) struct FundingSwitch {
     is_enabled: AtomicBool,
     write_lock: Mutex<()>,
@@ -56,7 +59,12 @@ impl FundingSwitch {
             let _guard = switch.write_lock.lock();
             disk.write(&get_switch_file(), &switch.is_enabled())
         };
-        context.disk.run(save).await
+        context.disk.run(save).await?;
+        let command = Command::ReportFundingEnabled { is_enabled: self.is_enabled() };
+        let (reply, _) = oneshot::channel();
+        let request = CommandRequest { command, key: None, is_durable: true, reply };
+        context.send_message(Message::Command(Box::new(request)))?;
+        context.flush_outbox().await
     }
 }
 
@@ -95,6 +103,7 @@ impl Funder {
             context.wait_for_progress(|progress| progress.cursor >= context.start_index).await;
             self.release_matched().await?;
             if self.switch.is_enabled()
+                && context.progress.borrow().is_funding_enabled
                 && (self.rule.is_some() || self.policy.batch_cash_limit.is_some())
             {
                 self.answer_calls().await?;

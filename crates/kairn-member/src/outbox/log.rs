@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{BatchId, SignedCommand, decode, encode};
+use kairn_protocol::{BatchId, RequestKey, SignedCommand, decode, encode};
 use kairn_storage::{Log, LogOptions, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::requests::{FinishedRequest, RequestKey, RequestTable};
+use super::requests::{FinishedRequest, RequestTable};
 use crate::{MemberError, disk::Disk};
 
 const RECOVERY_READ_BYTES: usize = 8 << 20;
@@ -32,6 +32,8 @@ pub(super) enum Record {
     },
     /// All remembered idempotency keys, so that earlier records can be purged.
     Requests(Vec<FinishedRequest>),
+    /// A request that the stream records, and that this outbox did not send.
+    RecordedRequest(FinishedRequest),
 }
 
 /// A stored command that has no outcome, or whose trades `batch_id` acknowledged.
@@ -63,6 +65,7 @@ impl RecoveredOutbox {
                 }
                 request.into_iter().for_each(|request| self.requests.insert(request));
             }
+            Record::RecordedRequest(request) => self.requests.insert(request),
             Record::Requests(requests) => {
                 self.requests = RequestTable::default();
                 requests.into_iter().for_each(|request| self.requests.insert(request));

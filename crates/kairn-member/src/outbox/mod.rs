@@ -4,6 +4,9 @@
 //! command under a new sequence only after the network has rejected the old one *and* the member's
 //! stream, read up to a later log index, does not record it.
 //!
+//! An idempotency key is part of the signed payload, so the stream restores the keys that a lost or
+//! old disk lacks. A request with a key therefore waits until the books have caught up.
+//!
 //! A trade group is sent while it is being stored. The acknowledgement already means that a
 //! majority of replicas has it on disk, and trade ids make a second submission harmless, so waiting
 //! for the local disk would add latency and no safety. Every other command of the back office is
@@ -20,5 +23,4 @@ pub(crate) use log::{OutboxLog, RecoveredOutbox};
 pub(crate) use queue::QueuedTrades;
 pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
 pub use requests::MAX_IDEMPOTENCY_KEYS;
-pub(crate) use requests::RequestKey;
 pub(crate) use sender::{CommandRequest, Message, Sender};

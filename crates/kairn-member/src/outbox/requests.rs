@@ -2,25 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kairn_protocol::{Digest, Receipt, Rejection};
+use kairn_protocol::{Digest, Receipt, Rejection, RequestKey};
 use serde::{Deserialize, Serialize};
 
 /// The number of most recent idempotency keys that a node remembers.
 pub const MAX_IDEMPOTENCY_KEYS: usize = 100_000;
-
-/// The digests of an idempotency key, and of the request that first used it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct RequestKey {
-    pub key: Digest,
-    pub request: Digest,
-}
-
-impl RequestKey {
-    pub fn new(key: &[u8], request: &impl Serialize) -> Self {
-        let key = Digest::hash_parts("kairn idempotency key", &[key]);
-        Self { key, request: Digest::hash_value("kairn request", request) }
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FinishedRequest {

@@ -7,8 +7,8 @@ use std::{
 
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
-    BatchId, Command, LogIndex, Outcome, Principal, Receipt, SignedCommand, TradeAcks,
-    limits::SEQUENCE_WINDOW,
+    BatchId, Command, LogIndex, Outcome, Principal, Receipt, Rejection, RequestKey, SignedCommand,
+    TradeAcks, limits::SEQUENCE_WINDOW,
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -21,7 +21,7 @@ use super::{
     log::{Record, StoredCommand},
     pacing::Pacer,
     queue::TradeQueue,
-    requests::{FinishedRequest, RequestKey, RequestTable},
+    requests::{FinishedRequest, RequestTable},
 };
 use crate::{MemberError, Rollback, books::RecordedOutcome, context::Context};
 
@@ -72,6 +72,8 @@ pub(crate) struct Sender {
     open: BTreeMap<u64, OpenCommand>,
     acknowledged: BTreeMap<u64, AcknowledgedGroup>,
     requests: RequestTable,
+    /// The requests that wait until the stream has shown every key from before the start.
+    deferred_requests: Vec<CommandRequest>,
     /// The answered commands with an idempotency key that the stream has not shown yet.
     unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     attempts: FuturesUnordered<Abortable<AttemptFuture>>,
@@ -90,6 +92,7 @@ impl Sender {
             open: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             requests: recovered.requests,
+            deferred_requests: Vec::new(),
             unbooked: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
             settled_batch: BatchId(0),
@@ -151,6 +154,9 @@ impl Sender {
                 recorded.into_iter().for_each(|recorded| self.handle_recorded(recorded));
                 self.cursor = cursor;
                 self.sign_rejected_again();
+                for request in std::mem::take(&mut self.deferred_requests) {
+                    self.handle_request(request);
+                }
                 self.release_settled(settled_batch)?;
             }
             Message::Barrier(reply) => drop(reply.send(())),
@@ -182,6 +188,9 @@ impl Sender {
     }
 
     fn handle_request(&mut self, request: CommandRequest) {
+        if request.key.is_some() && self.cursor < self.context.start_index {
+            return self.deferred_requests.push(request);
+        }
         let CommandRequest { command, key, is_durable, reply } = request;
         if let Some(key) = key {
             let finished = self.requests.get(&key.key);
@@ -201,7 +210,7 @@ impl Sender {
         self.open_command(&command, key, is_durable).replies.push(reply);
     }
 
-    fn sign_next(&mut self, command: &Command) -> SignedCommand {
+    fn sign_next(&mut self, command: &Command, request_key: Option<RequestKey>) -> SignedCommand {
         // A process that lost its disk may have had the same command in flight under this sequence.
         // Signing it again would return that outcome, whose event the stream has already passed.
         while self.recorded_sequences.contains(&self.next_sequence) {
@@ -211,7 +220,8 @@ impl Sender {
         self.next_sequence += 1;
         let Context { client, member, .. } = &*self.context;
         let signer = Principal::Member(*member);
-        SignedCommand::sign(client.network_id(), signer, sequence, command, client.key())
+        let payload = SignedCommand::encode_payload(command, request_key);
+        SignedCommand::sign_payload(client.network_id(), signer, sequence, payload, client.key())
     }
 
     fn open_command(
@@ -220,7 +230,7 @@ impl Sender {
         request_key: Option<RequestKey>,
         is_durable: bool,
     ) -> &mut OpenCommand {
-        let command = self.sign_next(command);
+        let command = self.sign_next(command, request_key);
         let stored = StoredCommand { id: command.sequence, request_key, command };
         self.store_and_send(OpenCommand::new(stored, None), is_durable)
     }
@@ -277,7 +287,7 @@ impl Sender {
     }
 
     fn handle_recorded(&mut self, recorded: RecordedOutcome) {
-        let RecordedOutcome { sequence, signature, outcome } = recorded;
+        let RecordedOutcome { sequence, signature, request_key, outcome } = recorded;
         self.unbooked.remove(&sequence);
         self.recorded_sequences.insert(sequence);
         if self.recorded_sequences.len() > SEQUENCE_WINDOW {
@@ -291,6 +301,13 @@ impl Sender {
         }
         if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
             self.complete_command(sequence, outcome, true);
+        } else if let Some(key) = request_key
+            && self.requests.get(&key.key).is_none()
+            && let Some(result) = to_final_result(&outcome)
+        {
+            let request = FinishedRequest { key, result };
+            self.requests.insert(request.clone());
+            self.context.outbox.append(Record::RecordedRequest(request));
         }
     }
 
@@ -310,19 +327,26 @@ impl Sender {
         };
         let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
         for (_, mut open) in unapplied {
+            // An old disk does not know that the request was signed again, and then applied.
+            if let Some(finished) =
+                open.stored.request_key.and_then(|key| self.requests.get(&key.key))
+            {
+                let id = open.stored.id;
+                self.context.outbox.append(Record::Completed { id, batch_id: None, request: None });
+                for reply in open.replies {
+                    drop(reply.send(finished.result.clone().map_err(MemberError::from)));
+                }
+                continue;
+            }
             let command = open.stored.command.decode_command().expect("the node encoded it");
-            open.stored.command = self.sign_next(&command);
+            open.stored.command = self.sign_next(&command, open.stored.request_key);
             let is_durable = open.record_index.is_some();
             self.store_and_send(open, is_durable);
         }
     }
 
     fn complete_command(&mut self, sequence: u64, outcome: Outcome, is_in_stream: bool) {
-        let result = match &outcome {
-            Outcome::Applied(receipt) => Ok(receipt.clone()),
-            Outcome::Rejected(rejection) => Err(rejection.clone()),
-            Outcome::Refused(_) => return,
-        };
+        let Some(result) = to_final_result(&outcome) else { return };
         let Some(open) = self.open.remove(&sequence) else { return };
         let OpenCommand { stored, record_index, group_waiters, replies, signed_at, .. } = open;
         signed_at.into_iter().for_each(|start| self.pacer.note_round_trip(start.elapsed()));
@@ -379,6 +403,14 @@ impl Sender {
         let acknowledged = self.acknowledged.values().map(|group| group.record_index);
         self.context.outbox.purge(open.chain(acknowledged).flatten().min(), &self.requests);
         Ok(())
+    }
+}
+
+fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
+    match outcome {
+        Outcome::Applied(receipt) => Some(Ok(receipt.clone())),
+        Outcome::Rejected(rejection) => Some(Err(rejection.clone())),
+        Outcome::Refused(_) => None,
     }
 }
 

@@ -49,6 +49,7 @@ async fn sends_at_once_when_idle_and_groups_the_trades_that_follow() {
 async fn resends_the_outbox_after_a_power_loss() {
     let mut fixture = Fixture::start(2, create_parameters()).await;
     let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
     fixture.set_isolated(BUYER, true);
     buyer.submit_trades(create_trades(BUYER, 0..100)).await.unwrap();
     assert!(buyer.execute_command(create_withdrawal(5), Some("first")).now_or_never().is_none());
@@ -107,6 +108,7 @@ async fn rebuilds_books_and_sequence_from_the_key_alone() {
 async fn old_disk_does_not_repeat_a_withdrawal_from_outside_the_sequence_window() {
     let mut fixture = Fixture::start(4, create_parameters()).await;
     let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
     fixture.set_isolated(BUYER, true);
     buyer.execute_command(create_withdrawal(7), Some("first")).now_or_never();
     sleep(BATCH_INTERVAL).await;
@@ -243,4 +245,51 @@ async fn late_copy_of_a_group_from_a_lost_disk_is_not_a_rollback() {
     wait_for_batches(&buyer, 3).await;
     assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Duplicate(_))), "{acks:?}");
     assert_buyer_books(&buyer, 20, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_withdrawal_applies_once_after_a_lost_or_old_disk() {
+    for is_disk_lost in [true, false] {
+        let mut fixture = Fixture::start(9, create_parameters()).await;
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 2).await;
+        let old_disk = fixture.disks[0].clone_image();
+        buyer.execute_command(create_withdrawal(7), Some("first")).await.unwrap();
+        fixture.cut_power(buyer);
+        fixture.disks[0] = if is_disk_lost { MemoryFileSystem::new(9) } else { old_disk };
+        // The retry arrives before the stream shows the first attempt.
+        insert_proxies(&mut fixture, BUYER, 0, BATCH_INTERVAL);
+        // The second start reads the stream from a checkpoint after the withdrawal.
+        for _ in 0..2 {
+            let buyer = fixture.start_node(BUYER).await;
+            let retry = buyer.execute_command(create_withdrawal(7), Some("first"));
+            await_bounded(retry).await.unwrap();
+            let reuse = buyer.execute_command(create_withdrawal(8), Some("first")).await;
+            assert!(matches!(reuse, Err(MemberError::IdempotencyKeyReused)), "{reuse:?}");
+            wait_for_batches(&buyer, 5).await;
+            assert_buyer_books(&buyer, 7, 0).await;
+            fixture.cut_power(buyer);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stopped_funding_survives_a_lost_or_old_disk() {
+    for is_disk_lost in [true, false] {
+        let mut fixture = Fixture::start(10, create_parameters()).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let old_disk = fixture.disks[0].clone_image();
+        buyer.set_funding_enabled(false).await.unwrap();
+        wait_for_batches(&buyer, 1).await;
+        fixture.cut_power(buyer);
+        fixture.disks[0] = if is_disk_lost { MemoryFileSystem::new(9) } else { old_disk };
+        let buyer = fixture.start_node(BUYER).await;
+        submit_trades(&seller, 0..1).await;
+        wait_for_batches(&buyer, 3).await;
+        assert!(!buyer.is_funding_enabled());
+        assert_buyer_books(&buyer, 0, 1).await;
+        buyer.set_funding_enabled(true).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        assert_buyer_books(&buyer, 10, 0).await;
+    }
 }
