@@ -4,8 +4,8 @@
 //! in one chunk, so the check reads ahead.
 
 use kairn_protocol::{
-    AgreementBacklog, AssetId, BatchId, BatchReport, Event, MemberId, RollReason, TradeNumber,
-    compute_backlog_digest, compute_positions_digest,
+    AgreementBacklog, AssetId, BatchId, BatchReport, Digest, Event, MemberId, RollReason,
+    TradeNumber, compute_backlog_digest, compute_batch_salt, compute_positions_digest,
 };
 
 use crate::{
@@ -27,6 +27,7 @@ pub(crate) struct ClosedBatch {
     roll_reasons: Vec<Option<[RollReason; 2]>>,
     /// Rolled trades that both parties cancelled, and that end with this batch.
     cancelled: Vec<PendingTrade>,
+    batch_salt: Digest,
 }
 
 impl ClosedBatch {
@@ -62,14 +63,6 @@ impl Auditor {
         }
 
         let certificate = &report.certificate;
-        let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
-        let positions_digest = compute_positions_digest(&call_digests);
-        find_mismatch(&[
-            ("positions_digest", certificate.result.positions_digest == positions_digest),
-            ("next_signers", certificate.result.next_signers == self.directory.list_replica_keys()),
-        ])
-        .map_err(ViolationKind::WrongReport)?;
-
         let cancelled = self.take_cancelled_trades();
         let outcomes = self.workers.try_map_items(iter_member_ids(member_count), |member| {
             let (call, account) =
@@ -84,6 +77,15 @@ impl Auditor {
             }
             .check_statement(streams.peek_last_event(member.into()))
         })?;
+        let batch_salt = compute_batch_salt(outcomes.iter().map(|outcome| outcome.salt));
+        let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
+        let positions_digest = compute_positions_digest(batch_salt, &call_digests);
+        find_mismatch(&[
+            ("positions_digest", certificate.result.positions_digest == positions_digest),
+            ("next_signers", certificate.result.next_signers == self.directory.list_replica_keys()),
+        ])
+        .map_err(ViolationKind::WrongReport)?;
+
         let roll_reasons = self.check_rolled_trades(&batch, &outcomes)?;
         check_transfers_match(&outcomes, &self.workers)?;
         for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
@@ -91,7 +93,7 @@ impl Auditor {
                 account.get_holding_mut(draw.asset).standing_cap -= draw.amount;
             }
         }
-        self.closed = Some(ClosedBatch { batch, outcomes, roll_reasons, cancelled });
+        self.closed = Some(ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt });
         Ok(())
     }
 
@@ -204,7 +206,7 @@ impl Auditor {
     }
 
     fn check_report(&self, closed: &ClosedBatch, report: &BatchReport) -> Check {
-        let ClosedBatch { batch, outcomes, roll_reasons, cancelled } = closed;
+        let ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt } = closed;
         let BatchReport { certificate, counts, .. } = report;
         let backlog: Vec<_> = (self.backlog.iter())
             .map(|(&(submitter, counterparty), &(trade_count, value))| AgreementBacklog {
@@ -222,7 +224,7 @@ impl Auditor {
         find_mismatch(&[
             (
                 "backlog_digest",
-                certificate.result.backlog_digest == compute_backlog_digest(&backlog),
+                certificate.result.backlog_digest == compute_backlog_digest(*batch_salt, &backlog),
             ),
             ("trade_count", counts.trade_count == batch.trades.len() as u64),
             ("retried_count", counts.retried_count == batch.retried_count as u64),

@@ -1,8 +1,8 @@
 //! Checks one member's certified statement against its trades, account and authorisations.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, Certificate, Event, MemberId, Position, RollReason,
-    StatementTransfer, TradeNumberSet, decode,
+    AssetAmount, AssetId, BatchAuthorisation, Certificate, Digest, Event, MemberId, Position,
+    RollReason, StatementTransfer, TradeNumberSet, decode,
 };
 
 use crate::{
@@ -24,6 +24,7 @@ pub(crate) struct MemberOutcome {
     pub(crate) standing_draws: Vec<AssetAmount>,
     /// Whether the member could have paid its frozen debits.
     pub(crate) was_covered: bool,
+    pub(crate) salt: Digest,
 }
 
 /// The state at `CloseFunding` that a member's statement must follow from.
@@ -85,7 +86,14 @@ impl StatementContext<'_> {
         let was_covered = rolled.is_empty()
             || iter_debits(&call.positions)
                 .all(|(asset, debit)| self.compute_standing_draw(asset, debit).is_ok());
-        Ok(MemberOutcome { rolled, net, transfers, standing_draws, was_covered })
+        Ok(MemberOutcome {
+            rolled,
+            net,
+            transfers,
+            standing_draws,
+            was_covered,
+            salt: statement.salt,
+        })
     }
 
     /// Each listed trade must be the member's, in this batch, and listed once.

@@ -108,14 +108,19 @@ impl Stages {
     }
 
     fn build_settle_entry(&self) -> Entry {
-        let Proposal { result, digest, backlog } =
+        let Proposal { result, digest, backlog, batch_salt } =
             Proposal::clone(self.settlement.proposal().unwrap());
         let signature = derive_key(Principal::Replica(ReplicaId(1))).sign(&digest);
         let certificate = Certificate {
             result,
             attestations: vec![Attestation { replica: ReplicaId(1), signature }],
         };
-        Entry::Settle(Box::new(SettleEntry { certificate, backlog, is_snapshot_due: false }))
+        Entry::Settle(Box::new(SettleEntry {
+            certificate,
+            backlog,
+            batch_salt,
+            is_snapshot_due: false,
+        }))
     }
 }
 

@@ -88,7 +88,12 @@ impl Ledger {
         let certificate =
             Certificate { result: proposal.result.clone(), attestations: attestations.collect() };
         let backlog = proposal.backlog.clone();
-        Some(Entry::Settle(Box::new(SettleEntry { certificate, backlog, is_snapshot_due: false })))
+        Some(Entry::Settle(Box::new(SettleEntry {
+            certificate,
+            backlog,
+            batch_salt: proposal.batch_salt,
+            is_snapshot_due: false,
+        })))
     }
 
     /// Replaces both stages with ones that were read from a snapshot of this ledger's current state.

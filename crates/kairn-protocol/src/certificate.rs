@@ -40,13 +40,20 @@ impl BatchResult {
     }
 }
 
-/// Hashes the call digests of all members admitted before `Freeze`, in order of member id.
-pub fn compute_positions_digest(call_digests: &[Digest]) -> Digest {
-    Digest::hash_value("kairn positions", call_digests)
+/// Hashes the [`crate::Statement::salt`] of each member admitted before `Freeze`, in order of member
+/// id. Every member sees a certificate's digests, and without this salt could confirm a guess of
+/// the other members' positions or backlog.
+pub fn compute_batch_salt(statement_salts: impl IntoIterator<Item = Digest>) -> Digest {
+    Digest::hash_value("kairn batch salt", &Vec::from_iter(statement_salts))
 }
 
-pub fn compute_backlog_digest(backlog: &[AgreementBacklog]) -> Digest {
-    Digest::hash_value("kairn backlog", backlog)
+/// Hashes the call digests of all members admitted before `Freeze`, in order of member id.
+pub fn compute_positions_digest(batch_salt: Digest, call_digests: &[Digest]) -> Digest {
+    Digest::hash_value("kairn positions", &(batch_salt, call_digests))
+}
+
+pub fn compute_backlog_digest(batch_salt: Digest, backlog: &[AgreementBacklog]) -> Digest {
+    Digest::hash_value("kairn backlog", &(batch_salt, backlog))
 }
 
 /// One replica's signature of a digest that it computed itself.

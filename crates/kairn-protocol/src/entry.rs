@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Certificate, MemberId, SignedCommand};
+use crate::{BatchId, Certificate, Digest, MemberId, SignedCommand};
 
 /// One input of the state machine. A control entry in the wrong phase changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct SettleEntry {
     pub certificate: Certificate,
     /// The list that the certificate's `backlog_digest` covers.
     pub backlog: Vec<AgreementBacklog>,
+    /// See [`crate::compute_batch_salt`].
+    pub batch_salt: Digest,
     /// Whether every replica takes a snapshot after this entry.
     pub is_snapshot_due: bool,
 }

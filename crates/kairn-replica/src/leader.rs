@@ -108,6 +108,7 @@ async fn certify_batches(
             certified.send_replace(Some(SettleEntry {
                 certificate,
                 backlog: proposal.backlog.clone(),
+                batch_salt: proposal.batch_salt,
                 is_snapshot_due,
             }));
             std::future::pending::<Result<(), ReplicaError>>().await

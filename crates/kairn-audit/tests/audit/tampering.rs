@@ -246,7 +246,7 @@ fn detects_history_that_a_majority_did_not_certify() {
         chunk.certify_edit(|_, result| result.next_signers.truncate(1));
     });
     assert_detects!(WrongReport("backlog_digest"), |chunk, _| {
-        chunk.certify_edit(|_, result| result.backlog_digest = compute_backlog_digest(&[]));
+        chunk.certify_edit(|_, result| result.backlog_digest = Digest::ZERO);
     });
     assert_detects!(WrongReport("settled_count"), |chunk, _| {
         chunk.get_report_mut().counts.settled_count += 1;

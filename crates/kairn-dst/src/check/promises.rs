@@ -137,8 +137,9 @@ fn check_positions(record: &Record, members: &[MemberId], batch_id: BatchId) -> 
     }
     let sums = sum_amounts(all_positions);
     require!(FrozenPositions, sums.is_empty(), "the positions of batch {batch_id} sum to {sums:?}");
-    let is_certified =
-        compute_positions_digest(&call_digests) == record.positions_digests[&batch_id];
+    let salts = members.iter().map(|member| record.bookings[&(batch_id, *member)].statement_salt);
+    let is_certified = compute_positions_digest(compute_batch_salt(salts), &call_digests)
+        == record.positions_digests[&batch_id];
     require!(FrozenPositions, is_certified, "batch {batch_id} certified other positions");
     Ok(())
 }

@@ -27,6 +27,7 @@ pub(crate) struct Request {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Booking {
     pub log_index: LogIndex,
+    pub statement_salt: Digest,
     pub transfers: Vec<StatementTransfer>,
     pub trades: BTreeMap<TradeNumber, (Trade, TradeOutcome)>,
 }
@@ -115,7 +116,12 @@ impl Record {
             self.add_trade(booked.trade_date, booked.trade_id, trade)?;
             trades.insert(trade.number, (trade, outcome));
         }
-        let booking = Booking { log_index, transfers: batch.statement.transfers.clone(), trades };
+        let booking = Booking {
+            log_index,
+            statement_salt: batch.statement.salt,
+            transfers: batch.statement.transfers.clone(),
+            trades,
+        };
         insert_once(Check::AtomicSettlement, &mut self.bookings, (batch_id, member), booking)
     }
 }

@@ -108,13 +108,13 @@ impl Admission {
     }
 
     pub(super) fn settle_batch(&mut self, settle: SettleEntry) -> Option<AdmittedBody> {
-        let SettleEntry { certificate, backlog, is_snapshot_due } = settle;
+        let SettleEntry { certificate, backlog, batch_salt, is_snapshot_due } = settle;
         let batch_id = certificate.result.batch_id;
         if batch_id != self.pipeline.state.last_closed {
             return None;
         }
         let chain = self.pipeline.chain.verify_next(&certificate).ok()?;
-        if compute_backlog_digest(&backlog) != certificate.result.backlog_digest {
+        if compute_backlog_digest(batch_salt, &backlog) != certificate.result.backlog_digest {
             return None;
         }
         self.pipeline.state.last_settled = batch_id;

@@ -113,13 +113,18 @@ impl Settlement {
             close_time_ms: frozen.close_time_ms,
             positions_digest: frozen.positions_digest,
             statements_root: tree.root(),
-            backlog_digest: compute_backlog_digest(&backlog),
+            backlog_digest: compute_backlog_digest(frozen.batch_salt, &backlog),
             next_signers: close.next_signers,
         };
         if self.options.has_wrong_result_fault {
             result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());
         }
-        let proposal = Arc::new(Proposal { digest: result.compute_digest(), result, backlog });
+        let proposal = Arc::new(Proposal {
+            digest: result.compute_digest(),
+            result,
+            backlog,
+            batch_salt: frozen.batch_salt,
+        });
 
         let member_streams = iter_member_ids().take(members.len()).map(StreamId::from);
         for stream in [StreamId::NETWORK].into_iter().chain(member_streams) {

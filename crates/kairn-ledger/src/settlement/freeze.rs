@@ -5,12 +5,13 @@ use std::sync::Arc;
 use kairn_netting::{FrozenBatch, Parallelism, compute_positions};
 use kairn_protocol::{
     AssetId, BatchId, Digest, Event, EventBuffer, FundingCall, MemberId, StreamId, TradeNumberSet,
-    compute_call_digest, compute_positions_digest, encode,
+    compute_batch_salt, compute_call_digest, compute_positions_digest, encode,
 };
 
 use super::{
     Progress, Settlement,
     funding::{BatchCaps, ShortfallSearch},
+    register::Account,
     trade_list::TradeList,
 };
 use crate::{
@@ -30,6 +31,7 @@ pub(super) struct Frozen {
     /// By member, like `call_digests`.
     pub retried: Vec<TradeNumberSet>,
     pub call_digests: Vec<Digest>,
+    pub batch_salt: Digest,
     pub positions_digest: Digest,
 }
 
@@ -38,9 +40,11 @@ impl Frozen {
         batch_id: BatchId,
         close_time_ms: u64,
         list: TradeList,
-        member_count: usize,
+        accounts: &[Account],
         parallelism: Parallelism,
     ) -> Self {
+        let member_count = accounts.len();
+        let batch_salt = compute_batch_salt(accounts.iter().map(|account| account.statement_salt));
         let TradeList { trades, submitters } = list;
         let retried_count = trades.partition_point(|trade| trade.number.batch_id() < batch_id);
         let mut retried = vec![TradeNumberSet::default(); member_count];
@@ -52,7 +56,7 @@ impl Frozen {
         let call_digests = map_members(parallelism, 0..member_count, |member, _| {
             compute_call_digest(batch_id, member, netted.positions(member))
         });
-        let positions_digest = compute_positions_digest(&call_digests);
+        let positions_digest = compute_positions_digest(batch_salt, &call_digests);
         Self {
             batch_id,
             close_time_ms,
@@ -61,6 +65,7 @@ impl Frozen {
             retried_count,
             retried,
             call_digests,
+            batch_salt,
             positions_digest,
         }
     }
@@ -99,7 +104,8 @@ impl Settlement {
         self.collecting = Arc::new(TradeList::with_capacity(new_count * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
-        let frozen = Frozen::new(batch_id, close_time_ms, list, member_count, parallelism);
+        let frozen =
+            Frozen::new(batch_id, close_time_ms, list, &self.register.accounts, parallelism);
 
         events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
         let calls = map_members(parallelism, 0..member_count, |member, _| {

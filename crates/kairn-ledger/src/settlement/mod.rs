@@ -80,6 +80,7 @@ pub struct Proposal {
     /// The digest of `result`, which the replica signs.
     pub digest: Digest,
     pub backlog: Vec<AgreementBacklog>,
+    pub batch_salt: Digest,
 }
 
 /// A majority certified another result than this replica computed. It must stop and be rebuilt.

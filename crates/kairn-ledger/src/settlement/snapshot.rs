@@ -84,7 +84,8 @@ impl Settlement {
             .iter()
             .for_each(|(trade, submitter, _)| backlog_totals.add_trade(&trade, submitter));
 
-        let open_batches = (0..open_batch_count).map(|_| read_open_batch(&mut reader, options));
+        let open_batches = (0..open_batch_count)
+            .map(|_| read_open_batch(&mut reader, &register.accounts, options));
         let open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
         Ok(Self {
             options,
@@ -106,13 +107,15 @@ impl Settlement {
 
 fn read_open_batch(
     reader: &mut SnapshotReader,
+    accounts: &[Account],
     options: SettlementOptions,
 ) -> io::Result<OpenBatch> {
     let (batch_id, close_time_ms, has_withheld_trades) = reader.read_value()?;
     let caps = reader.collect_items::<Option<Arc<_>>, Vec<_>>()?;
     let list: TradeList = reader.collect_items()?;
     let parallelism = options.choose_parallelism(list.trades.len());
-    let frozen = Arc::new(Frozen::new(batch_id, close_time_ms, list, caps.len(), parallelism));
+    let accounts = accounts.get(..caps.len()).ok_or(io::ErrorKind::InvalidData)?;
+    let frozen = Arc::new(Frozen::new(batch_id, close_time_ms, list, accounts, parallelism));
     Ok(OpenBatch { frozen, caps, has_withheld_trades, search: Default::default() })
 }
 

@@ -173,3 +173,17 @@ fn statement_digest_depends_on_a_secret_that_other_members_lack() {
     let distinct_salts: std::collections::BTreeSet<_> = salts.as_flattened().iter().collect();
     assert_eq!(distinct_salts.len(), 4);
 }
+
+#[test]
+fn certificate_digests_depend_on_a_secret_that_members_lack() {
+    let [first, second] = [100, 101].map(|sequence| {
+        let mut network = Network::new(0, 0);
+        let admission = Command::AdmitMembers(vec![build_admission(0), build_admission(1)]);
+        network.submit(&network.sign_at(Principal::Operator, sequence, &admission));
+        network.freeze();
+        network.close_funding();
+        network.ledger.settlement().proposal().unwrap().result.clone()
+    });
+    assert_ne!(first.positions_digest, second.positions_digest);
+    assert_ne!(first.backlog_digest, second.backlog_digest);
+}

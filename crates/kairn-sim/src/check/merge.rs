@@ -2,7 +2,7 @@
 
 use kairn_protocol::{
     BatchId, BatchReport, BatchView, CertificateChain, CertificateError, Digest, Genesis, MemberId,
-    ReplicaId, compute_positions_digest,
+    ReplicaId, compute_batch_salt, compute_positions_digest,
 };
 
 use super::{AssetDigest, BatchSummary, MemberSummary, SetDigest};
@@ -194,6 +194,7 @@ fn check_batch(report: &BatchReport, views: &[&BatchSummary]) -> Vec<CheckFailur
     let positions: AssetDigest = views.iter().map(|view| view.positions).sum();
     let (call_digests, certificate_digests): (Vec<_>, Vec<_>) =
         views.iter().filter_map(|view| view.digests).unzip();
+    let batch_salt = compute_batch_salt(views.iter().map(|view| view.statement_salt));
     let mut failures: Vec<_> = select_failures([
         (
             sum(|view| view.acknowledged) == sum(|view| view.received),
@@ -206,7 +207,7 @@ fn check_batch(report: &BatchReport, views: &[&BatchSummary]) -> Vec<CheckFailur
             CheckFailure::OneSidedTransfers(batch_id),
         ),
         (
-            compute_positions_digest(&call_digests) == result.positions_digest,
+            compute_positions_digest(batch_salt, &call_digests) == result.positions_digest,
             CheckFailure::UncertifiedPositions(batch_id),
         ),
         (

@@ -52,6 +52,7 @@ pub struct BatchSummary {
     pub received_transfers: SetDigest,
     /// The statement's call digest and the certificate's digest, once the member has verified them.
     pub digests: Option<(Digest, Digest)>,
+    pub statement_salt: Digest,
     /// The run's time at which the member held the verified statement.
     pub final_time_us: u64,
     pub finality_us: u64,

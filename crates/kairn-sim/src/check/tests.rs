@@ -117,7 +117,10 @@ fn build_evidence(plant_defect: impl FnOnce(&mut [MemberView; 2])) -> Evidence {
         previous_digest: Digest::ZERO,
         rules_version: RULES_VERSION,
         close_time_ms: 0,
-        positions_digest: compute_positions_digest(&call_digests),
+        positions_digest: compute_positions_digest(
+            compute_batch_salt([Digest::ZERO; 2]),
+            &call_digests,
+        ),
         statements_root: Digest::ZERO,
         backlog_digest: Digest::ZERO,
         next_signers: replicas,

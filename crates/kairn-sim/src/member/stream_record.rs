@@ -224,6 +224,7 @@ impl Observer for StreamObserver {
                 settled.iter_trades(),
             );
             batch.digests = Some((settled.statement.call_digest, result.compute_digest()));
+            batch.statement_salt = settled.statement.salt;
             batch.final_time_us = final_time_us;
             batch.finality_us = final_time_us.saturating_sub(close_time_us);
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use kairn_protocol::{
     BatchReport, BatchResult, Certificate, Digest, Event, Genesis, LogIndex, MemberId, ReplicaKey,
-    compute_call_digest, compute_positions_digest,
+    compute_batch_salt, compute_call_digest, compute_positions_digest,
 };
 use rayon::prelude::*;
 
@@ -91,8 +91,9 @@ fn check_positions(report: &BatchReport, views: &[&MemberBatch], verdict: &mut V
         );
         digests.push(compute_call_digest(batch_id, member, &view.call.positions));
     }
-    let is_unchanged =
-        compute_positions_digest(&digests) == report.certificate.result.positions_digest;
+    let batch_salt = compute_batch_salt(views.iter().map(|view| view.statement.salt));
+    let is_unchanged = compute_positions_digest(batch_salt, &digests)
+        == report.certificate.result.positions_digest;
     check!(
         verdict,
         FrozenPositions,
