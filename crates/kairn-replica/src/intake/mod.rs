@@ -4,6 +4,7 @@
 //! leader meanwhile. The leader's [`ProposalQueue`] packs commands fairly into entries. A command
 //! that enters the log twice applies once, so nothing here needs to be exact.
 
+mod date;
 mod forward;
 mod proposal;
 mod quota;
@@ -12,6 +13,7 @@ mod waiting;
 use kairn_protocol::{Principal, SignedCommand};
 
 pub(crate) use self::{
+    date::find_date_refusal,
     forward::forward_commands,
     proposal::{ProposalQueue, propose_commands},
     waiting::{Intake, ReplySender},

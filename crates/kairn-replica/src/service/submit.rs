@@ -15,7 +15,7 @@ use tokio::{
 use tonic::{Status, Streaming};
 
 use super::{ResponseStream, access::Access, to_invalid_argument, to_unavailable};
-use crate::intake::ReplySender;
+use crate::intake::{ReplySender, find_date_refusal};
 
 const WAITING_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -107,6 +107,7 @@ impl Session {
 
     fn take_command(&self, command: SignedCommand) -> Result<(), Outcome> {
         let (node, length) = (&self.access.node, command.payload.len());
+        let next_close_ms = node.admission_progress.borrow().pipeline.next_close_ms;
         if command.signer != self.access.principal {
             // Replies carry stored results, so nobody may submit, or replay, another's command.
             Err(Outcome::Rejected(Rejection::NotPermitted))
@@ -114,6 +115,10 @@ impl Session {
             Err(Outcome::Rejected(Rejection::Invalid(format!(
                 "the payload has {length} bytes, and the limit is {MAX_COMMAND_BYTES}"
             ))))
+        } else if let Some(refusal) =
+            find_date_refusal(&command, next_close_ms, node.environment.get_time_ms())
+        {
+            Err(Outcome::Refused(refusal))
         } else {
             let digest = command.compute_digest(node.network_id);
             node.intake.take_command(command, digest, &self.reply_sender).map_err(Outcome::Refused)
