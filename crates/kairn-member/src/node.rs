@@ -54,6 +54,7 @@ struct Node {
     context: Arc<Context>,
     queue_permits: Arc<Semaphore>,
     funding_switch: Arc<FundingSwitch>,
+    requires_own_record: bool,
     stop_request: CancellationToken,
     /// Set once all tasks have ended.
     failure: watch::Receiver<Option<MemberError>>,
@@ -106,6 +107,7 @@ impl MemberNode {
         let sender = Sender::new(context.clone(), recovered, identity.next_sequence);
         check_identity(&identity, &progress, context.applied_sequence.load(Ordering::Relaxed))?;
 
+        let requires_own_record = config.funding.requires_own_record;
         let funder = Funder::new(
             context.clone(),
             config.funding,
@@ -125,6 +127,7 @@ impl MemberNode {
             context,
             queue_permits,
             funding_switch,
+            requires_own_record,
             stop_request,
             failure,
             _supervisor,
@@ -163,6 +166,10 @@ impl MemberNode {
     ) -> Result<Receipt, MemberError> {
         let key = idempotency_key.map(|key| RequestKey::new(key.as_bytes(), &command));
         self.0.context.execute_back_office_command(command, key).await
+    }
+
+    pub(crate) fn requires_own_record(&self) -> bool {
+        self.0.requires_own_record
     }
 
     pub fn is_funding_enabled(&self) -> bool {

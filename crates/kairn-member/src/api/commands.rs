@@ -100,6 +100,11 @@ async fn resolve_command(
         find_trade(state, node, &trade_id, trade_date.as_deref()).await.map(|trade| trade.number)
     };
     Ok(match request {
+        CommandRequest::Authorise { .. } if node.requires_own_record() => {
+            return Err(ApiError::invalid(
+                "a standing cap would settle trades that funding.requires_own_record has not checked",
+            ));
+        }
         CommandRequest::Authorise { asset, amount } => Command::Authorise(vec![AssetAmount {
             asset: find_asset(asset).await?,
             amount: amount.0,

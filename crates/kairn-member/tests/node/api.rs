@@ -268,3 +268,13 @@ fn refuses_settings_that_would_expose_the_token_or_have_no_effect() {
     }
     assert!(ApiClient::new("http://member.test:7300", "token", None).is_err());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_standing_cap_that_would_bypass_the_own_record_check() {
+    let fixture = ProcessFixture::start_today().await;
+    let mut config = fixture.create_config(BUYER);
+    config.funding.requires_own_record = true;
+    let buyer = MemberProcess::start(config).await;
+    let request = CommandRequest::Authorise { asset: "EUR".to_owned(), amount: U64(9) };
+    assert_eq!(get_error_code(buyer.api.execute_command(&request, "a").await), "invalid_request");
+}
