@@ -127,7 +127,9 @@ pub async fn show_funding(
     if let Some(action) = args.action {
         client.set_funding_enabled(action == FundingAction::Resume).await?;
     }
-    let (node, calls) = (client.get_status().await?, client.list_funding_calls().await?);
+    let node = client.get_status().await?;
+    // A node that is catching up refuses to list its calls, and its state is still of use.
+    let calls = if node.is_ready { client.list_funding_calls().await? } else { Vec::new() };
     output.print(&json!({ "node": node, "calls": calls }), || {
         let fields = format_fields([
             ("member", node.bic.clone()),
