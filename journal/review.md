@@ -38,6 +38,17 @@ run with such a backlog. A follower must receive the entry within the 3 s page t
 - **fsync.** Files are synced before a rename and directories after it. A failed sync is never retried,
   and recovery rewrites the unconfirmed tail.
 
+## The replaced isolation check
+
+Commit db8e64a replaced a check of `kairn-verification`, so it needed a second reader. The old check bounded an
+isolated replica's `last_settled` by the `last_frozen` of its own first status, which wrongly flags a replica
+that replays committed entries. The new bound is the last batch that the network froze before the isolation.
+
+It is as strict for a replica that had caught up, and it also checks `last_frozen` and no longer trusts the
+replica's first report. It is looser only for a lagging replica, and only up to batches frozen before the
+isolation. Neither version detects the settlement of such a batch during the isolation, because `Settle`
+carries no time. The replacement is accepted.
+
 ## Dependencies and duplication
 
 `cargo deny check advisories` found nothing in 434 packages. That proves little: the available copy of the
