@@ -1,0 +1,79 @@
+# Deterministic simulation
+
+## Problem
+
+The promises must hold under combinations of faults that nobody thinks of. Runs on real processes take
+seconds per fault and do not repeat, so a rare failure there cannot be studied. We wanted the production
+replica and member code under thousands of fault schedules a minute, with each failure reproducible from
+one number.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A model of the protocol | We have one for rejoin and the pipeline. None of the bugs below is in the modelled logic: each is in the code around it. |
+| turmoil or madsim | Not tried. We needed our own faulty disk either way, and tonic already runs over our in-memory connector. |
+| tokio on one thread, with paused time and `Builder::rng_seed` | Chosen. It needs `--cfg tokio_unstable`, and no change to the nodes beyond `Environment` and `Connector`. |
+
+The trace digest covers every answer and fault with its time, and the number of task polls. It was equal
+across processes at the first attempt, because the nodes had been written to the rule from the start.
+
+Three choices matter more than the runtime:
+
+- **Simulated threads take time.** With inline workers, a write and its fsync happen in one poll, and the
+  stages never lag. `Environment::thread_delay` pauses a named worker before each poll.
+- **Each seed draws its own settings and a subset of the fault kinds**, so some runs repeat two kinds twenty
+  times, and tiny segments, caches and snapshot intervals put every boundary within a 10 s run.
+- **Progress means that every trade settles.** Four of the five bugs showed only as a lack of
+  progress.
+
+## Bugs found
+
+| Seen in | Symptom | Cause and fix | Regression test |
+|---|---|---|---|
+| at least 4 of 100 seeds | Settlement stops, for up to days | A `Freeze` from a leader whose clock had jumped ahead moved the next close as far. The ledger could recover at the next `Freeze`, but no leader proposed one. The scheduler now waits at most one interval, unless the operator set the close. | `only_the_operator_can_delay_a_freeze_beyond_the_interval` |
+| at least 2 of 100 | A corrupt history chunk is never repaired | `ReadHistory` read the chunk directly, and bypassed the code that marks it missing. | `auditor_read_of_a_corrupt_chunk_starts_its_repair` |
+| 2 of 3,000 | A follower never catches up | The leader had a flipped bit in an index file that it never read, and offered that file in every snapshot. The follower now reports it; the leader verifies it and is rebuilt. | `leader_with_a_corrupt_index_file_does_not_block_a_rebuild` |
+| 1 of 3,000 | No leader, with two of three replicas healthy | A restarted replica answered a pre-vote below its vote floor with an error. The other had the longer log and a lower term, and never learned the higher one. It now gets a denial that carries the vote. | `candidate_learns_a_higher_term_from_a_restarted_replica_with_a_shorter_log` |
+| 1 of 7,000 | A member node stops, and reports a rollback that never happened | After a disk loss, the old process's group applied late. The back office sent the same trades, which gave the same bytes under the same sequence, and the node waited for an event that had already passed. It now skips sequences that its stream has shown. | `late_copy_of_a_group_from_a_lost_disk_is_not_a_rollback` |
+
+We first planned to keep failing seeds as the regression tests. Two failing seeds passed after a merge of
+other changes, before their cause was known, so each bug has a direct test instead.
+
+## Failures that were wrong assumptions of the simulation
+
+Each of these is a property of the system that an operator should know.
+
+- `lost_replicas` is read at start. A replica that already waits for a dead one needs a restart.
+- A member that loses its disk forgets which holds its policy placed, and releases none of them. The back
+  office must. It also forgets idempotency keys, so a command that is sent again applies again.
+- A flipped bit in an index file can stay unread. The replica is damaged until it reads that file, and then
+  discards its snapshot and its log. Nothing scrubs those files.
+- A replica that was rebuilt from a snapshot serves before it has copied the older history. We count it as
+  damaged until it has.
+- A held trade waits outside the batches, so its `roll_reason` is that of its last batch.
+
+## Planted defects
+
+`docs/testing.md` has the table: all 11 are caught within 200 seeds. The first attempt reported three as
+not caught (early acknowledgement, no reservation, double `Freeze`), and no rejoin in 1 seed of 300.
+
+We blamed the faults, and added compound ones: slow log writers just before a power loss, a stale minority
+around a replaced disk, a delayed `Settle`, and withdrawals of exactly the reserved asset. That guess was at
+least partly wrong. With tokio's `UnhandledPanic::ShutdownRuntime`, a task's panic could abort the whole
+process, and the script read the missing output as "no failure". A panic hook now ends the seed, and the
+script requires the final count. Both changes were measured together, so we do not know what the compound
+faults gain by themselves.
+
+The weakest results are early acknowledgement (2 seeds of 200) and the unstored outbox (3). The first needs
+every replica that holds an entry to lose power within one write, because rejoin recovers it from any
+surviving log. CI's 200 seeds could miss either; a long run would not.
+
+The member node's own verification is the first to object to most wrong results, before any check of ours.
+
+## Cost
+
+A seed simulates about 16 s and settles about 16 batches. 600 seeds took 284 s of CPU in the `simulation`
+profile, or 0.47 s each, on a 32-core machine with a load average above 70. The target was 0.3 s. The profile
+is flat: Ed25519 is about a fifth, and the rest is allocation, timers and heartbeats. Stubbing signatures or
+slowing heartbeats would have saved little and stopped testing the production settings, so we did neither.
