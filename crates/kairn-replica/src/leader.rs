@@ -125,6 +125,8 @@ async fn schedule_batches(
     node: &Arc<Node>,
     certified: &watch::Sender<Option<SettleEntry>>,
 ) -> Result<(), ReplicaError> {
+    // While the log replays, the view may show a close that a later `SetSchedule` has moved.
+    wait_until(&node.is_serving, |is_serving| *is_serving).await;
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
     let (mut scheduler, start) = (Scheduler::default(), Instant::now());
     loop {

@@ -62,6 +62,8 @@ impl SettlementStage {
         while let Some(admitted) = input.recv().await {
             match admitted {
                 Admitted::Blank { index } => {
+                    // A member is ready once its cursor reaches the end of the log, which may be here.
+                    self.history.append(index, &EventBuffer::default())?;
                     self.node.settlement_progress.send_modify(|progress| progress.index = index)
                 }
                 Admitted::Entry { index, entry, snapshot, _permit } => {

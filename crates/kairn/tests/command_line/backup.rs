@@ -122,7 +122,11 @@ fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
     remove_data(&workspace, "replicas/3");
     workspace.start_replica(3);
     workspace.wait_for_replicas(3);
-    assert_eq!(workspace.get_json("backup backup --replica 3")["accepted_trade_count"], 1);
+    // The replica fetches its history in the background.
+    assert_eq!(
+        workspace.wait_until("backup backup --replica 3", |_| true)["accepted_trade_count"],
+        1
+    );
 }
 
 #[test]
