@@ -54,7 +54,8 @@ impl Market {
                 anyhow::Ok(Arc::new(Member::new(id, client, workload.clone(), calendar)))
             });
         let members = try_join_all(members).await?;
-        let followers = members.iter().cloned().map(async |member| member.follow_stream().await);
+        let followers =
+            members.clone().into_iter().map(async |member| member.follow_stream().await);
         let followers = followers.collect();
         let market = Self {
             members,
