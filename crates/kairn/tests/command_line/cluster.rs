@@ -48,8 +48,8 @@ fn cluster_settles_a_trade_across_a_restart_and_leaves_no_process() {
     let workspace = Workspace::new();
     let address = allocate_address();
     let (_, port) = address.split_once(':').unwrap();
-    // Other tests take ports below 19,000.
-    let first_port = port.parse::<u16>().unwrap() + 10_000;
+    // Other tests take ports below 7,000, and `kairn bench` from 10,000.
+    let first_port = 7_600 + port.parse::<u16>().unwrap() % 2_300;
     workspace.get_text(&format!(
         "init --replicas 3 --members 2 --batch-interval-ms 300 --first-port {first_port}"
     ));

@@ -35,14 +35,14 @@ pub struct Workspace {
 }
 
 /// Returns a free loopback address. Its port is below the ephemeral range, so no outgoing connection
-/// takes it before the node starts.
+/// takes it before the node starts, and below the range of `kairn bench`.
 pub fn allocate_address() -> String {
     static COUNTER: AtomicU32 = AtomicU32::new(0);
     let candidates = std::iter::repeat_with(|| {
         let offset = std::process::id() * 61 + COUNTER.fetch_add(1, Ordering::Relaxed);
-        format!("127.0.0.1:{}", 10_000 + offset % 9_000)
+        format!("127.0.0.1:{}", 2_000 + offset % 5_000)
     });
-    candidates.take(9_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    candidates.take(5_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 
 impl Workspace {
