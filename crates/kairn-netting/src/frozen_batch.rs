@@ -1,5 +1,7 @@
 //! A frozen batch: its trades and their net positions, which never change.
 
+use std::sync::Mutex;
+
 use kairn_protocol::{
     AssetId, MemberId, Position, Trade, TradeNumber,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
@@ -11,6 +13,7 @@ use crate::{
     funding::get_capped_cover,
     grouping::group_by_member,
     slots::{Deliveries, Shard, compute_shards},
+    transfers::{Transfers, build_transfers},
 };
 
 /// Keeps trade indexes, and slot numbers (at most two per trade), within 32 bits.
@@ -26,6 +29,8 @@ pub struct FrozenBatch {
     pub(crate) edges: Vec<Edge>,
     pub(crate) deliveries: Deliveries,
     pub(crate) shards: Vec<Shard>,
+    /// Set by `prepare_transfers`, and taken by the resolution.
+    prepared_transfers: Mutex<Option<Transfers>>,
 }
 
 /// Nets `trades`, which are in ascending order of number, among members `0..member_count`.
@@ -45,7 +50,8 @@ pub fn compute_positions(
     let deliveries = Deliveries::new(&trades, max_asset.to_index() + 1, parallelism);
     let shards = compute_shards(&deliveries, &cash_totals, parallelism);
     let positions = group_by_member(&shards, member_count, parallelism);
-    FrozenBatch { trades, positions, cash_totals, edges, deliveries, shards }
+    let prepared_transfers = Mutex::new(None);
+    FrozenBatch { trades, positions, cash_totals, edges, deliveries, shards, prepared_transfers }
 }
 
 /// Asserts the preconditions of [`compute_positions`], and returns the highest asset traded.
@@ -143,6 +149,24 @@ impl FrozenBatch {
             Parallelism::Sequential => members.any(is_short),
             parallelism => parallelism.map(members, is_short).contains(&true),
         }
+    }
+
+    /// Builds the transfers that settle every trade ahead of [`crate::resolve_batch`]. Call it while
+    /// waiting for authorisations, if it is likely that nobody will be short.
+    pub fn prepare_transfers(&self, parallelism: Parallelism) {
+        // No cover reaches a larger net, so such a batch never settles whole.
+        let mut nets = self.shards.iter().flat_map(|shard| &shard.nets);
+        if nets.all(|net| net.unsigned_abs() <= u128::from(MAX_AMOUNT)) {
+            let transfers = self.take_transfers(parallelism.limit_to(self.trades.len()));
+            *self.prepared_transfers.lock().expect("no holder panics") = Some(transfers);
+        }
+    }
+
+    /// Returns the transfers that settle every trade. Each debit must be at most `MAX_AMOUNT`.
+    pub(crate) fn take_transfers(&self, parallelism: Parallelism) -> Transfers {
+        let prepared = self.prepared_transfers.lock().expect("no holder panics").take();
+        let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
+        prepared.unwrap_or_else(|| build_transfers(self, get_net, parallelism))
     }
 
     pub(crate) fn count_slots(&self) -> usize {

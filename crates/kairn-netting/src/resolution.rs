@@ -126,8 +126,7 @@ fn resolve_all_trades(
     let is_anybody_short = batch.is_anybody_short(funding.cover, parallelism);
     on_step(Step::Cover);
     if !is_anybody_short {
-        let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
-        return Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
+        return Resolution::from_transfers(batch.take_transfers(parallelism));
     }
 
     let graph = &TradeGraph::new(batch, parallelism);

@@ -13,6 +13,7 @@ use crate::{
     slots::Shard,
 };
 
+#[derive(Debug)]
 pub(crate) struct Transfers {
     /// Each transfer appears twice: once for its sender and once for its receiver.
     pub by_member: Vec<Vec<StatementTransfer>>,

@@ -52,9 +52,6 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let console = config.console.as_ref().map(|it| Console::start(it, repair_count)).transpose()?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     // Netting leaves half of the cores to acknowledgements, whose limit is the tighter one.
-    if core_count == 1 {
-        disable_wakeup_preemption();
-    }
     rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.div_ceil(2).min(16))
         .thread_name(|index| format!("netting-{index}"))
@@ -102,18 +99,6 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .args(std::env::args_os().skip(1))
         .env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());
     Err(command.exec()).context("cannot restart the replica")
-}
-
-/// Lets a running thread finish its time slice when a packet or a reply wakes another, so that the
-/// other then handles several at once. Later threads inherit it. See `journal/peak.md`.
-fn disable_wakeup_preemption() {
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "neither rustix nor nix wraps sched_setscheduler")]
-    // SAFETY: `sched_param` holds only integers, and outlives the call. A failure affects speed only.
-    unsafe {
-        let parameters: nix::libc::sched_param = std::mem::zeroed();
-        nix::libc::sched_setscheduler(0, nix::libc::SCHED_BATCH, &parameters);
-    }
 }
 
 /// Returns the process's CPU time in milliseconds and its peak resident bytes; 0 in a simulation.

@@ -6,8 +6,8 @@ use kairn_netting::{
     Funding, MemberStatus, Parallelism, Readmission, Resolution, RolledTrade, resolve_batch,
 };
 use kairn_protocol::{
-    AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
-    StreamId, TradeNumber, compute_backlog_digest,
+    AssetId, BatchCounts, BatchId, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId,
+    MerkleTree, StreamId, TradeNumber, compute_backlog_digest,
 };
 
 use super::{
@@ -71,6 +71,18 @@ pub(super) fn iter_newly_rolled(
 }
 
 impl Settlement {
+    /// Does the part of `CloseFunding` that needs no authorisation, for the caller to run while
+    /// members answer the funding call of `batch_id`. It affects speed, never a result.
+    pub fn prepare_close(&self, batch_id: BatchId) {
+        let Some(batch) = self.open_batches.front() else { return };
+        // A member that was short in the last batch is likely to be short again.
+        let is_likely_whole = batch.frozen.retried_count == 0 && !batch.has_withheld_trades;
+        if is_likely_whole && self.get_funding_batch() == Some(batch_id) {
+            let netted = &batch.frozen.netted;
+            netted.prepare_transfers(self.options.choose_parallelism(netted.trades().len()));
+        }
+    }
+
     pub(super) fn close_funding(
         &mut self,
         close: AdmittedClose,

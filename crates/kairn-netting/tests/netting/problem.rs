@@ -89,6 +89,9 @@ impl Problem {
     pub fn resolve_unchecked(&self, parallelism: Parallelism) -> (FrozenBatch, Resolution) {
         let batch = compute_positions(self.trades.clone(), self.statuses.len(), parallelism);
         let resolution = resolve_batch(&batch, &self.get_funding(), parallelism, |_| ());
+        batch.prepare_transfers(parallelism);
+        let prepared_resolution = resolve_batch(&batch, &self.get_funding(), parallelism, |_| ());
+        assert_eq!(prepared_resolution, resolution, "prepare_transfers changed the resolution");
         (batch, resolution)
     }
 

@@ -107,6 +107,10 @@ impl SettlementStage {
         times.total_us = get_elapsed_us(start);
 
         self.history.append(index, &self.events)?;
+        let frozen_batch = match output.progress {
+            Some(Progress::Frozen { batch_id, .. }) => Some(batch_id),
+            _ => None,
+        };
         if let Some(progress) = output.progress {
             if let Progress::Settled { report, .. } = &progress {
                 self.history.seal(report.certificate.result.batch_id, index)?;
@@ -120,6 +124,9 @@ impl SettlementStage {
             node.snapshots.request_build(*admission, settlement);
         }
         publish_progress(node, &mut settlement, index);
+        if let Some(batch_id) = frozen_batch {
+            settlement.prepare_close(batch_id);
+        }
         Ok(())
     }
 }
