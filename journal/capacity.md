@@ -1,0 +1,69 @@
+# A million trades a second on five 8-core machines
+
+All runs: five 8-core virtual machines for the replicas, 320 members on five or six more with their
+outboxes in memory, every answer checked. They are single runs, of three batches unless stated, on hosts
+whose processors and steal time differ. The final figures are in `docs/performance.md`.
+
+## Roofline
+
+| Resource | Limit | Use at 1,000,000/s | Rate at the limit |
+|---|--:|--:|--:|
+| disk writes | about 230 MB/s sustained | 148 MB/s: log 30, history 70, index 39, snapshots | 1,550,000/s |
+| the leader's network | about 230 MB/s | 112 MB/s | 2,050,000/s |
+| processor | 8 cores | 3.3 in the replica, and 1 more in the network tunnel | about 1,800,000/s |
+| `Admission`, one thread | 1 core | 0.27 to 0.38 | about 3,000,000/s |
+
+The disk comes first, not the network that the design expected: the design counted 74 bytes written per
+trade, and history takes a copy for each party. At 1,500,000/s the disks wrote 225 to 233 MB/s. So
+follower relay was not built; it would lift a limit that is not the lowest.
+
+## Steps
+
+| Step | Ack p50 / p99 | Finality p99 | Note |
+|---|--:|--:|---|
+| first version, members' outboxes on shared disks | 766 ms / 35.9 s | 12.0 s | 80 members synced one disk; a fault of the rig |
+| outboxes in memory | 49 / 422 ms | 1.9 s | 968,265/s |
+| keep freed memory, and longer message intervals (`memory.md`) | 49 / 153 ms | 1.8 s | |
+| pacing (`grouping.md`), prefaulting, the default intervals | 40 / 118 ms | 1.7 s | |
+| large groups wait 10 ms, with probes on | 44 / 211 ms | 2.7 s | worse or equal: the wait was not the problem |
+
+Probes then timed each step on every replica (p50 / p99, ms):
+
+| | sync | commit | prepare | apply | taken to answered, three normal followers | the same, the slowest follower |
+|---|--:|--:|--:|--:|--:|--:|
+| entries every 5 ms | 1.0 / 5 | 7.5 / 24 | 5.6 / 21 | 1.7 / 7 | 25 to 34 / 91 to 250 | 49 / 260 |
+| entries every 2 ms, a job per entry, netting on 4 threads, 2 GiB prefaulted | 0.5 / 3 | 4.7 / 11 | 1.8 / 7 | 0.5 / 2 | 13 to 16 / 28 to 47 | 47 / 171 |
+
+The first guess had been that background writes delayed the log's sync. They did not. Preparation did:
+one job verified and decoded a whole run of entries on one core, so a short stall made the next job
+longer. The changes of the second row were measured together.
+
+What remained was one machine. It had a slower processor, 82% steal time and the dealer, and its members
+waited for it, because a member is answered by the replica that it uses. Replicas now exchange their mean
+latency twice a second, and one that is 1.5 times slower than the median asks a quarter of its members at
+a time to move. Moving all at once was rejected: on one core the members are the load, and would take
+the overload with them. With that, 12 batches gave 991,104/s at 33 / 358 ms; one stall of 1.4 s on one
+follower made the tail. Shedding needs a second to act, so it helps with a slow machine, not with a stall.
+
+Not tried: sending a group to a second replica when the first is late. It would cut exactly these tails,
+at the cost of duplicate entries in the log.
+
+## Beyond
+
+At 1,500,000/s the network settled 1,443,454/s, with ack p99 2.5 s and finality p99 8.8 s. Next would be
+to store each trade once in history, with the counterparty's stream referring to it.
+
+With 995 members on their own machines, 1,000,000/s is past the limit. A batch has three times the
+statements, and groups are a third of the size. `CloseFunding` took 2.2 to 3.8 s, the first batch was final
+after 10 to 13 s, and members that answered after the 2 s funding timeout were excluded, so 30% of the
+trades rolled. A fixed timeout turns slowness into rolled trades, and a backlog drains by only
+`max_retry_trades` a batch. Both are parameters, and a network at that rate should raise them.
+
+## One-core replicas under faults
+
+With 320 members on their own machines, five 1-core replicas have no idle time at 40,000/s. A run with six
+kinds of fault in two minutes kept every promise and settled all 5,200,000 trades, but went through 35
+terms, with acknowledgements up to 98 s late. A saturated replica answers heartbeats late, the election
+makes 320 members reconnect and resend, and that saturates the next leader. It recovered once the load
+ended. An election timeout that backs off, and refusing on an open stream instead of closing it, should
+break the cycle. Neither is built.
