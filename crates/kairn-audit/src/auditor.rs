@@ -191,6 +191,11 @@ impl Auditor {
         };
         let next_chain = self.chain.verify_next(&report.certificate);
         let next_chain = next_chain.inspect_err(|_| self.log_position = (settle.log_index, 0))?;
+        let groups = inputs.iter_mut().filter_map(|input| match &mut input.kind {
+            InputKind::Command(decoded) => decoded.ids.as_mut(),
+            _ => None,
+        });
+        self.intake.trade_ids.resolve(groups.collect(), &self.workers);
         for input in inputs {
             self.advance_to_input(&input, &mut streams)?;
             match input.kind {

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
     BatchId, BatchReport, Command, Digest, Event, EventFrame, LogIndex, NetworkId, RecordedCommand,
-    StreamId, TradeId, TradeKey, decode, decode_sequence, encode_into,
+    StreamId, Outcome, Principal, Receipt, decode, decode_sequence, encode_into,
 };
 
 use crate::{
     ViolationKind,
+    trade_ids::GroupIds,
     violation::{Check, require},
     workers::Workers,
 };
@@ -36,8 +37,8 @@ pub(crate) struct DecodedCommand {
     pub(crate) digest: Digest,
     /// Absent if the payload is malformed, which is valid only for a rejected command.
     pub(crate) command: Option<Command>,
-    /// For a trade group, the key of each row; arbitrary where the trade id is invalid.
-    pub(crate) trade_keys: Vec<TradeKey>,
+    /// Present for a member's applied trade group.
+    pub(crate) ids: Option<GroupIds>,
 }
 
 /// An encoded event, or `None` for an event that is itself an [`Input`].
@@ -112,15 +113,16 @@ fn split_stream<'a>(
 
 fn decode_command(recorded: RecordedCommand, network_id: NetworkId) -> Box<DecodedCommand> {
     let command = recorded.command.decode_command().ok();
-    let mut trade_keys = Vec::new();
-    if let Some(Command::SubmitTrades(group)) = &command {
-        trade_keys.extend(group.iter_rows().map_while(Result::ok).map(|row| {
-            let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
-            trade_id.map_or(TradeKey(0), |trade_id| trade_id.compute_key())
-        }));
-    }
+    let ids = match (recorded.command.signer, &command, &recorded.outcome) {
+        (
+            Principal::Member(submitter),
+            Some(Command::SubmitTrades(group)),
+            Outcome::Applied(Receipt::Trades(acks)),
+        ) => Some(GroupIds::new(submitter, group, acks)),
+        _ => None,
+    };
     let digest = recorded.command.compute_digest(network_id);
-    Box::new(DecodedCommand { recorded, digest, command, trade_keys })
+    Box::new(DecodedCommand { recorded, digest, command, ids })
 }
 
 impl<'a> Streams<'a> {

@@ -1,11 +1,8 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
-use std::collections::BTreeMap;
-
-use hashbrown::{HashMap, hash_map::Entry};
 use kairn_protocol::{
-    AgreementLimit, AssetId, Event, Genesis, MemberId, Parameters, Trade, TradeAck, TradeAcks,
-    TradeDate, TradeGroup, TradeId, TradeKey, TradeNumber, TradeRejection, TradeTerms,
+    AgreementLimit, AssetId, Event, Genesis, MemberId, Parameters, TradeAck, TradeAcks,
+    TradeDate, TradeGroup, TradeId, TradeNumber, TradeRejection, TradeTerms,
     limits::MAX_AMOUNT,
 };
 
@@ -14,18 +11,9 @@ use crate::{
     chunk::{DecodedCommand, Streams},
     commands::require_valid,
     pending::{PendingTrade, get_parties},
+    trade_ids::{FirstTrade, TradeIds, hash_terms},
     violation::Check,
 };
-
-/// One date's trade ids are split over this many tables, so that growth never copies them all.
-const SHARD_COUNT: usize = 256;
-
-/// The first trade accepted under an id.
-#[derive(Clone, Copy)]
-struct FirstTrade {
-    number: TradeNumber,
-    terms_hash: u64,
-}
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AgreementState {
@@ -38,7 +26,7 @@ pub(crate) struct AgreementState {
 pub(crate) struct Intake {
     clock_ms: u64,
     oldest_date: TradeDate,
-    trade_ids: BTreeMap<TradeDate, Vec<HashMap<TradeKey, FirstTrade>>>,
+    pub(crate) trade_ids: TradeIds,
     /// By submitter, then by counterparty.
     agreements: Vec<Vec<AgreementState>>,
 }
@@ -48,7 +36,7 @@ impl Intake {
         let mut intake = Self {
             clock_ms: genesis.time_ms,
             oldest_date: TradeDate(0),
-            trade_ids: BTreeMap::new(),
+            trade_ids: TradeIds::default(),
             agreements: Vec::new(),
         };
         intake.advance_clock(genesis.time_ms, &genesis.parameters);
@@ -62,7 +50,7 @@ impl Intake {
         let today = TradeDate::from_time_ms(self.clock_ms);
         let window_start = TradeDate(today.0.saturating_sub(parameters.retention_days));
         self.oldest_date = self.oldest_date.max(window_start);
-        self.trade_ids.retain(|date, _| *date >= self.oldest_date);
+        self.trade_ids.drop_dates_before(self.oldest_date);
     }
 
     #[inline]
@@ -82,30 +70,25 @@ impl Intake {
     #[inline]
     fn admit_trade(
         &mut self,
-        date: TradeDate,
-        key: TradeKey,
+        first_trade: Option<&FirstTrade>,
         pending: &PendingTrade,
         has_suspended_party: bool,
     ) -> TradeAck {
         let PendingTrade { trade, .. } = pending;
-        let agreement = *self.get_agreement_mut(pending.get_agreement());
+        let agreement = self.get_agreement_mut(pending.get_agreement());
         let used_value = agreement.used_value + u128::from(trade.amount);
-        let terms_hash = hash_terms(trade);
-        let shards =
-            self.trade_ids.entry(date).or_insert_with(|| vec![HashMap::new(); SHARD_COUNT]);
-        let rejection = match (shards[key.0 as usize % SHARD_COUNT].entry(key), agreement.limit) {
-            (Entry::Occupied(first), _) if first.get().terms_hash == terms_hash => {
-                return TradeAck::Duplicate(first.get().number);
+        let rejection = match (first_trade, agreement.limit) {
+            (Some(first), _) if first.terms_hash == hash_terms(trade) => {
+                return TradeAck::Duplicate(first.number);
             }
-            (Entry::Occupied(_), _) => TradeRejection::ConflictingTerms,
+            (Some(_), _) => TradeRejection::ConflictingTerms,
             _ if has_suspended_party => TradeRejection::MemberSuspended,
             (_, AgreementLimit::Revoked) => TradeRejection::NoAgreement,
             (_, AgreementLimit::Value(limit)) if used_value > limit.into() => {
                 TradeRejection::AgreementLimitExceeded
             }
-            (Entry::Vacant(entry), _) => {
-                entry.insert(FirstTrade { number: trade.number, terms_hash });
-                self.get_agreement_mut(pending.get_agreement()).used_value = used_value;
+            _ => {
+                agreement.used_value = used_value;
                 return TradeAck::Accepted(trade.number);
             }
         };
@@ -121,13 +104,6 @@ fn get_or_extend<T: Default>(items: &mut Vec<T>, member: MemberId) -> &mut T {
     &mut items[member.to_index()]
 }
 
-#[inline]
-fn hash_terms(trade: &Trade) -> u64 {
-    let [buyer, seller] = get_parties(trade).map(|party| u64::from(party.0));
-    let words = [buyer, seller, trade.instrument.0.into(), trade.quantity, trade.amount];
-    xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened())
-}
-
 impl Auditor {
     pub(crate) fn replay_trades(
         &mut self,
@@ -137,12 +113,13 @@ impl Auditor {
         decoded: &DecodedCommand,
         streams: &mut Streams,
     ) -> Check {
-        let has_all_acks = acks.row_count as usize == decoded.trade_keys.len();
+        let ids = decoded.ids.as_ref().expect("an applied group of a member has ids");
+        let has_all_acks = acks.row_count as usize == ids.row_count;
         require_valid(has_all_acks, decoded.recorded.command.signer, "row_count is wrong")?;
         let trade_date = group.trade_date;
         let mut actual_acks = acks.iter();
         for (row_index, row) in group.iter_rows().enumerate() {
-            let (row, key) = (row?, decoded.trade_keys[row_index]);
+            let row = row?;
             let index_in_batch = self.pending.collecting.len() as u32;
             let number = TradeNumber::new(self.pending.collecting_batch, index_in_batch);
             let pending = PendingTrade { trade: row.terms.to_trade(submitter, number), submitter };
@@ -151,7 +128,7 @@ impl Auditor {
                 Some(rejection) => TradeAck::Rejected(rejection),
                 None => {
                     let is_suspended = self.directory.is_any_suspended(get_parties(&pending.trade));
-                    self.intake.admit_trade(trade_date, key, &pending, is_suspended)
+                    self.intake.admit_trade(ids.first_trades.get(&row_index), &pending, is_suspended)
                 }
             };
             let actual = actual_acks.next().expect("row_count was checked");

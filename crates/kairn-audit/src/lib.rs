@@ -17,6 +17,7 @@ mod pending;
 mod source;
 mod statement;
 mod trace;
+mod trade_ids;
 mod transfers;
 mod violation;
 mod workers;

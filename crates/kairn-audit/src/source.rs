@@ -12,7 +12,7 @@ use kairn_protocol::{BatchId, StreamId};
 use kairn_storage::{Chunk, StorageError};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Auditor, Violation};
+use crate::{Auditor, Violation, workers::Workers};
 
 /// A follower may apply a `Settle` later than the replica that reported it.
 const LAG_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,7 +85,7 @@ pub fn audit_directories(
     while auditor.get_next_batch() <= last_batch {
         let batch_id = auditor.get_next_batch();
         let directory = *locations.get(&batch_id).ok_or(AuditError::MissingBatch(batch_id))?;
-        let pages = read_chunk(environment, directory, batch_id)
+        let pages = read_chunk(environment, directory, batch_id, &auditor.workers)
             .map_err(|source| AuditError::Storage { directory: directory.clone(), source })?;
         auditor.audit_chunk(&pages)?;
         on_progress(auditor, last_batch);
@@ -97,8 +97,9 @@ fn read_chunk(
     environment: &Environment,
     directory: &Path,
     batch_id: BatchId,
+    workers: &Workers,
 ) -> Result<Pages, StorageError> {
     let chunk = Chunk::open(environment, directory, batch_id)?;
     let read_stream = |stream| Ok((stream, chunk.read(stream, 0, usize::MAX)?.frames));
-    chunk.list_streams().into_iter().map(read_stream).collect()
+    workers.try_map_items(chunk.list_streams(), read_stream)
 }
