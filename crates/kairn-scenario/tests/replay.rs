@@ -9,6 +9,7 @@ use kairn_protocol::MemberId;
 use kairn_scenario::{
     ReplayError, TradeTotals, Workload, WorkloadKind, WorkloadSpec, replay_scenario,
 };
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tempfile::TempDir;
 
 const MAX: u64 = i64::MAX as u64;
@@ -279,4 +280,30 @@ fn every_run_writes_the_same_bytes() {
         files
     };
     assert!(replay_and_read() == replay_and_read());
+}
+
+#[test]
+fn mutated_scenario_is_replayed_or_refused_as_input() {
+    const FILES: [&str; 5] =
+        ["members.csv", "instruments.csv", "balances.csv", "trades.csv", "events.csv"];
+    const INSERTIONS: [&[u8]; 10] =
+        [b"", b",", b"\"", b"\n", b"\r", b"-", b"0", b"\xff", b"\0", b"9223372036854775807"];
+    let mut error_count = 0;
+    for seed in 0..400 {
+        let (fixture, mut rng) = (Fixture::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
+        fixture.write_trades("0,T1,$A,$A,$B,$X,5,50\n1,T2,$B,$C,$B,$X,1,9\n");
+        fixture.write_events("0,authorise,$C,EUR,9\n1,deposit,$A,$X,3\n2,withdraw,$A,EUR,1\n");
+        let path = fixture.0.path().join(FILES.choose(&mut rng).unwrap());
+        let mut bytes = fs::read(&path).unwrap();
+        let start = rng.random_range(0..bytes.len());
+        let end = start + rng.random_range(0..2);
+        bytes.splice(start..end, INSERTIONS.choose(&mut rng).unwrap().iter().copied());
+        fs::write(path, bytes).unwrap();
+        match fixture.replay(true) {
+            Ok(totals) => assert_eq!(totals.accepted, totals.settled + totals.pending),
+            Err(ReplayError::Input(_)) => error_count += 1,
+            Err(error) => panic!("seed {seed}: {error:?}"),
+        }
+    }
+    assert!((100..400).contains(&error_count), "{error_count} scenarios were refused");
 }

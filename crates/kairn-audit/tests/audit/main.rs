@@ -1,5 +1,6 @@
 //! Audits histories that the real ledger wrote: unchanged, and with one defect each.
 
+mod fuzz;
 mod history;
 mod network;
 mod random_history;

@@ -10,7 +10,7 @@ use crate::faults::{crash_at_every_operation, create_environment, damage_files, 
 
 const ENTRIES_PER_BATCH: u64 = 10;
 /// Stream 3 has no events.
-const STREAMS: [StreamId; 4] = [StreamId(0), StreamId(1), StreamId(2), StreamId(3)];
+pub const STREAMS: [StreamId; 4] = [StreamId(0), StreamId(1), StreamId(2), StreamId(3)];
 
 fn open_history_in(environment: &Environment, root: &Path, batch: u64) -> Result<History> {
     let archive_directory = Some(root.join("archive"));
@@ -19,7 +19,7 @@ fn open_history_in(environment: &Environment, root: &Path, batch: u64) -> Result
     History::open(environment, &directory, options, BatchId(batch), log_index)
 }
 
-fn open_history(environment: &Environment, batch: u64) -> Result<History> {
+pub fn open_history(environment: &Environment, batch: u64) -> Result<History> {
     open_history_in(environment, Path::new("/"), batch)
 }
 
@@ -43,7 +43,7 @@ fn build_frames(stream: StreamId, after_index: LogIndex, through_index: LogIndex
     frames
 }
 
-fn append_through(history: &mut History, through_index: LogIndex) -> Result<()> {
+pub fn append_through(history: &mut History, through_index: LogIndex) -> Result<()> {
     for log_index in history.get_handle().get_through_index() + 1..=through_index {
         history.append(log_index, &build_events(log_index))?;
         if log_index % ENTRIES_PER_BATCH == 0 {

@@ -12,7 +12,7 @@ use crate::faults::{crash_at_every_operation, create_environment, damage_files, 
 
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 2000, max_spare_segments: 2 };
 
-fn open_log(environment: &Environment) -> Result<Log> {
+pub fn open_log(environment: &Environment) -> Result<Log> {
     Log::open(environment, Path::new("/log"), OPTIONS)
 }
 
@@ -20,14 +20,14 @@ fn build_record(index: u64) -> Vec<u8> {
     index.to_le_bytes().repeat(25)
 }
 
-fn append_synced(log: &Log, record_count: u64) {
+pub fn append_synced(log: &Log, record_count: u64) {
     for index in (log.get_range().end..).take(record_count as usize) {
         log.append(index, &[build_record(index)]).unwrap();
         log.sync().unwrap();
     }
 }
 
-fn read_all(log: &Log) -> Result<Vec<Vec<u8>>> {
+pub fn read_all(log: &Log) -> Result<Vec<Vec<u8>>> {
     Ok(log.read(log.get_range(), usize::MAX)?.into_iter().map(Vec::from).collect())
 }
 

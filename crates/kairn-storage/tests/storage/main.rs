@@ -1,6 +1,7 @@
 //! Behaviour, crash and corruption tests of the storage crate, through its public interface.
 
 mod faults;
+mod fuzz;
 mod history;
 mod log;
 mod memory_file_system;

@@ -15,14 +15,14 @@ const SMALL_RUNS: TradeIndexOptions = TradeIndexOptions { run_bits: 6 };
 
 /// The keys differ in few bits, like keys that a member has searched for, and each is used on both
 /// dates.
-fn build_trade(number: u64) -> (TradeDate, TradeKey, TradeRecord) {
+pub fn build_trade(number: u64) -> (TradeDate, TradeKey, TradeRecord) {
     let key = TradeKey(u128::from(number / 200 * 100 + number % 100) << 70);
     let (buyer, seller) = (MemberId(number as u16), MemberId(7));
     let record = TradeRecord { number: TradeNumber(number), terms_hash: !number, buyer, seller };
     (TradeDate((number / 100 % 2) as u16), key, record)
 }
 
-fn insert_trades(index: &mut TradeIndex, numbers: Range<u64>) -> Result<()> {
+pub fn insert_trades(index: &mut TradeIndex, numbers: Range<u64>) -> Result<()> {
     index.insert(&numbers.map(build_trade).collect::<Vec<_>>())
 }
 
@@ -49,7 +49,7 @@ fn check_contents(index: &TradeIndex, trade_count: u64) -> Result<()> {
     Ok(())
 }
 
-fn publish_checkpoint(
+pub fn publish_checkpoint(
     store: &SnapshotStore,
     checkpoint: IndexCheckpoint,
     trade_count: u64,
@@ -59,7 +59,7 @@ fn publish_checkpoint(
 }
 
 /// Opens the published checkpoint, and returns it with the number of its trades.
-fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeIndex, u64)> {
+pub fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeIndex, u64)> {
     let store = open_store(environment)?;
     let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
     let (trade_count, files) = latest.unwrap_or_default();
@@ -208,4 +208,23 @@ async fn no_key_is_missed_while_other_threads_write_runs_and_checkpoints() {
     let files = store.get_latest().unwrap().index_files;
     let reopened = TradeIndex::open(&environment, &store, options, &files).unwrap();
     check_contents(&reopened, 200_000).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dates_opened_on_threads_stay_exact_after_they_release_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let environment = Environment::from_system();
+    let store = SnapshotStore::open(&environment, directory.path()).unwrap();
+    let mut index = TradeIndex::open(&environment, &store, SMALL_RUNS, &[]).unwrap();
+    insert_trades(&mut index, 0..300).unwrap();
+    let files = index.checkpoint().persist().unwrap();
+    let mut index = TradeIndex::open(&environment, &store, SMALL_RUNS, &files).unwrap();
+    check_contents(&index, 300).unwrap();
+
+    // Two newer dates make the first two inactive.
+    let newer = (0..200).map(build_trade).map(|it| (TradeDate(it.0.0 + 2), it.1, it.2));
+    index.insert(&newer.collect::<Vec<_>>()).unwrap();
+    index.checkpoint().persist().unwrap();
+    insert_trades(&mut index, 300..600).unwrap();
+    check_lookups(&index, 0..800, 600).unwrap();
 }

@@ -47,3 +47,16 @@ fn replay_writes_the_results_of_the_example_scenario() {
     assert!(workspace.read_file("results/report.json").contains("\"settled\": 7"));
     workspace.expect_error("replay absent --output results", 1, "absent/scenario.toml");
 }
+
+#[test]
+fn replay_settles_every_trade_of_a_generated_scenario() {
+    let workspace = Workspace::new();
+    let status = std::process::Command::new("python3")
+        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/generate_scenario.py"))
+        .arg(workspace.get_path("scenario"))
+        .args("--rate 100 --batches 3 --members 30 --instruments 200".split(' '))
+        .status();
+    assert!(status.expect("this test needs python3").success());
+    let totals = workspace.get_json("replay scenario --output results");
+    assert_eq!(totals, serde_json::json!({ "accepted": 3000, "settled": 3000, "pending": 0 }));
+}

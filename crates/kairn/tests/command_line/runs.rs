@@ -157,3 +157,15 @@ fn spread_out_run_passes_only_with_every_summary() {
     workspace.expect_error("load merge summaries/b --output results", 1, "has 0 summaries");
     workspace.expect_error("load provision", 1, "already run");
 }
+
+#[test]
+fn bench_history_deduplicates_within_the_window_and_rejects_beyond_it() {
+    let arguments = "bench-history --days 8 --batches-per-day 9 --trades-per-batch 400 \
+                     --members 4 --instruments 20 --flood-ms 100 --restarts 2";
+    let report = get_report(&Workspace::new(), arguments);
+    assert!(report["settled"].as_u64() > Some(8 * 9 * 400), "{report}");
+    let has_any = |day: usize, key| report["days"][day - 1]["resubmissions"][key] != 0;
+    assert!(has_any(6, "duplicate_count") && !has_any(6, "expired_count"), "{report}");
+    assert!(has_any(7, "conflicting_count") && has_any(7, "expired_count"), "{report}");
+    assert_eq!(report["restarts"].as_array().unwrap().len(), 2);
+}
