@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Digest, Event, EventFrame, LogIndex, NetworkId, RecordedCommand,
-    StreamId, Outcome, Principal, Receipt, decode, decode_sequence, encode_into,
+    BatchId, BatchReport, Command, Digest, Event, EventFrame, LogIndex, NetworkId, Outcome,
+    Principal, Receipt, RecordedCommand, StreamId, decode, decode_sequence, encode_into,
 };
 
 use crate::{

@@ -1,9 +1,8 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AssetId, Event, Genesis, MemberId, Parameters, TradeAck, TradeAcks,
-    TradeDate, TradeGroup, TradeId, TradeNumber, TradeRejection, TradeTerms,
-    limits::MAX_AMOUNT,
+    AgreementLimit, AssetId, Event, Genesis, MemberId, Parameters, TradeAck, TradeAcks, TradeDate,
+    TradeGroup, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
@@ -128,7 +127,11 @@ impl Auditor {
                 Some(rejection) => TradeAck::Rejected(rejection),
                 None => {
                     let is_suspended = self.directory.is_any_suspended(get_parties(&pending.trade));
-                    self.intake.admit_trade(ids.first_trades.get(&row_index), &pending, is_suspended)
+                    self.intake.admit_trade(
+                        ids.first_trades.get(&row_index),
+                        &pending,
+                        is_suspended,
+                    )
                 }
             };
             let actual = actual_acks.next().expect("row_count was checked");

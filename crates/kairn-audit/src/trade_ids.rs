@@ -64,7 +64,8 @@ impl GroupIds {
     }
 
     fn get_rows(&self, partition: usize) -> &[IdRow] {
-        let find_start = |partition| self.rows.partition_point(|it| get_partition(it.key) < partition);
+        let find_start =
+            |partition| self.rows.partition_point(|it| get_partition(it.key) < partition);
         &self.rows[find_start(partition)..find_start(partition + 1)]
     }
 }

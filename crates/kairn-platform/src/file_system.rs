@@ -9,6 +9,8 @@ use std::{
 /// An open file. A write is durable only after [`File::sync_data`].
 pub trait File: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Starts to load a range that will be read soon, so that several reads can wait together.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;

@@ -31,6 +31,13 @@ impl File for LocalFile {
         add_path(self.file.read_exact_at(buffer, offset), &self.path)
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        let length = std::num::NonZero::new(length.max(1));
+        // A failure affects latency only.
+        let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
+    }
+
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         add_path(self.file.write_all_at(bytes, offset), &self.path)
     }

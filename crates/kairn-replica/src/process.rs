@@ -25,6 +25,9 @@ const REPAIR_COUNT_VARIABLE: &str = "KAIRN_REPAIR_COUNT";
 const MAX_REPAIR_COUNT: u32 = 8;
 /// A process that ran this long was repaired, so the count starts again.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
+/// Enough for the clients' reads, the preparation of entries and the peers' reads together. On busy
+/// cores tokio would start far more, and the allocator keeps memory for each thread.
+const MAX_BLOCKING_THREADS: usize = 48;
 const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
 
 /// Returns the file in memory that lets a restarted process resume without a full rejoin, or `None`
@@ -59,6 +62,7 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((core_count / 2).clamp(1, 4))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .enable_all()
         .build()?;
 
@@ -111,8 +115,15 @@ pub(crate) fn measure_resource_usage(environment: &Environment) -> (u64, u64) {
     match (environment.threading, getrusage(UsageWho::RUSAGE_SELF)) {
         (Threading::Threads, Ok(usage)) => (
             (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
-            usage.max_rss() as u64 * RSS_UNIT_BYTES,
+            read_peak_rss_bytes().unwrap_or(usage.max_rss() as u64 * RSS_UNIT_BYTES),
         ),
         _ => (0, 0),
     }
+}
+
+/// On Linux, `getrusage` also counts the resident size of the parent at the time of the fork.
+fn read_peak_rss_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
 }

@@ -46,6 +46,10 @@ impl ImmutableFile {
         Ok(bytes)
     }
 
+    pub(crate) fn prefetch_range(&self, offset: usize, length: usize) {
+        self.file.prefetch_range(offset as u64, length as u64);
+    }
+
     /// Fills `buffer` from `offset`. A file that is too short is corrupt.
     pub(crate) fn read_exact(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {

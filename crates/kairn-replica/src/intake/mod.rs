@@ -11,6 +11,7 @@ mod quota;
 mod waiting;
 
 use kairn_protocol::{Principal, SignedCommand};
+pub(crate) use waiting::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 
 pub(crate) use self::{
     date::find_date_refusal,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kairn_protocol::{Entry, SignedCommand, encode};
+use kairn_protocol::{Entry, SignedCommand, encode_into};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore},
@@ -23,6 +23,8 @@ const TURN_BYTES: usize = 64 << 10;
 const ENTRY_BYTES: usize = 512 << 10;
 /// Past this, commands are dropped, and the replicas that took them send them again.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// Enough for the encoding of a command without its payload.
+const ENVELOPE_BYTES: usize = 96;
 /// The bytes per core that may be proposed and not yet applied. A command that arrives now waits for
 /// no more than these, however long another member's queue is.
 const IN_FLIGHT_BYTES_PER_CORE: usize = 512 << 10;
@@ -119,7 +121,10 @@ pub(crate) async fn propose_commands(node: &Arc<Node>) {
     let mut in_flight = JoinSet::new();
     loop {
         let (commands, has_more) = node.proposals.take_entry().await;
-        let payload = encode(&Entry::Commands(commands));
+        // The log's cache keeps this buffer, so growth by doubling would waste memory and copies.
+        let capacity = commands.iter().map(|it| it.payload.len() + ENVELOPE_BYTES).sum();
+        let mut payload = Vec::with_capacity(capacity);
+        encode_into(&Entry::Commands(commands), &mut payload);
         let permit =
             window.clone().acquire_many_owned(payload.len().min(window_bytes) as u32).await;
         let (proposal, applier) = (node.consensus.propose(payload.into()), node.clone());

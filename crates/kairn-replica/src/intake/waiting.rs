@@ -17,7 +17,9 @@ use super::{Lane, get_cost_bytes, quota::Quota};
 /// The limit for all waiting trade groups together, and again for all other commands.
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// The further quota that a repeated trade id costs: it may need a disk read on every replica.
-const REPEATED_TRADE_COST_BYTES: usize = 256;
+pub(crate) const REPEATED_TRADE_COST_BYTES: usize = 256;
+/// A duplicate from this many batches earlier is old. Both parties submitting a trade is not.
+pub(crate) const OLD_TRADE_AGE_BATCHES: u64 = 6;
 
 /// Takes `(sequence, outcome)` back to one submit stream.
 pub(crate) type ReplySender = mpsc::UnboundedSender<(u64, Outcome)>;
@@ -54,10 +56,14 @@ impl State {
     }
 }
 
-fn count_repeated_trades(outcome: &Outcome) -> usize {
+/// Counts the repeats of trades at least `min_age_batches` old. A conflict does not show its age.
+fn count_repeated_trades(outcome: &Outcome, min_age_batches: u64) -> usize {
     let Outcome::Applied(Receipt::Trades(acks)) = outcome else { return 0 };
-    let is_repeated = |ack: &TradeAck| {
-        matches!(ack, TradeAck::Duplicate(_) | TradeAck::Rejected(TradeRejection::ConflictingTerms))
+    let is_repeated = |ack: &TradeAck| match ack {
+        TradeAck::Duplicate(number) => {
+            number.batch_id().0 + min_age_batches <= acks.first_number.batch_id().0
+        }
+        _ => *ack == TradeAck::Rejected(TradeRejection::ConflictingTerms),
     };
     acks.exceptions.iter().filter(|(_, ack)| is_repeated(ack)).count()
 }
@@ -116,9 +122,13 @@ impl Intake {
             if let Some(waiter) =
                 state.waiters.remove(&(reply.signer, reply.sequence, reply.command_digest))
             {
-                state
-                    .release(&waiter.command)
-                    .charge(count_repeated_trades(&reply.outcome) * REPEATED_TRADE_COST_BYTES, now);
+                let quota = state.release(&waiter.command);
+                quota.charge(
+                    count_repeated_trades(&reply.outcome, 0) * REPEATED_TRADE_COST_BYTES,
+                    now,
+                );
+                let old_count = count_repeated_trades(&reply.outcome, OLD_TRADE_AGE_BATCHES);
+                quota.record_old_trades(old_count, get_cost_bytes(&waiter.command));
                 for stream in waiter.streams {
                     let _ = stream.send((reply.sequence, reply.outcome.clone()));
                 }

@@ -11,6 +11,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use super::{Prepared, settlement::Admitted};
 use crate::{
     ReplicaError,
+    intake::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES},
     node::Node,
     snapshot::{self, AdmissionSnapshot, LedgerState},
 };
@@ -85,6 +86,12 @@ impl AdmissionStage {
 
         self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
         let mut admission = node.admission.lock();
+        // Replaying an old duplicate reads the disk again, so it brings the next snapshot closer.
+        let collecting_batch = admission.pipeline().collecting_batch();
+        let batches = self.matches.iter().flatten().map(|record| record.number.batch_id());
+        let old_count =
+            batches.filter(|it| it.0 + OLD_TRADE_AGE_BATCHES <= collecting_batch.0).count();
+        node.snapshots.add_log_bytes((old_count * REPEATED_TRADE_COST_BYTES) as u64);
         let output = admission.apply(entry, &self.matches);
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.

@@ -86,6 +86,8 @@ impl Market {
         self.move_clock()?;
         let submit = |member: Arc<Member>| async move { member.submit_batch(batch_id).await };
         self.accepted_count += self.run_on_members(submit).await?.iter().sum::<u64>();
+        // In real time too, a batch is final long before the next one closes.
+        self.wait_for_settlement().await?;
         self.freeze_batch().await
     }
 

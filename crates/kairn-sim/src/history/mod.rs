@@ -41,6 +41,8 @@ pub struct HistoryPlan {
     pub day_count: u64,
     pub batches_per_day: u64,
     pub trades_per_batch: u64,
+    /// The most trades per second, on average over each batch.
+    pub max_rate: u64,
     pub member_count: usize,
     pub instrument_count: usize,
     pub seed: u64,
@@ -53,6 +55,7 @@ pub struct HistoryPlan {
 impl HistoryPlan {
     fn build_run_plan(&self) -> Result<RunPlan> {
         ensure!(self.day_count > 0, "the number of days must be at least 1");
+        ensure!(self.max_rate > 0, "the maximum rate must be at least 1");
         ensure!(self.batches_per_day > 1, "the number of batches per day must be at least 2");
         let workload = WorkloadSpec {
             seed: self.seed,
@@ -158,9 +161,12 @@ impl HistoryRun<'_> {
 
     async fn play_day(&mut self, day: u64) -> Result<DayReport> {
         let (start, before) = (Instant::now(), self.market.auditor.get_status().await?);
+        let batch_seconds = self.plan.trades_per_batch as f64 / self.plan.max_rate as f64;
         for _ in 0..self.plan.batches_per_day {
+            let pause = tokio::time::sleep(Duration::from_secs_f64(batch_seconds));
             self.auditor.limit_backlog().await?;
             self.market.play_batch().await?;
+            pause.await;
         }
         self.market.wait_for_settlement().await?;
         let (duration, after) = (start.elapsed(), self.market.auditor.get_status().await?);
@@ -185,8 +191,9 @@ impl HistoryRun<'_> {
             self.cluster.remove_resume_file(REPLICA);
             evict_cached_files(&self.cluster.layout.get_replica_data_directory(REPLICA))?;
         }
-        let start = Instant::now();
+        // The fork of this large process is not part of the replica's start.
         self.cluster.start_replica(REPLICA)?;
+        let start = Instant::now();
         self.market.resubmit_last_trade().await?;
         let duration_ms = start.elapsed().as_millis() as u64;
         self.market.check_resubmissions().await?;

@@ -133,6 +133,11 @@ impl DateIndex {
                 let first_run = number * RUNS_PER_LOCATOR;
                 locator.find_candidates(self.layout, hashes, first_run, &mut candidates);
             }
+            // Blocks that are not in the page cache then wait for the disk together.
+            for &(position, run) in candidates.iter().skip(1) {
+                let run = Arc::clone(&self.runs.read().runs[run]);
+                run.prefetch_block(self.layout.get_shard(hashes[position]));
+            }
             for (position, run) in candidates.drain(..) {
                 if records[position].is_none() {
                     let run = Arc::clone(&self.runs.read().runs[run]);
@@ -145,6 +150,11 @@ impl DateIndex {
 
     fn get_active_memtable(&self) -> SharedMemtable {
         Arc::clone(self.memtables.read().back().expect("a date has an active memtable"))
+    }
+
+    /// For a date that gets few further entries.
+    pub(super) fn release_spare_capacity(&self) {
+        self.get_active_memtable().write().release_spare_capacity();
     }
 
     pub(super) fn count_full_memtables(&self) -> usize {

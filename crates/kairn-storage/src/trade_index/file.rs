@@ -54,6 +54,13 @@ impl Header {
         self.count_entries() == self.layout.get_run_length() as u64
     }
 
+    /// Starts to load what an open reads: a run's summary, or a whole delta.
+    pub(super) fn prefetch_opened_range(&self, stored: &StoredFile) {
+        let length =
+            if self.is_run() { self.get_summary_bytes() } else { stored.file.length as usize };
+        stored.file.prefetch_range(HEADER_BYTES, length);
+    }
+
     /// Returns the length of a run's block boundaries.
     fn get_boundary_bytes(&self) -> usize {
         size_of::<u32>() * (self.layout.get_shard_count() + 1)
@@ -189,11 +196,22 @@ impl Run {
         Ok(bytes)
     }
 
-    fn read_block<'a>(&self, shard: usize, buffer: &'a mut Vec<u8>) -> Result<&'a [Entry]> {
+    /// Returns a block's offset, and its length without the checksum.
+    fn locate_block(&self, shard: usize) -> (usize, usize) {
         let range = self.get_block_range(shard);
         let first_offset = HEADER_BYTES + self.header.get_summary_bytes();
         let offset = first_offset + range.start * ENTRY_BYTES + shard * CHECKSUM_BYTES;
-        Ok(self.read_checked(offset, range.len() * ENTRY_BYTES, buffer)?.as_chunks().0)
+        (offset, range.len() * ENTRY_BYTES)
+    }
+
+    fn read_block<'a>(&self, shard: usize, buffer: &'a mut Vec<u8>) -> Result<&'a [Entry]> {
+        let (offset, length) = self.locate_block(shard);
+        Ok(self.read_checked(offset, length, buffer)?.as_chunks().0)
+    }
+
+    pub(super) fn prefetch_block(&self, shard: usize) {
+        let (offset, length) = self.locate_block(shard);
+        self.stored.file.prefetch_range(offset, length + CHECKSUM_BYTES);
     }
 
     /// Looks `key` up with one read.

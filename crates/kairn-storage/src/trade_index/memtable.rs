@@ -35,6 +35,13 @@ impl Memtable {
         self.layout.get_run_length() - self.entries.len()
     }
 
+    pub(super) fn release_spare_capacity(&mut self) {
+        if self.entries.capacity() - self.entries.len() > self.layout.get_run_length() / 8 {
+            // `shrink_to_fit` may keep the allocation.
+            self.entries = self.entries.to_vec();
+        }
+    }
+
     #[inline]
     fn get_first_slot(&self, hash: KeyHash) -> usize {
         (hash.0 >> 40) as usize & (self.slots.len() - 1)

@@ -14,12 +14,12 @@ mod locator;
 mod memtable;
 mod spare;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use date::{DateCheckpoint, DateIndex};
 use entry::Layout;
 use file::Header;
-use kairn_platform::Environment;
+use kairn_platform::{Environment, Threading};
 use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
 use parking_lot::{Mutex, RwLock};
 use spare::SpareBuffers;
@@ -33,6 +33,10 @@ use crate::{
 const PREFETCH_KEYS: usize = 64;
 /// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
 const MAX_FULL_MEMTABLES: usize = 8;
+/// Each thread that opens dates holds up to 100 MiB of summaries.
+const MAX_OPEN_THREADS: usize = 3;
+/// Nearly all new trades have one of the newest two dates.
+const ACTIVE_DATE_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TradeIndexOptions {
@@ -69,6 +73,9 @@ impl Shared {
     fn run_background_step(&self) -> Result<bool> {
         let dropped_dates = std::mem::take(&mut *self.dropped_dates.lock());
         drop(dropped_dates);
+        let old_dates: Vec<_> =
+            self.dates.read().values().rev().skip(ACTIVE_DATE_COUNT).cloned().collect();
+        old_dates.iter().for_each(|index| index.release_spare_capacity());
         self.spare.refill_slots();
         let index =
             self.dates.read().values().find(|index| index.count_full_memtables() > 0).cloned();
@@ -118,11 +125,9 @@ impl TradeIndex {
         let files = files.iter().map(|stored| Ok((Header::read(stored)?, stored.clone())));
         let mut files = files.collect::<Result<Vec<_>>>()?;
         files.sort_by_key(|(header, _)| (header.date, header.ordinals.start));
-        let mut summaries = vec![Vec::new(); date::RUNS_PER_LOAD];
-        let mut dates = BTreeMap::new();
-        for files in files.chunk_by(|left, right| left.0.date == right.0.date) {
-            dates.insert(files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?));
-        }
+        // With a cold page cache, the disk then reads ahead of the merging.
+        files.iter().for_each(|(header, stored)| header.prefetch_opened_range(stored));
+        let dates = open_dates(environment, &files)?;
         let shared = Arc::new(Shared {
             store: store.clone(),
             failure: FailureLatch::default(),
@@ -201,6 +206,30 @@ impl TradeIndex {
     pub fn get_reader(&self) -> TradeIndexReader {
         TradeIndexReader(Arc::clone(&self.shared))
     }
+}
+
+/// `files` are in order of date, then of ordinal.
+fn open_dates(
+    environment: &Environment,
+    files: &[(Header, StoredFile)],
+) -> Result<BTreeMap<TradeDate, Arc<DateIndex>>> {
+    let open_in_turn = |dates: &[&[(Header, StoredFile)]]| -> Vec<Result<_>> {
+        let mut summaries = vec![Vec::new(); date::RUNS_PER_LOAD];
+        let open = |files: &&[(Header, StoredFile)]| {
+            Ok((files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?)))
+        };
+        dates.iter().map(open).collect()
+    };
+    let dates: Vec<_> = files.chunk_by(|left, right| left.0.date == right.0.date).collect();
+    if environment.threading == Threading::Inline || dates.len() < 2 {
+        return open_in_turn(&dates).into_iter().collect();
+    }
+    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_OPEN_THREADS);
+    thread::scope(|scope| {
+        let shares = dates.chunks(dates.len().div_ceil(thread_count));
+        let threads: Vec<_> = shares.map(|dates| scope.spawn(|| open_in_turn(dates))).collect();
+        threads.into_iter().flat_map(|it| it.join().expect("opening a date panicked")).collect()
+    })
 }
 
 /// Looks keys up from any thread. It sees every insertion that has returned.

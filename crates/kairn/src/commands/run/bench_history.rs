@@ -18,6 +18,9 @@ pub struct BenchHistoryArgs {
     /// The number of trades in each batch
     #[arg(long, default_value_t = 400_000, value_name = "N")]
     trades_per_batch: u64,
+    /// The most trades per second
+    #[arg(long, default_value_t = 800_000, value_name = "N")]
+    max_rate: u64,
     /// The number of members
     #[arg(long, default_value_t = 320, value_name = "N")]
     members: usize,
@@ -50,6 +53,7 @@ pub fn run(args: BenchHistoryArgs) -> anyhow::Result<()> {
         day_count: args.days,
         batches_per_day: args.batches_per_day,
         trades_per_batch: args.trades_per_batch,
+        max_rate: args.max_rate,
         member_count: args.members,
         instrument_count: args.instruments,
         seed: args.seed,
