@@ -53,7 +53,14 @@ figures are low and noisy. Each range is over four batches of one run.
 
 The goal of 1,000,000 was not reached. At 40,000 trades/s a group has three trades, so a batch has
 131,000 signatures. At higher rates the sequential replay dominates: its largest cost is
-`replay_trades`, which holds the trade-id table. Sharding that table over threads is the next step.
+`replay_trades`, which holds the trade-id table.
+
+That table is now split into 16 partitions, which look a whole chunk up in parallel before the replay.
+They store an id if the history *claims* that it was accepted; the replay still recomputes every claim
+in order. Chunks are decompressed in parallel too. `kairn audit --directory` on 4 million trades in ten
+batches, provisioning included, alternately under a load average of about 60: 8.93, 9.41 and 6.92 s
+before, and 6.03, 7.30 and 6.65 s after, which is 550,000 to 660,000 trades/s. In `bench-history`, with
+large groups, it kept up with 1.5 to 1.9 million trades/s for three days while the machine was quieter.
 
 A wrong guess: a binary search for each transfer in its counterparty's statement looked cheap. It was
 35% of the samples on the worker threads. Scattering the opposite transfers and sorting them replaced

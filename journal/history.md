@@ -1,0 +1,73 @@
+# Ten days of history
+
+## Problem
+
+A replica must run for ten days of 25 million trades in 2 GiB, restart in 10 s, and cost the same on day
+ten as on day one. Old duplicates must not stall new trades. Only the index alone had been measured.
+
+## Method
+
+`kairn bench-history` runs one replica process, because five do not fit the disk. The operator closes
+each batch with `SetSchedule`, and the fault hook `clock_offset_ms` moves the clock. A genesis in the past
+needs no hook, but a leader that is catching up freezes on a timer, so batches would not have one size.
+
+Each column is **one** run of a different build, unpinned, on 32 cores shared with builds and clusters.
+The load differed so much that small differences mean nothing, and no change was measured by itself.
+All three settled 255,323,814 trades with every answer right, and passed the audit.
+
+| | run 1 | run 2 | run 3 (kept) |
+|---|--:|--:|--:|
+| load average | 60 to 190 | 80 to 110 | 30 to 100 |
+| trades/s | 190,000 to 1,060,000 | 480,000 to 1,870,000 | 740,000 to 800,000 |
+| CPU ns a trade, days 1 and 10 | 1,725 and 1,954 | 2,179 and 1,767 | 2,066 and 1,987 |
+| the same, lowest and highest day | 1,725 and 2,185 | 1,678 and 2,179 | 1,697 and 2,066 |
+| peak resident MiB, days 1 and 10 | 1,665 and 2,396 | 1,596 and 2,673 | 1,488 and **2,190** |
+| ack p99 without duplicates | 38 ms | 23 ms | 18 ms |
+| with a flood, warm cache | 764 ms at 185,000/s | 62 ms at 123,000/s | 28 ms at 126,000/s |
+| with a flood, cold cache | 6,815 ms at 19,000/s | 140 ms at 86,000/s | 69 ms at 125,000/s |
+| six restarts, three of them cold | 6.4 to 19.8 s | up to 18.1 s | 2.4 to 3.3 s |
+
+## Old duplicates
+
+Each costs one read on the admission thread. The quota charged for them after the answer, but it grows
+with the cores and the disk does not, so 65,000 reads were queued ahead of new trades.
+
+From run 2, a lane's bytes in flight are limited by its recent share of old duplicates, and 64 reads are
+announced to the kernel together. Duplicates from the last five batches do not count, because both
+parties may submit every trade. A member's first burst is still limited only by its bytes in flight.
+
+## Restart
+
+Run 1's slowest restart spent 15 s replaying the log, which held the floods: duplicates add few bytes,
+so no snapshot had been due. From run 3 they count towards the next snapshot, and dates open on three
+threads with their summaries prefetched. Run 3 also restarted on a much quieter machine.
+
+The restarted replicas of runs 1 and 2 reported 9 GB resident. That was the driver's size: `getrusage`
+keeps the maximum across `fork` and `exec`. The replica now reads `VmHWM`.
+
+## Memory: missed by 7%
+
+Memory stops growing once the window has its six dates, but at 2,190 MiB. The index adds about 100 MiB a
+date. The rest is the high-water mark of a heap that is never purged (`memory.md`), at 20 times the peak
+rate: two heap profiles on day one had 562 and 644 MiB live in a process that peaked at 1,778 MiB. It
+rises in steps, such as 308 MiB on day 4. After a restart the peak was 1,765 to 1,887 MiB.
+
+| tried for 16 batches, once each | peak MiB |
+|---|--:|
+| defaults, with the heap profiler | 1,562 |
+| two cores | 1,385 |
+| mimalloc: `PAGE_RECLAIM_ON_FREE=1`, `PAGE_FULL_RETAIN=0`, `GENERIC_COLLECT=100` | 1,576, 1,454, 1,459 |
+| mimalloc: `PAGE_MAX_CANDIDATES=32`, `REMAP_THRESHOLD=0` | 1,647, 1,677 |
+| mimalloc: `ALLOW_THP=0`; not kept, because every small page would fault | 1,310 |
+
+**Wrong guess:** that mimalloc's 4 MiB pages held memory for each thread. This version has them off.
+
+**Reverted:** counting the history cache by capacity, which was up to 138 MiB for 64 MiB of events. Run 2
+had it and used more memory, at a higher rate, and it sends subscribers to the disk sooner.
+
+**Kept:** at most 48 blocking threads, after run 2 had 110 tokio threads; log entries allocated at their
+size; and inactive dates giving up their memtable's unused capacity. That saves up to 18 MiB a date, and
+this workload is near its best case.
+
+Next: ten days on one core at the real peak rate, which would need two hours, and a purge of the heap
+between days.
