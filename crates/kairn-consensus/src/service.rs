@@ -120,7 +120,8 @@ fn accept_append(
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
     check_same_history(node, get_ballot(&request.vote), log_ids.map(from_raft_log_id))?;
-    if has_majority {
+    // A deposed leader's message may arrive late, and then proves no contact with a majority.
+    if has_majority && get_ballot(&request.vote) >= node.log.get_vote() {
         node.majority_contact.record(tokio::time::Instant::now());
     }
     Ok(request)
