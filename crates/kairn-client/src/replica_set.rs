@@ -80,6 +80,8 @@ pub(crate) struct ReplicaSet {
     environment: Environment,
     client_key: PublicKey,
     replicas: Mutex<Vec<Arc<Replica>>>,
+    /// The replicas of the network file. One may be running before the ledger lists it.
+    configured: Vec<Arc<Replica>>,
 }
 
 impl ReplicaSet {
@@ -89,8 +91,15 @@ impl ReplicaSet {
         environment: Environment,
         connector: Arc<dyn Connector>,
     ) -> Self {
-        let set = Self { connector, environment, client_key, replicas: Mutex::default() };
+        let mut set = Self {
+            connector,
+            environment,
+            client_key,
+            replicas: Mutex::default(),
+            configured: Vec::new(),
+        };
         set.update_replicas(replicas);
+        set.configured = set.replicas.get_mut().clone();
         set
     }
 
@@ -124,7 +133,12 @@ impl ReplicaSet {
     }
 
     pub fn find_replica(&self, id: ReplicaId) -> Option<Arc<Replica>> {
-        self.replicas.lock().iter().find(|replica| replica.info.id == id).cloned()
+        self.replicas
+            .lock()
+            .iter()
+            .chain(&self.configured)
+            .find(|replica| replica.info.id == id)
+            .cloned()
     }
 
     /// Returns the best replica, other than `excluded`, that is not in back-off. Among those that

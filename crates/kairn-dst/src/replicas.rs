@@ -67,7 +67,8 @@ impl World {
     }
 
     pub async fn get_status(&self, id: ReplicaId) -> Option<ReplicaStatus> {
-        self.get_probe(id)?.get_status().await.ok()
+        let status = self.get_probe(id)?.get_status().await;
+        status.inspect_err(|error| tracing::debug!(%id, %error, "no status")).ok()
     }
 
     pub async fn list_statuses(&self) -> Vec<ReplicaStatus> {

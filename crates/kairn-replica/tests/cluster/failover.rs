@@ -109,3 +109,16 @@ async fn new_replica_replaces_the_leader_and_signs_certificates() {
         fixture.operator.get_batch(batch_id).await.unwrap().unwrap().certificate.unwrap();
     assert!(certificate.attestations.iter().any(|attestation| attestation.replica == added));
 }
+
+#[tokio::test(start_paused = true)]
+async fn client_reaches_a_configured_replica_that_the_ledger_lists_later() {
+    let mut fixture = Fixture::start().await;
+    let added = ReplicaId(6);
+    fixture.cluster.add_machine(added);
+    fixture.cluster.start_replica(added);
+    fixture.operator = create_client(&mut fixture.cluster, "operator");
+    // By now the client has polled the ledger's replica set, which lacks the new replica.
+    sleep_ms(2_000).await;
+    assert_eq!(fixture.operator.list_replicas().len(), 5);
+    assert_eq!(fixture.get_status(added).await.map(|status| status.replica), Some(added));
+}
