@@ -57,7 +57,8 @@ With 995 members on their own machines, 1,000,000/s is past the limit. A batch h
 statements, and groups are a third of the size. `CloseFunding` took 2.2 to 3.8 s, the first batch was final
 after 10 to 13 s, and members that answered after the 2 s funding timeout were excluded, so 30% of the
 trades rolled. A fixed timeout turns slowness into rolled trades, and a backlog drains by only
-`max_retry_trades` a batch. Both are parameters, and a network at that rate should raise them.
+`max_retry_trades` a batch. Both are parameters, and a network at that rate should raise them. A second attempt at that
+rate never started its load, for a reason that was not found; it reused the keys of the run before it.
 
 ## One-core replicas under faults
 

@@ -69,7 +69,7 @@ row. A bound on fsync time alone would rotate leaders indefinitely when every di
 | Apply and start-up read the log with no bound in bytes. | They get headers only; payloads are loaded in 4 MiB pages. | not tried |
 | Writes are rejected until a new leader's first acknowledgement, and whenever its lease lapses. | A rejected group is retried before any later one. | the ordering test fails |
 | Election timeouts come from an unseeded generator. | A range of one value, staggered by replica id. | not tried |
-| The log is purged by entry count, even behind a slow installation (issue 1706). | Purge by bytes: 64 MiB, or up to 4 GiB for a responsive follower. | two snapshot tests fail |
+| The log is purged by entry count, even behind a slow installation (openraft issue 1706). | Purge by bytes: 64 MiB, or up to 4 GiB for a responsive follower. | two snapshot tests fail |
 | A crash between installation and purge leaves a conflicting log (6185951eb). | The vote is durable first, and the log is reconciled on start. | two tests fail |
 | A snapshot over a shorter log of a higher term breaks the log order (da57e448e). | Those entries are truncated first. | openraft panics, with its debug assertions on |
 | A reply stream that ends early causes a busy loop (8ca365747). | An early end is an error. | the test still passes: openraft backs off in the case that it covers |

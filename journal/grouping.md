@@ -41,7 +41,7 @@ third to a half fewer groups for a member with 50 trades a second.
 
 ## What is left
 
-The rule finds an equilibrium at a full core, so netting, which runs at low priority, gets little of
-it. Groups are already near their floor of 16 trades. The rest of the packets are event pages, heartbeats
+The rule finds an equilibrium at a full core, so netting gets little of it (it then ran at low priority; see
+`peak.md`). Groups are already near their floor of 16 trades. The rest of the packets are event pages, heartbeats
 and Raft, and the tunnel's cost per packet is outside the process. Not tried: sending on a common
 clock tick, so that packets arrive in bulk; and letting events share the acknowledgements' packets.

@@ -56,3 +56,17 @@ no member had another gap above 7 s.
 
 Neither defect failed a check, since everything was answered in the end. They showed in `ack_max_ms` (63,644,
 then 28,033) and in a timeline drawn from the record. Read the counts, not only the verdict.
+
+## On separate machines
+
+Five replicas on their own machines, 320 members at 40,000 trades/s on a sixth. Each run had real power loss on two
+replicas and then on all five, one-way partitions in both directions, a two-way partition of two replicas, and an
+emptied disk.
+
+| Commit of the replicas | Batch interval | Trades accepted | Slowest acknowledgement | Violations |
+|---|--:|--:|--:|--:|
+| 4497dd7 | 2 s | not noted | 6.4 s | 0 |
+| f6e690c | 2 s | 5,434,197 | 6.8 s | 0 |
+| 2dde56c, after the last fix | 10 s | 4,236,400 | 10.3 s | 0 |
+
+A first attempt was void: the replicas' configuration files had not been synced, and the power loss took them.

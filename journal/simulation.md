@@ -77,3 +77,13 @@ A seed simulates about 16 s and settles about 16 batches. 600 seeds took 284 s o
 profile, or 0.47 s each, on a 32-core machine with a load average above 70. The target was 0.3 s. The profile
 is flat: Ed25519 is about a fifth, and the rest is allocation, timers and heartbeats. Stubbing signatures or
 slowing heartbeats would have saved little and stopped testing the production settings, so we did neither.
+
+## The run of 100,000 seeds
+
+Seeds 1,000,000 to 1,099,999 at commit f6e690c had four failures, of two causes. Both are fixed, and the same
+seeds then all passed at 2dde56c, in about 3 minutes on 320 cores.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 1073261 | `MinorityRefusal` | A deposed leader's heartbeats, held up by a partition, arrived at the cut-off new leader and counted as contact with a majority. It went on taking commands for over 2 s, though it could acknowledge none. Only a message with a current ballot counts now. This fix has no direct test. |
+| 1026067, 1039626, 1075315 | `Progress` | A client that polled the replica set just before `AddReplica` applied forgot the new replica, and could not ask for its status for most of a minute. The network itself kept settling. |
