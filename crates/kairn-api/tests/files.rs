@@ -23,6 +23,7 @@ fn an_invalid_network_file_is_refused_with_its_name_and_the_cause() {
     let (id, key) = (ReplicaId(1), PublicKey([1; 32]));
     let genesis = Genesis {
         currency: "EUR".to_owned(),
+        rules_version: kairn_protocol::RULES_VERSION,
         time_ms: 1,
         operator_key: PublicKey([2; 32]),
         central_bank_key: PublicKey([3; 32]),

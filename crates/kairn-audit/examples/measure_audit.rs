@@ -107,6 +107,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let replica_key = derive_key(Principal::Replica(ReplicaId(1)));
     let genesis = Genesis {
         currency: scenario.settings.currency.clone(),
+        rules_version: RULES_VERSION,
         time_ms: TRADE_DATE.to_time_ms(),
         operator_key: derive_key(Principal::Operator).public_key(),
         central_bank_key: derive_key(Principal::Issuer(IssuerId::CENTRAL_BANK)).public_key(),

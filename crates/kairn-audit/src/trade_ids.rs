@@ -4,7 +4,11 @@
 //! replay then recomputes the acknowledgements in log order and stops at the first wrong one: each
 //! lookup that it uses depends only on acknowledgements that it has already confirmed.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+};
 
 use hashbrown::HashMap;
 use kairn_protocol::{
@@ -75,11 +79,13 @@ fn get_partition(key: TradeKey) -> usize {
     key.0 as usize % PARTITION_COUNT
 }
 
+/// The hash has a random key, so a member cannot construct different terms with the same one.
 #[inline]
 pub(crate) fn hash_terms(trade: &Trade) -> u64 {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     let [buyer, seller] = get_parties(trade).map(|party| u64::from(party.0));
-    let words = [buyer, seller, trade.instrument.0.into(), trade.quantity, trade.amount];
-    xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+    let names = buyer << 48 | seller << 32 | u64::from(trade.instrument.0);
+    HASHER.hash_one([names, trade.quantity, trade.amount])
 }
 
 type Tables = [HashMap<TradeKey, FirstTrade>; TABLE_COUNT];

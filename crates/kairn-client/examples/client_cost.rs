@@ -90,6 +90,7 @@ async fn start_servers(runtime: &runtime::Runtime) -> NetworkConfig {
     let replicas = ids.map(|id| ReplicaKey { id, key: create_key(id.0 as u32).public_key() });
     let genesis = Genesis {
         currency: "EUR".to_owned(),
+        rules_version: RULES_VERSION,
         time_ms: 0,
         operator_key: create_key(3).public_key(),
         central_bank_key: create_key(4).public_key(),

@@ -38,6 +38,7 @@ fn create_ledger() -> Ledger {
     let create_key = |seed| SecretKey::from_seed([seed; 32]);
     let genesis = Genesis {
         currency: "EUR".to_owned(),
+        rules_version: kairn_protocol::RULES_VERSION,
         time_ms: START_MS,
         operator_key: create_key(1).public_key(),
         central_bank_key: create_key(2).public_key(),

@@ -129,6 +129,7 @@ fn provision_stages(workload: &Workload, options: SettlementOptions) -> Stages {
     let get_key = |principal| derive_key(principal).public_key();
     let genesis = Genesis {
         currency: scenario.settings.currency.clone(),
+        rules_version: RULES_VERSION,
         time_ms: 0,
         operator_key: get_key(Principal::Operator),
         central_bank_key: get_key(Principal::Issuer(IssuerId::CENTRAL_BANK)),

@@ -89,6 +89,7 @@ pub(crate) struct PreparedGroup {
 pub(crate) struct PreparedRow {
     pub trade_id: TradeId,
     pub terms: TradeTerms,
+    pub terms_hash: u64,
     /// The trade's index in [`PreparedEntry::lookups`].
     pub lookup_index: u32,
 }
@@ -181,8 +182,10 @@ fn decode_group(group: &TradeGroup, table: &mut LookupTable) -> Result<PreparedG
             return Err(format!("the group has more than {MAX_GROUP_TRADES} trades"));
         }
         rows.push(TradeId::from_parts(&group.id_prefix, row.id_suffix).map(|trade_id| {
-            let lookup_index = table.insert(group.trade_date, trade_id.compute_key());
-            PreparedRow { trade_id, terms: row.terms, lookup_index }
+            let key = trade_id.compute_key();
+            let lookup_index = table.insert(group.trade_date, key);
+            let terms_hash = key.hash_terms(&row.terms);
+            PreparedRow { trade_id, terms: row.terms, terms_hash, lookup_index }
         }));
     }
     Ok(PreparedGroup { trade_date: group.trade_date, rows })

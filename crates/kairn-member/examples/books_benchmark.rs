@@ -98,6 +98,7 @@ fn main() {
     let key = SecretKey::from_seed([1; 32]);
     let genesis = Genesis {
         currency: "EUR".to_owned(),
+        rules_version: RULES_VERSION,
         time_ms: 0,
         operator_key: key.public_key(),
         central_bank_key: key.public_key(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, NetworkId, PublicKey, ReplicaId, ReplicaKey};
+use crate::{Digest, FIRST_RULES_VERSION, NetworkId, PublicKey, ReplicaId, ReplicaKey};
 
 /// What every node knows before the first log entry. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,18 @@ pub struct Genesis {
     /// The first replicas, in ascending order of id.
     pub replicas: Vec<ReplicaKey>,
     pub parameters: Parameters,
+    /// The rules of the first batch. Version 1 is not encoded, because its networks were created
+    /// without this field and keep their ids.
+    #[serde(default = "get_first_rules", skip_serializing_if = "is_first_rules")]
+    pub rules_version: u32,
+}
+
+fn get_first_rules() -> u32 {
+    FIRST_RULES_VERSION
+}
+
+fn is_first_rules(version: &u32) -> bool {
+    *version == FIRST_RULES_VERSION
 }
 
 impl Genesis {

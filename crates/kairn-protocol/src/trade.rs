@@ -199,26 +199,34 @@ pub struct TradeKey(pub u128);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeRecord {
     pub number: TradeNumber,
-    /// A hash of the instrument, the quantity and the amount.
+    /// See [`TradeKey::hash_terms`].
     pub terms_hash: u64,
     pub buyer: MemberId,
     pub seller: MemberId,
 }
 
-impl TradeRecord {
+impl TradeKey {
+    /// Returns 64 bits of the SHA-256 digest of this key, the instrument, the quantity and the
+    /// amount. Finding other terms with the hash of a matched trade takes 2^64 attempts.
     #[inline]
-    pub fn new(key: TradeKey, trade: &Trade) -> Self {
-        let words =
-            [u64::from(trade.instrument.0), trade.quantity, trade.amount].map(u64::to_le_bytes);
-        let terms_hash = xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), key.0 as u64);
-        Self { number: trade.number, terms_hash, buyer: trade.buyer, seller: trade.seller }
+    pub fn hash_terms(self, terms: &TradeTerms) -> u64 {
+        let [instrument, quantity, amount] = encode_terms(terms);
+        let [low, high] = [self.0 as u64, (self.0 >> 64) as u64].map(u64::to_le_bytes);
+        let words = [low, high, instrument, quantity, amount];
+        let digest = <sha2::Sha256 as sha2::Digest>::digest(words.as_flattened());
+        u64::from_le_bytes(*digest.first_chunk().expect("32 bytes"))
     }
 
-    /// Returns whether both records have the same buyer, seller, instrument, quantity and amount.
+    /// Returns the hash of rules 1, for which a counterparty can construct collisions.
     #[inline]
-    pub fn has_same_terms(&self, other: &Self) -> bool {
-        Self { number: other.number, ..*self } == *other
+    pub fn hash_terms_by_first_rules(self, terms: &TradeTerms) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(encode_terms(terms).as_flattened(), self.0 as u64)
     }
+}
+
+#[inline]
+fn encode_terms(terms: &TradeTerms) -> [[u8; 8]; 3] {
+    [u64::from(terms.instrument.0), terms.quantity, terms.amount].map(u64::to_le_bytes)
 }
 
 /// An order-independent checksum of the index records of one trade date. `Admission` keeps one per

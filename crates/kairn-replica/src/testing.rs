@@ -59,6 +59,7 @@ impl MemoryCluster {
         let replicas: Vec<_> = (1..=replica_count).map(ReplicaId).map(describe_replica).collect();
         let genesis = Genesis {
             currency: "EUR".to_owned(),
+            rules_version: kairn_protocol::RULES_VERSION,
             time_ms: START_TIME_MS,
             operator_key: derive_key("operator").public_key(),
             central_bank_key: derive_key("central-bank").public_key(),

@@ -38,6 +38,7 @@ impl Network {
         let to_replica_key = |(id, key): (_, SecretKey)| ReplicaKey { id, key: key.public_key() };
         let genesis = Genesis {
             currency: "EUR".to_owned(),
+            rules_version: RULES_VERSION,
             time_ms: TRADE_DATE.to_time_ms(),
             operator_key: derive_key(Principal::Operator).public_key(),
             central_bank_key: derive_key(BANK).public_key(),

@@ -44,6 +44,7 @@ impl Fixture {
         let replicas: Vec<_> = list_replica_ids().map(describe_replica).collect();
         let genesis = Genesis {
             currency: "EUR".to_owned(),
+            rules_version: RULES_VERSION,
             time_ms: 0,
             operator_key: create_key(100).public_key(),
             central_bank_key: create_key(101).public_key(),

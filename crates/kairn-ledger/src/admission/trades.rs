@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    AssetId, MemberId, Outcome, Principal, Receipt, Refusal, TradeAck, TradeAcks, TradeDate,
-    TradeKey, TradeNumber, TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AssetId, BatchId, FIRST_RULES_VERSION, MemberId, Outcome, Principal, Receipt, Refusal, Trade,
+    TradeAck, TradeAcks, TradeDate, TradeKey, TradeNumber, TradeRecord, TradeRejection, TradeTerms,
+    limits::MAX_AMOUNT,
 };
 use serde::{Deserialize, Serialize};
 
@@ -186,15 +187,26 @@ impl Submission<'_, '_> {
         let (terms, number) = (row.terms, self.next_number);
         self.check_terms(&terms)?;
         let (trade_date, key) = self.index.lookups[row.lookup_index as usize];
-        let record = TradeRecord::new(key, &terms.to_trade(self.submitter, number));
+        let Trade { buyer, seller, .. } = terms.to_trade(self.submitter, number);
+        let create_record = |number: TradeNumber| {
+            // An activation can still change the rules of the collecting batch, so the hash follows
+            // those of the batch before it.
+            let previous_batch = BatchId(number.batch_id().0 - 1);
+            let terms_hash = match self.directory.get_rules_version(previous_batch) {
+                FIRST_RULES_VERSION => key.hash_terms_by_first_rules(&terms),
+                _ => row.terms_hash,
+            };
+            TradeRecord { number, terms_hash, buyer, seller }
+        };
         let slot = &mut self.index.records[row.lookup_index as usize];
-        match slot {
-            Some(first) if first.has_same_terms(&record) => {
+        match *slot {
+            Some(first) if first == create_record(first.number) => {
                 return Ok(TradeAck::Duplicate(first.number));
             }
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
         }
+        let record = create_record(number);
         if self.directory.is_suspended(self.submitter)
             || self.directory.is_suspended(terms.counterparty)
         {

@@ -9,8 +9,8 @@ use std::{
 };
 
 use kairn_protocol::{
-    AssetId, BatchId, DirectoryView, Genesis, IssuerId, MemberId, NetworkId, Parameters, Principal,
-    PublicKey, Rejection, ReplicaId, limits::MAX_REPLICAS,
+    AssetId, BatchId, DirectoryView, FIRST_RULES_VERSION, Genesis, IssuerId, MemberId, NetworkId,
+    Parameters, Principal, PublicKey, Rejection, ReplicaId, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,10 +84,19 @@ impl Directory {
             issuer_count: 1,
             auditor_count: 0,
             instruments: Arc::default(),
-            replicas: replicas.iter().map(|replica| (replica.id, Replica::INITIAL)).collect(),
+            replicas: replicas
+                .iter()
+                .map(|replica| (replica.id, Replica::from_genesis(genesis.rules_version)))
+                .collect(),
             removed_replicas: BTreeSet::new(),
             rules_versions: BTreeMap::new(),
         };
+        match genesis.rules_version {
+            0 => return Err(InvalidGenesis("rules_version must be at least 1".to_owned())),
+            // The snapshots of such a network, and so their digests, have no entry.
+            FIRST_RULES_VERSION => {}
+            version => _ = directory.rules_versions.insert(BatchId(0), version),
+        }
         let keys = [
             (Principal::Operator, genesis.operator_key),
             (Principal::Issuer(IssuerId::CENTRAL_BANK), genesis.central_bank_key),

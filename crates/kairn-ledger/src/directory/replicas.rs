@@ -1,13 +1,13 @@
 //! The replica set, and the version of the rules that it applies.
 
 use kairn_protocol::{
-    BatchId, Principal, Rejection, ReplicaId, ReplicaInfo, ReplicaKey, limits::MAX_REPLICAS,
+    BatchId, FIRST_RULES_VERSION, Principal, Rejection, ReplicaId, ReplicaInfo, ReplicaKey,
+    limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, registration::check_capacity};
 
-const INITIAL_RULES_VERSION: u32 = 1;
 /// A DNS name of 253 bytes, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 259;
 
@@ -19,8 +19,9 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub const INITIAL: Self =
-        Self { address: String::new(), reported_rules: INITIAL_RULES_VERSION };
+    pub fn from_genesis(rules_version: u32) -> Self {
+        Self { address: String::new(), reported_rules: rules_version }
+    }
 }
 
 impl Directory {
@@ -53,7 +54,7 @@ impl Directory {
 
     pub fn get_rules_version(&self, batch_id: BatchId) -> u32 {
         let activation = self.rules_versions.range(..=batch_id).next_back();
-        activation.map_or(INITIAL_RULES_VERSION, |(_, version)| *version)
+        activation.map_or(FIRST_RULES_VERSION, |(_, version)| *version)
     }
 
     pub(crate) fn add_replica(&mut self, info: ReplicaInfo) -> Result<(), Rejection> {
@@ -107,7 +108,7 @@ impl Directory {
     }
 
     pub(crate) fn report_rules(&mut self, id: ReplicaId, version: u32) -> Result<(), Rejection> {
-        if version < INITIAL_RULES_VERSION {
+        if version < FIRST_RULES_VERSION {
             return Err(Rejection::Invalid("rules versions start at 1".to_owned()));
         }
         self.replicas.entry(id).and_modify(|replica| replica.reported_rules = version);

@@ -77,7 +77,7 @@ fn replicas_that_never_joined_cannot_become_a_majority() {
 
 #[test]
 fn rules_activate_at_a_future_batch_once_every_replica_supports_them() {
-    let mut network = Network::new(0, 0);
+    let mut network = Network::with_first_rules(0, 0);
     network.run_batch();
     let build_activation =
         |version, batch| Command::ActivateRules { version, first_batch: BatchId(batch) };

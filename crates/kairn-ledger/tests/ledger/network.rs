@@ -45,6 +45,7 @@ pub fn build_replica(id: u64) -> ReplicaInfo {
 pub fn build_genesis() -> Genesis {
     Genesis {
         currency: "EUR".into(),
+        rules_version: RULES_VERSION,
         time_ms: START_MS,
         operator_key: derive_key(Principal::Operator).public_key(),
         central_bank_key: derive_key(CENTRAL_BANK).public_key(),
@@ -100,7 +101,21 @@ impl Network {
         instrument_count: usize,
         options: SettlementOptions,
     ) -> Self {
-        let genesis = build_genesis();
+        Self::from_genesis(build_genesis(), member_count, instrument_count, options)
+    }
+
+    /// Returns a network that started under the rules of the first release.
+    pub fn with_first_rules(member_count: u16, instrument_count: usize) -> Self {
+        let genesis = Genesis { rules_version: FIRST_RULES_VERSION, ..build_genesis() };
+        Self::from_genesis(genesis, member_count, instrument_count, SettlementOptions::default())
+    }
+
+    fn from_genesis(
+        genesis: Genesis,
+        member_count: u16,
+        instrument_count: usize,
+        options: SettlementOptions,
+    ) -> Self {
         let replica_keys = (1..=12).map(|id| derive_key(Principal::Replica(ReplicaId(id))));
         let ledger = Ledger::new(&genesis, replica_keys.collect(), options).unwrap();
         let mut network = Self { ledger, model: Model::new(&genesis), next_trade_id: 0 };

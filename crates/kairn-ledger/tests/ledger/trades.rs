@@ -60,6 +60,42 @@ fn trade_is_accepted_once_whichever_party_repeats_it() {
     );
 }
 
+/// Submits two different terms under `trade_id` that have the same hash by rules 1, and returns the
+/// first terms with the result of the second.
+fn submit_colliding_terms(network: &mut Network, trade_id: &str) -> (TradeTerms, TradeAck) {
+    // With this quantity, xxh3 multiplies the amount by zero.
+    let key = TradeId::new(trade_id.as_bytes()).unwrap().compute_key();
+    let quantity = 0xdb97_9083_e96d_d4de_u64.wrapping_add(key.0 as u64);
+    let [first, second] = [10, 11].map(|amount| build_purchase(BOB, BOND, quantity, amount));
+    assert_eq!(key.hash_terms_by_first_rules(&first), key.hash_terms_by_first_rules(&second));
+    let group = build_group(TODAY, &[(trade_id, first), (trade_id, second)]);
+    let acks = list_acks(network.send(ALICE, group));
+    assert!(matches!(acks[0], Accepted(_)), "{acks:?}");
+    (first, acks[1])
+}
+
+#[test]
+fn terms_that_collide_by_rules_1_conflict_in_a_new_network() {
+    assert_eq!(submit_colliding_terms(&mut Network::new(2, 1), "T2").1, Rejected(ConflictingTerms));
+}
+
+#[test]
+fn trades_from_before_an_activation_of_rules_2_stay_duplicates() {
+    let mut network = Network::with_first_rules(2, 1);
+    let (terms, duplicate) = submit_colliding_terms(&mut network, "T2");
+    assert_eq!(duplicate, Duplicate(TradeNumber::new(BatchId(1), 0)));
+    for id in 1..=3 {
+        network.execute(Principal::Replica(ReplicaId(id)), Command::ReportRules { version: 2 });
+    }
+    network.operate(Command::ActivateRules { version: 2, first_batch: BatchId(1) });
+    for _ in 0..2 {
+        let repeat = network.send(ALICE, build_group(TODAY, &[("T2", terms)]));
+        assert_eq!(list_acks(repeat), [duplicate]);
+        network.run_batch();
+    }
+    assert_eq!(submit_colliding_terms(&mut network, "T5").1, Rejected(ConflictingTerms));
+}
+
 #[test]
 fn agreement_limit_covers_every_unsettled_trade() {
     let mut network = Network::new(2, 1);

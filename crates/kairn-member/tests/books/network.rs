@@ -34,6 +34,7 @@ impl Network {
             .map(|(id, key)| ReplicaKey { id: ReplicaId(id), key: key.public_key() });
         let genesis = Genesis {
             currency: "EUR".to_owned(),
+            rules_version: RULES_VERSION,
             time_ms: START_TIME_MS,
             operator_key: derive_key("operator", 0).public_key(),
             central_bank_key: derive_key("central bank", 0).public_key(),

@@ -38,6 +38,7 @@ fn derive_key(role: &str, name: &str) -> SecretKey {
 fn build_genesis(scenario: &Scenario, is_readmission_enabled: bool, key: &SecretKey) -> Genesis {
     Genesis {
         currency: scenario.settings.currency.clone(),
+        rules_version: kairn_protocol::RULES_VERSION,
         time_ms: TRADE_DATE.to_time_ms(),
         operator_key: derive_key("operator", "").public_key(),
         central_bank_key: derive_key("central bank", "").public_key(),

@@ -103,6 +103,7 @@ fn build_evidence(plant_defect: impl FnOnce(&mut [MemberView; 2])) -> Evidence {
     let replicas = vec![ReplicaKey { id: REPLICA, key: key.public_key() }];
     let genesis = Genesis {
         currency: "EUR".to_owned(),
+        rules_version: RULES_VERSION,
         time_ms: 0,
         operator_key: key.public_key(),
         central_bank_key: key.public_key(),

@@ -164,6 +164,7 @@ impl Topology {
         }
         let genesis = Genesis {
             currency: plan.scenario.settings.currency.clone(),
+            rules_version: kairn_protocol::RULES_VERSION,
             time_ms: get_unix_time().as_millis() as u64,
             operator_key: generate_key(&root.join(OPERATOR))?,
             central_bank_key: generate_key(&root.join(CENTRAL_BANK))?,

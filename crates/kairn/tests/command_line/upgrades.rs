@@ -29,21 +29,21 @@ fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
         workspace.write_file(&format!("network/replicas/{id}/faults.toml"), &faults);
         workspace.start_replica(id);
     };
-    let activate = "operator activate-rules 2 --first-batch 3";
+    let activate = "operator activate-rules 3 --first-batch 3";
     for id in 1..=3 {
-        workspace.expect_error(activate, 1, "has not reported support for version 2");
-        install_build(&mut workspace, id, 2);
+        workspace.expect_error(activate, 1, "has not reported support for version 3");
+        install_build(&mut workspace, id, 3);
         workspace.wait_for_replicas(3);
     }
     workspace.wait_until(activate, |_| true);
 
     // A replica that is downgraded stops at the first batch under the new rules.
-    install_build(&mut workspace, 3, 1);
+    install_build(&mut workspace, 3, 2);
     workspace.submit_purchases(&["T1"]);
     workspace.start_batches();
-    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 2");
+    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 3");
     assert!(!workspace.wait_for_exit("replicas/3").success());
-    for (batch_id, expected_version) in [(2, 1), (3, 2)] {
+    for (batch_id, expected_version) in [(2, 2), (3, 3)] {
         let is_settled = |batch: &Value| !batch["certificate"].is_null();
         let batch = workspace.wait_until(&format!("batch {batch_id}"), is_settled);
         assert_eq!(batch["certificate"]["result"]["rules_version"], expected_version);

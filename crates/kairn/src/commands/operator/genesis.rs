@@ -42,6 +42,7 @@ pub fn create_network(args: CreateNetworkArgs, output: Output) -> anyhow::Result
         .collect();
     let genesis = Genesis {
         currency,
+        rules_version: kairn_protocol::RULES_VERSION,
         time_ms: Environment::from_system().get_time_ms(),
         operator_key,
         central_bank_key,
