@@ -11,11 +11,18 @@ pub trait File: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Starts to load a range that will be read soon, so that several reads can wait together.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
+    /// Drops the first `length` bytes from the page cache, as far as they are written.
+    fn evict_prefix(&self, _length: u64) {}
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// After an error the file's contents are unknown, so the caller must stop, never retry.
     fn sync_data(&self) -> io::Result<()>;
+    /// Waits for the writes that the previous call sent to the disk, and sends the later ones. It
+    /// bounds the disk's queue, and promises no durability. An error is as of [`Self::sync_data`].
+    fn start_writeback(&self) -> io::Result<()> {
+        self.sync_data()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -38,6 +38,13 @@ impl File for LocalFile {
         let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
     }
 
+    #[cfg(target_os = "linux")]
+    fn evict_prefix(&self, length: u64) {
+        let length = std::num::NonZero::new(length.max(1));
+        // A failure affects latency only.
+        let _ = rustix::fs::fadvise(&self.file, 0, length, rustix::fs::Advice::DontNeed);
+    }
+
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         add_path(self.file.write_all_at(bytes, offset), &self.path)
     }
@@ -52,6 +59,21 @@ impl File for LocalFile {
 
     fn sync_data(&self) -> io::Result<()> {
         add_path(self.file.sync_data(), &self.path)
+    }
+
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "neither std nor rustix has sync_file_range")]
+    fn start_writeback(&self) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer, and `self` keeps the descriptor open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        match io::Error::last_os_error() {
+            error if error.kind() == io::ErrorKind::Unsupported => self.sync_data(),
+            error => add_path(Err(error), &self.path),
+        }
     }
 }
 

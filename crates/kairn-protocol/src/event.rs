@@ -148,6 +148,10 @@ impl EventBuffer {
         })
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
     }

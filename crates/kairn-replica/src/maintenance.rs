@@ -80,7 +80,8 @@ pub(crate) async fn maintain_history(node: Arc<Node>) -> Result<(), ReplicaError
     for round in 1.. {
         tokio::time::sleep(HISTORY_INTERVAL).await;
         for batch_id in node.history.list_missing_chunks(usize::MAX) {
-            if !backfill_chunk(&node, batch_id).await {
+            // An import can return earlier chunks to the archive.
+            if !node.history.has_chunk(batch_id) && !backfill_chunk(&node, batch_id).await {
                 break;
             }
         }

@@ -10,8 +10,8 @@ use kairn_platform::{Environment, File, FileSystem};
 
 use crate::{Format, Result, StorageError};
 
-/// The most bytes that a background file has unsynced. The log's sync may queue behind this much.
-const SYNC_INTERVAL_BYTES: usize = 2 << 20;
+/// The most bytes that a background file has in the disk's queue, ahead of a sync of the log.
+const WRITE_BYTES: usize = 512 << 10;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// The size of one read in a pass over a whole file.
@@ -50,6 +50,10 @@ impl ImmutableFile {
         self.file.prefetch_range(offset as u64, length as u64);
     }
 
+    pub(crate) fn evict_from_page_cache(&self) {
+        self.file.evict_prefix(self.length);
+    }
+
     /// Fills `buffer` from `offset`. A file that is too short is corrupt.
     pub(crate) fn read_exact(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
@@ -73,13 +77,12 @@ impl ImmutableFile {
     }
 }
 
-/// A file that is written sequentially, synced incrementally, and removed unless it is published.
+/// A file that is written sequentially, at the pace of the disk, and removed unless it is published.
 pub(crate) struct TemporaryFile {
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
     written: ImmutableFile,
     buffer: Vec<u8>,
-    unsynced_bytes: usize,
     is_published: bool,
 }
 
@@ -92,7 +95,6 @@ impl TemporaryFile {
             directory: directory.to_owned(),
             written: ImmutableFile { file, path, length: 0 },
             buffer: Vec::new(),
-            unsynced_bytes: 0,
             is_published: false,
         })
     }
@@ -101,14 +103,15 @@ impl TemporaryFile {
         self.written.length + self.buffer.len() as u64
     }
 
-    pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        const BUFFER_BYTES: usize = 256 << 10;
-        for piece in bytes.chunks(BUFFER_BYTES) {
-            self.buffer.extend_from_slice(piece);
-            if self.buffer.len() >= BUFFER_BYTES {
-                self.flush()?;
-            }
+    pub(crate) fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        // Writeback starts only at aligned offsets, so that no page is written twice.
+        while let Some(head) =
+            bytes.split_off(..WRITE_BYTES - (self.get_length() % WRITE_BYTES as u64) as usize)
+        {
+            self.buffer.extend_from_slice(head);
+            self.flush()?.file.start_writeback()?;
         }
+        self.buffer.extend_from_slice(bytes);
         Ok(())
     }
 
@@ -117,12 +120,7 @@ impl TemporaryFile {
         if !self.buffer.is_empty() {
             self.written.file.write_all_at(&self.buffer, self.written.length)?;
             self.written.length += self.buffer.len() as u64;
-            self.unsynced_bytes += self.buffer.len();
             self.buffer.clear();
-        }
-        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-            self.written.file.sync_data()?;
-            self.unsynced_bytes = 0;
         }
         Ok(&self.written)
     }

@@ -1,14 +1,9 @@
-//! The sealed chunks on disk: which are present, where they are, and their import and archiving.
+//! The sealed chunks on disk: which are present, where they are, and their import.
 //!
 //! Memory holds only the ranges of present batch ids and a few open chunks. A cursor's chunk is
 //! found by a binary search over the files' headers.
 
-use std::{
-    collections::VecDeque,
-    ops::Range,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::VecDeque, ops::Range, path::PathBuf, sync::Arc};
 
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, LogIndex};
@@ -41,9 +36,9 @@ impl Contents {
 pub(super) struct Catalog {
     pub environment: Environment,
     pub directory: PathBuf,
-    archive_directory: Option<PathBuf>,
+    pub archive_directory: Option<PathBuf>,
     /// Held while a sealed chunk's file is replaced, moved or removed.
-    maintenance: Mutex<()>,
+    pub maintenance: Mutex<()>,
     /// Never held during I/O.
     contents: Mutex<Contents>,
 }
@@ -70,9 +65,11 @@ impl Catalog {
         Ok(Self { environment, directory, archive_directory, maintenance, contents })
     }
 
-    /// Removes the local chunks after `last_batch`, and lists the others again.
+    /// Removes the chunks after `last_batch`, or withdraws them from the archive, and lists the
+    /// others again.
     pub(super) fn reset(&self, last_batch: BatchId) -> Result<()> {
         let _maintenance = self.maintenance.lock();
+        self.withdraw_archived_chunks(last_batch)?;
         let mut contents = Contents { last_batch, ..Contents::default() };
         for directory in std::iter::once(&self.directory).chain(&self.archive_directory) {
             for batch_id in Chunk::list(&self.environment, directory)? {
@@ -91,6 +88,10 @@ impl Catalog {
 
     pub(super) fn get_last_batch(&self) -> BatchId {
         self.contents.lock().last_batch
+    }
+
+    pub(super) fn is_present(&self, batch_id: BatchId) -> bool {
+        self.contents.lock().present_batches.contains(&batch_id.0)
     }
 
     pub(super) fn mark_present(&self, batch_id: BatchId) {
@@ -132,7 +133,7 @@ impl Catalog {
 
     /// Opens the file without using or changing the list of open chunks.
     pub(super) fn load_chunk(&self, batch_id: BatchId) -> Result<Chunk> {
-        if !self.contents.lock().present_batches.contains(&batch_id.0) {
+        if !self.is_present(batch_id) {
             return Err(build_missing_error(batch_id));
         }
         let chunk = self.open_file(batch_id).and_then(|file| Chunk::load(file, batch_id));
@@ -208,47 +209,10 @@ impl Catalog {
         }
         file.publish(get_chunk_path(&self.directory, batch_id))?;
         self.mark_present(batch_id);
-        Ok(())
-    }
-
-    pub(super) fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
-        let Some(archive_directory) = &self.archive_directory else { return Ok(0) };
-        let mut moved_count = 0;
-        let batch_ids = Chunk::list(&self.environment, &self.directory)?;
-        for batch_id in batch_ids.into_iter().filter(|batch_id| *batch_id <= through_batch) {
-            match self.move_chunk(batch_id, archive_directory) {
-                Ok(()) => moved_count += 1,
-                // A damaged chunk is archived after its repair.
-                Err(error) if error.is_missing() => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(moved_count)
-    }
-
-    fn move_chunk(&self, batch_id: BatchId, archive_directory: &Path) -> Result<()> {
-        let _maintenance = self.maintenance.lock();
-        let file_system = &self.environment.file_system;
-        let chunk = self.load_chunk(batch_id)?;
-        let local_path = get_chunk_path(&self.directory, batch_id);
-        if chunk.file.path != local_path {
-            return Err(build_missing_error(batch_id));
-        }
-        self.record_damage(batch_id, chunk.verify())?;
-        let mut copy = TemporaryFile::create(&self.environment, archive_directory)?;
-        chunk.file.scan(|bytes| copy.append(bytes))?;
-        let path = get_chunk_path(archive_directory, batch_id);
-        // After a restore from a backup, an earlier copy can record a different history.
-        let extension = format!("{:016x}.replaced", self.environment.generate_u64());
-        match file_system.rename_file(&path, &path.with_added_extension(extension)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-            result => result?,
-        }
-        copy.publish(path)?;
-        Ok(file_system.remove_file(&local_path)?)
+        self.readmit_archived_chunks(&chunk)
     }
 }
 
-fn build_missing_error(batch_id: BatchId) -> StorageError {
+pub(super) fn build_missing_error(batch_id: BatchId) -> StorageError {
     StorageError::Missing(format!("the history of batch {batch_id}"))
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, LogIndex, StreamId};
+use kairn_protocol::{BatchId, LogIndex, StreamId, encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -147,6 +147,20 @@ impl Chunk {
         self.blocks.values().flatten().try_for_each(|block| self.read_block(block).map(drop))
     }
 
+    /// Returns a digest that does not depend on how the streams are cut into blocks.
+    pub(super) fn hash_events(&self) -> Result<blake3::Hash> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&encode(&(self.header.after_index, self.header.through_index)));
+        for (stream, blocks) in &self.blocks {
+            let length: u64 = blocks.iter().map(|block| block.length).sum();
+            hasher.update(&encode(&(stream, length)));
+            for block in blocks {
+                hasher.update(&self.read_block(block)?.frames);
+            }
+        }
+        Ok(hasher.finalize())
+    }
+
     fn read_block(&self, block: &Block) -> Result<StreamBuffer> {
         let compressed = self.file.read_bytes(block.offset, block.compressed_length as usize)?;
         let is_intact = xxh3_64(&compressed) == block.checksum
@@ -208,10 +222,10 @@ impl ChunkWriter {
         Ok(Chunk { file, header: self.header, blocks: self.blocks.clone() })
     }
 
-    pub(super) fn publish(mut self, directory: &Path, batch_id: BatchId) -> Result<()> {
+    pub(super) fn publish(mut self, directory: &Path, batch_id: BatchId) -> Result<ImmutableFile> {
         let header = ChunkHeader { batch_id, index_offset: self.file.get_length(), ..self.header };
         self.file.append(&INDEX_FORMAT.encode_value(&self.blocks))?;
         self.file.overwrite_header(&header.encode())?;
-        self.file.publish(get_chunk_path(directory, batch_id)).map(drop)
+        self.file.publish(get_chunk_path(directory, batch_id))
     }
 }

@@ -100,6 +100,11 @@ impl HistoryHandle {
         self.0.catalog.list_missing_chunks(max_count)
     }
 
+    /// Returns whether the chunk is on disk, and not known to be corrupt. It does not block.
+    pub fn has_chunk(&self, batch_id: BatchId) -> bool {
+        self.0.catalog.is_present(batch_id)
+    }
+
     /// Checks every byte of a chunk on disk. A corrupt chunk becomes missing, and is reported so.
     pub fn verify_chunk(&self, batch_id: BatchId) -> Result<()> {
         let chunk = self.0.catalog.load_chunk(batch_id)?;

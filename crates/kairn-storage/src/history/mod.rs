@@ -3,10 +3,12 @@
 //! The writer appends to the active *span* in memory. A span is frozen when it is large or its
 //! batch is sealed. A background worker compresses frozen spans into the batch's chunk, and
 //! publishes the chunk after its last span. Written spans stay in memory for a while, so that
-//! subscribers near the tail never read the disk.
+//! subscribers near the tail never read the disk. Those read on the runtime's threads, so the tail
+//! is locked only briefly: the events of a large entry get a span of their own, outside the lock.
 //!
 //! Only sealed chunks are durable. After a restart the log's replay appends the rest again.
 
+mod archive;
 mod catalog;
 mod chunk;
 mod handle;
@@ -29,16 +31,23 @@ use parking_lot::{Mutex, RwLock};
 pub use span::HistoryPage;
 use span::Span;
 
-use crate::{Result, StorageError, background::BackgroundWorker, error::FailureLatch};
+use crate::{
+    Result, StorageError, background::BackgroundWorker, error::FailureLatch, files::ImmutableFile,
+};
 
 /// Bounds the memory of nearly empty spans, which `cache_bytes` does not.
 const MAX_CACHED_SPANS: usize = 64;
+/// Older spans leave the page cache. It then reuses their pages, instead of taking fresh ones, which
+/// are slow on a virtual machine, or those of the trade-id index, which `Admission` reads.
+const MAX_PAGE_CACHED_SPANS: usize = 48;
+/// An entry is large if its events exceed this fraction of `spill_bytes`.
+const LARGE_ENTRY_DIVISOR: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryOptions {
     /// The size at which a span is written to disk.
     pub spill_bytes: usize,
-    /// The size of the frozen spans in memory. If all of them are unwritten, appends block.
+    /// The size of the frozen spans in memory, besides the largest. If all of them are unwritten, appends block.
     pub cache_bytes: usize,
     /// Where [`HistoryHandle::archive_chunks`] moves chunks. No two nodes may share one.
     pub archive_directory: Option<PathBuf>,
@@ -71,8 +80,20 @@ impl Tail {
         self.frozen.push_back(Arc::new(std::mem::replace(&mut self.active, next)));
     }
 
+    /// Appends `span`, which starts where the active span ends.
+    fn push_frozen_span(&mut self, span: Span) {
+        if self.active.through_index > self.active.after_index {
+            self.freeze_active_span();
+        }
+        self.active = std::mem::take(&mut self.active).start_after(span.through_index);
+        self.frozen.push_back(Arc::new(span));
+    }
+
+    /// Leaves out the largest span. A batch's statements can exceed the cache by themselves, and
+    /// would have to be written before they are sent.
     fn count_frozen_bytes(&self, first_position: usize) -> usize {
-        self.frozen.range(first_position..).map(|span| span.byte_count).sum()
+        let byte_counts = self.frozen.range(first_position..).map(|span| span.byte_count);
+        byte_counts.clone().sum::<usize>() - byte_counts.max().unwrap_or(0)
     }
 
     /// Returns the evicted spans, so that the caller frees them without holding the lock.
@@ -91,7 +112,18 @@ impl Tail {
 #[derive(Default)]
 struct Output {
     chunk: Option<ChunkWriter>,
+    /// The chunk's file as it was after each of the last written spans.
+    page_cached_files: VecDeque<ImmutableFile>,
     is_closed: bool,
+}
+
+impl Output {
+    fn retain_in_page_cache(&mut self, file: ImmutableFile) {
+        self.page_cached_files.push_back(file);
+        if self.page_cached_files.len() > MAX_PAGE_CACHED_SPANS {
+            self.page_cached_files.pop_front().inspect(ImmutableFile::evict_from_page_cache);
+        }
+    }
 }
 
 struct Shared {
@@ -118,6 +150,8 @@ impl Shared {
         let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
         let mut evicted = tail.evict_spans(self.options.cache_bytes);
         drop((tail, previous_chunk));
+        // The buffers of one entry's span do not have the sizes that the active span needs.
+        evicted.retain(|span| span.through_index > span.after_index + 1);
         if let Some(mut spare) = evicted.pop().and_then(Arc::into_inner).map(Span::recycle_buffers)
         {
             std::mem::swap(&mut self.tail.write().spare, &mut spare);
@@ -134,10 +168,13 @@ impl Shared {
         };
         chunk.append_span(span)?;
         let Some(batch_id) = span.sealed_batch else {
-            return Ok(Some(Arc::new(output.chunk.insert(chunk).open_reader()?)));
+            let reader = output.chunk.insert(chunk).open_reader()?;
+            output.retain_in_page_cache(reader.file.clone());
+            return Ok(Some(Arc::new(reader)));
         };
-        chunk.publish(directory, batch_id)?;
+        let file = chunk.publish(directory, batch_id)?;
         self.catalog.mark_present(batch_id);
+        output.retain_in_page_cache(file);
         Ok(None)
     }
 
@@ -194,12 +231,17 @@ impl History {
     /// `events` is empty. It blocks only if the disk has fallen behind.
     pub fn append(&mut self, log_index: LogIndex, events: &EventBuffer) -> Result<()> {
         self.shared.failure.check()?;
-        let mut tail = self.shared.tail.write();
-        let through_index = tail.active.through_index;
+        let through_index = self.shared.tail.read().active.through_index;
         if log_index <= through_index {
             let reason = format!("log_index {log_index} is not above {through_index}");
             return events.is_empty().then_some(()).ok_or(StorageError::InvalidArgument(reason));
         }
+        if events.count_bytes() > self.shared.options.spill_bytes / LARGE_ENTRY_DIVISOR {
+            let span = Span::from_entry(through_index, log_index, events);
+            self.shared.tail.write().push_frozen_span(span);
+            return self.schedule_writes();
+        }
+        let mut tail = self.shared.tail.write();
         tail.active.append(log_index, events);
         if tail.active.byte_count < self.shared.options.spill_bytes {
             return Ok(());
@@ -246,6 +288,6 @@ impl History {
 
 impl Drop for History {
     fn drop(&mut self) {
-        *self.shared.output.lock() = Output { chunk: None, is_closed: true };
+        *self.shared.output.lock() = Output { is_closed: true, ..Output::default() };
     }
 }

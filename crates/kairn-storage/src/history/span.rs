@@ -28,7 +28,7 @@ impl HistoryPage {
 
 #[derive(Default)]
 pub(super) struct StreamBuffer {
-    frames: Vec<u8>,
+    pub frames: Vec<u8>,
     /// Each log index that has frames, and the offset at which they end.
     ends: Vec<(LogIndex, usize)>,
 }
@@ -89,6 +89,26 @@ pub(super) struct Span {
 }
 
 impl Span {
+    /// Returns the span of the one entry `log_index`, with buffers that never grow.
+    pub(super) fn from_entry(
+        after_index: LogIndex,
+        log_index: LogIndex,
+        events: &EventBuffer,
+    ) -> Self {
+        const MAX_FRAME_HEADER_BYTES: usize = 15;
+        let mut capacities = Vec::new();
+        for (stream, event) in events.iter() {
+            capacities.resize(capacities.len().max(stream.to_index() + 1), 0);
+            capacities[stream.to_index()] += MAX_FRAME_HEADER_BYTES + event.len();
+        }
+        let create_buffer =
+            |capacity| StreamBuffer { frames: Vec::with_capacity(capacity), ends: Vec::new() };
+        let streams = capacities.into_iter().map(create_buffer).collect();
+        let mut span = Self { after_index, streams, ..Self::default() };
+        span.append(log_index, events);
+        span
+    }
+
     /// Returns an empty span with this one's buffers, whose pages are already mapped. A buffer that
     /// was mostly unused shrinks, so that one large event does not hold memory for ever.
     pub(super) fn recycle_buffers(mut self) -> Self {

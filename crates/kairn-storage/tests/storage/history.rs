@@ -107,6 +107,22 @@ async fn every_cursor_reads_the_same_frames_from_memory_and_disk() {
 }
 
 #[tokio::test]
+async fn entry_larger_than_the_cache_is_read_from_memory_without_waiting_for_the_disk() {
+    let (disk, environment) = create_environment(0);
+    let mut history = open_history(&environment, 0).unwrap();
+    let (mut events, event) = (EventBuffer::default(), &[7; 4000]);
+    events.push_encoded(STREAMS[1], event);
+    history.append(10, &events).unwrap();
+    history.seal(BatchId(1), 10).unwrap();
+    assert!(disk.list_files().is_empty());
+    let handle = history.get_handle();
+    handle.sync().unwrap();
+    let mut expected = Vec::new();
+    encode_into(&EventFrame { log_index: 10, event }, &mut expected);
+    assert_eq!(handle.read_recent(STREAMS[1], 0, 0).unwrap().frames, expected);
+}
+
+#[tokio::test]
 async fn large_spans_are_split_into_blocks_at_log_index_boundaries() {
     let (environment, directory) = (create_environment(0).1, Path::new("/history"));
     let options = HistoryOptions::default();
@@ -224,6 +240,63 @@ async fn archive_is_readable_alone_and_never_receives_a_corrupt_chunk() {
     let options = HistoryOptions { archive_directory: Some(archive.into()), ..Default::default() };
     let result = History::open(&environment, archive, options, BatchId(0), 0);
     assert!(matches!(result, Err(StorageError::InvalidArgument(_))));
+}
+
+/// Archives batches 1 to 6 of `history`, then loses the data directory and installs a snapshot of
+/// batch 8. Returns the batches that it has to fetch from `source`.
+fn rebuild_beside_archive(
+    environment: &Environment,
+    history: History,
+    source: &HistoryHandle,
+) -> Result<Vec<u64>> {
+    history.get_handle().sync()?;
+    history.get_handle().archive_chunks(BatchId(6))?;
+    drop(history);
+    environment.file_system.remove_directory(Path::new("/history"))?;
+    open_history(environment, 0)?.reset(BatchId(8), 80)?;
+    fetch_missing_chunks(&open_history(environment, 8)?.get_handle(), source)
+}
+
+fn fetch_missing_chunks(handle: &HistoryHandle, source: &HistoryHandle) -> Result<Vec<u64>> {
+    let mut fetched_batches = Vec::new();
+    while let Some(batch_id) = handle.list_missing_chunks(1).pop() {
+        copy_chunk(source, handle, batch_id)?;
+        fetched_batches.push(batch_id.0);
+    }
+    check_streams(handle, 0, 500)?;
+    Ok(fetched_batches)
+}
+
+#[tokio::test]
+async fn archived_chunks_of_an_abandoned_history_are_kept_and_never_served() {
+    let source = create_history(&create_environment(0).1, 8).get_handle();
+    let environment = create_environment(1).1;
+    let mut history = create_history(&environment, 4);
+    for batch in 5..=6 {
+        history.append(batch * ENTRIES_PER_BATCH, &build_events(batch)).unwrap();
+        history.seal(BatchId(batch), batch * ENTRIES_PER_BATCH).unwrap();
+    }
+    assert_eq!(rebuild_beside_archive(&environment, history, &source).unwrap(), [8, 7, 6, 5, 4]);
+    let unverified = Chunk::list(&environment, Path::new("/archive/unverified")).unwrap();
+    assert_eq!(unverified, [5, 6].map(BatchId));
+}
+
+#[tokio::test]
+async fn archive_that_outlives_its_disk_is_used_again_after_one_comparison() {
+    let source = create_history(&create_environment(0).1, 8).get_handle();
+    crash_at_every_operation(
+        1,
+        |environment, _, _: &mut ()| {
+            let mut history = open_history(environment, 0)?;
+            append_through(&mut history, 60)?;
+            assert_eq!(rebuild_beside_archive(environment, history, &source)?, [8, 7, 6]);
+            Ok(())
+        },
+        |environment, ()| {
+            let handle = open_history(environment, 8).unwrap().get_handle();
+            fetch_missing_chunks(&handle, &source).unwrap();
+        },
+    );
 }
 
 #[tokio::test]
