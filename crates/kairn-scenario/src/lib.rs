@@ -4,6 +4,7 @@
 //! never held. The [`ResultCollector`] turns event streams into result files, whether a cluster or
 //! a replay produced them. `docs/scenarios.md` defines the files.
 
+mod jobs;
 mod name_index;
 mod replay;
 mod results;

@@ -28,9 +28,16 @@ pub(crate) struct NameIndex {
 #[inline]
 fn build_key(name: &[u8]) -> Option<NameKey> {
     let name = name.trim_ascii();
-    let packed = name.iter().fold(0, |packed, byte| (packed << 8) | u128::from(*byte));
-    let is_unambiguous = name.len() <= 12 && name.first() != Some(&0);
-    is_unambiguous.then(|| NameKey([0, 32, 64].map(|shift| (packed >> shift) as u32)))
+    let (head, tail) = match (name.first_chunk(), name.last_chunk()) {
+        _ if name.len() > 12 || name.last() == Some(&0) => return None,
+        // Two loads cover a BIC or an ISIN. The shift drops the bytes that both have read.
+        (Some(head), Some(tail)) => {
+            let tail = u64::from(u32::from_le_bytes(*tail)) >> (8 * (12 - name.len()));
+            (u64::from_le_bytes(*head), tail as u32)
+        }
+        _ => (name.iter().rfold(0, |head, byte| (head << 8) | u64::from(*byte)), 0),
+    };
+    Some(NameKey([head as u32, (head >> 32) as u32, tail]))
 }
 
 fn build_map<T>(names: &[String], ids: impl Iterator<Item = T>) -> HashMap<NameKey, T> {

@@ -1,6 +1,6 @@
 //! Loads and validates every file of a scenario directory but `trades.csv`.
 
-use std::{collections::HashSet, path::Path};
+use std::{collections::HashSet, path::Path, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{
@@ -22,10 +22,9 @@ impl Scenario {
             isins: read_instruments(&directory.join("instruments.csv"))?,
             ..Self::default()
         };
-        let names = NameIndex::new(&scenario);
-        let asset_count = scenario.isins.len() + 1;
+        let names = Arc::new(NameIndex::new(&scenario));
         scenario.opening_balances =
-            read_balances(&directory.join("balances.csv"), &names, asset_count)?;
+            read_balances(&directory.join("balances.csv"), &scenario, Arc::clone(&names))?;
         let events_path = directory.join("events.csv");
         if events_path.exists() {
             scenario.events = read_events(&events_path, &names)?;
@@ -122,57 +121,64 @@ fn read_asset(row: Row, column: usize, names: &NameIndex) -> Result<AssetId, Inp
     names.find_asset(row.get_bytes(column)).ok_or_else(|| row.build_field_error(column, predicate))
 }
 
-/// Parses `time_ms`, the first column, and advances `previous_time_ms` to it.
+pub(crate) fn describe_time_order(previous_time_ms: u64) -> String {
+    format!("is below the previous row's {previous_time_ms}; rows must be in time order")
+}
+
+/// Parses `time_ms`, the first column.
 #[inline]
-pub(crate) fn read_time_ms(row: Row, previous_time_ms: &mut u64) -> Result<u64, InputError> {
+pub(crate) fn read_time_ms(row: Row, previous_time_ms: u64) -> Result<u64, InputError> {
     let time_ms = row.parse_amount(0)?;
-    if time_ms < *previous_time_ms {
-        let predicate =
-            format!("is below the previous row's {previous_time_ms}; rows must be in time order");
-        return Err(row.build_field_error(0, predicate));
+    if time_ms < previous_time_ms {
+        return Err(row.build_field_error(0, describe_time_order(previous_time_ms)));
     }
     if time_ms > u64::from(MAX_SCENARIO_DAYS) * DAY_MS {
         let predicate = "is more than ten years; count from the start of the scenario";
         return Err(row.build_field_error(0, predicate));
     }
-    *previous_time_ms = time_ms;
     Ok(time_ms)
 }
 
 fn read_balances(
     path: &Path,
-    names: &NameIndex,
-    asset_count: usize,
+    scenario: &Scenario,
+    names: Arc<NameIndex>,
 ) -> Result<Vec<Deposit>, InputError> {
-    let mut table = Table::open(path, &["member", "asset", "amount"], &[])?;
+    let table = Table::open(path, &["member", "asset", "amount"], &[])?;
+    let blocks = table.parse_in_parallel(move |row, _| {
+        let (member, asset) = (read_member(row, 0, &names)?, read_asset(row, 1, &names)?);
+        Ok((Deposit { member, asset, amount: row.parse_amount(2)? }, row.get_line()))
+    });
+    let asset_count = scenario.isins.len() + 1;
     let mut supplies = vec![0u64; asset_count];
-    let mut listed_assets = vec![FixedBitSet::new(); MAX_MEMBERS];
+    let mut listed_assets = vec![FixedBitSet::with_capacity(asset_count); scenario.members.len()];
     let mut balances = Vec::new();
-    while let Some(row) = table.read_row()? {
-        let (member, asset) = (read_member(row, 0, names)?, read_asset(row, 1, names)?);
-        let amount = row.parse_amount(2)?;
-        listed_assets[member.to_index()].grow(asset_count);
-        if listed_assets[member.to_index()].put(asset.to_index()) {
-            let predicate = format!("is listed twice for member {}", row.get_text(0)?);
-            return Err(row.build_field_error(1, predicate));
+    for block in blocks {
+        for (deposit @ Deposit { member, asset, amount }, line) in block.values {
+            let build_error = |predicate: &str| {
+                let name = &scenario.list_asset_names()[asset.to_index()];
+                InputError::new(path.display(), Some(line), format!("asset {name:?} {predicate}"))
+            };
+            if listed_assets[member.to_index()].put(asset.to_index()) {
+                let bic = &scenario.members[member.to_index()].bic;
+                return Err(build_error(&format!("is listed twice for member {bic}")));
+            }
+            supplies[asset.to_index()] += amount;
+            if supplies[asset.to_index()] > MAX_AMOUNT {
+                return Err(build_error("has a total supply above 2^63 - 1"));
+            }
+            balances.extend((amount > 0).then_some(deposit));
         }
-        supplies[asset.to_index()] += amount;
-        if supplies[asset.to_index()] > MAX_AMOUNT {
-            return Err(row.build_field_error(1, "has a total supply above 2^63 - 1"));
-        }
-        if amount > 0 {
-            balances.push(Deposit { member, asset, amount });
-        }
+        block.error.map_or(Ok(()), Err)?;
     }
     Ok(balances)
 }
 
 fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, InputError> {
     let mut table = Table::open(path, &["time_ms", "action", "member", "asset", "amount"], &[])?;
-    let mut previous_time_ms = 0;
-    let mut events = Vec::new();
+    let mut events = Vec::<ScenarioEvent>::new();
     while let Some(row) = table.read_row()? {
-        let time_ms = read_time_ms(row, &mut previous_time_ms)?;
+        let time_ms = read_time_ms(row, events.last().map_or(0, |event| event.time_ms))?;
         let read_asset_amount =
             || Ok(AssetAmount { asset: read_asset(row, 3, names)?, amount: row.parse_amount(4)? });
         let action = match row.get_text(1)?.to_ascii_lowercase().as_str() {

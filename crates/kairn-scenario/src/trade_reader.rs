@@ -5,7 +5,9 @@ use std::path::Path;
 use kairn_protocol::{AssetId, MemberId, Side, TradeId, TradeRejection, TradeTerms};
 
 use crate::{
-    InputError, Row, Scenario, Table, name_index::NameIndex, scenario_reader::read_time_ms,
+    InputError, ParsedBlock, Row, Scenario, Table,
+    name_index::NameIndex,
+    scenario_reader::{describe_time_order, read_time_ms},
 };
 
 const COLUMNS: [&str; 8] =
@@ -52,38 +54,52 @@ impl TradeRecordRow {
     }
 }
 
+/// Parses ahead on the thread pool. An error ends the iteration.
 pub struct TradeReader {
-    table: Table,
-    names: NameIndex,
+    file_name: String,
+    blocks: Box<dyn Iterator<Item = ParsedBlock<TradeRecordRow>> + Send>,
+    rows: std::vec::IntoIter<TradeRecordRow>,
+    /// The error that follows `rows`.
+    error: Option<InputError>,
+    byte_offset: u64,
     previous_time_ms: u64,
 }
 
 impl TradeReader {
     /// Opens `trades.csv` in the `directory` from which `scenario` was loaded.
     pub fn open(directory: &Path, scenario: &Scenario) -> Result<Self, InputError> {
-        let table = Table::open(&directory.join("trades.csv"), &COLUMNS, &[])?;
-        Ok(Self { table, names: NameIndex::new(scenario), previous_time_ms: 0 })
+        let (path, names) = (directory.join("trades.csv"), NameIndex::new(scenario));
+        let blocks = Table::open(&path, &COLUMNS, &[])?
+            .parse_in_parallel(move |row, previous| parse_trade(row, previous, &names));
+        Ok(Self {
+            file_name: path.display().to_string(),
+            blocks: Box::new(blocks),
+            rows: Vec::new().into_iter(),
+            error: None,
+            byte_offset: 0,
+            previous_time_ms: 0,
+        })
     }
 
     /// Returns the number of bytes consumed, for progress reports.
     pub fn get_byte_offset(&self) -> u64 {
-        self.table.get_byte_offset()
+        self.byte_offset
     }
 
-    #[inline]
-    fn read_trade(&mut self) -> Result<Option<TradeRecordRow>, InputError> {
-        let Some(row) = self.table.read_row()? else { return Ok(None) };
-        let time_us = read_time_ms(row, &mut self.previous_time_ms)? * 1000;
-        let (quantity, amount) = (row.parse_amount(QUANTITY)?, row.parse_amount(AMOUNT)?);
-        Ok(Some(match resolve_trade(row, &self.names, time_us, quantity, amount) {
-            Ok(trade) => TradeRecordRow::Valid(trade),
-            Err(reason) => TradeRecordRow::Rejected(Box::new(RejectedRow {
-                time_us,
-                trade_id: row.get_bytes(TRADE_ID).into(),
-                submitter: row.get_bytes(SUBMITTER).into(),
-                reason,
-            })),
-        }))
+    /// Checks the time order across the start of `block`, which its thread could not see.
+    fn start_block(&mut self, block: ParsedBlock<TradeRecordRow>) {
+        if let (Some(first), Some(last)) = (block.values.first(), block.values.last()) {
+            let time_ms = first.get_time_us() / 1000;
+            if time_ms < self.previous_time_ms {
+                let predicate = describe_time_order(self.previous_time_ms);
+                let cause = format!("time_ms \"{time_ms}\" {predicate}");
+                self.error = Some(InputError::new(&self.file_name, Some(block.first_line), cause));
+                return;
+            }
+            self.previous_time_ms = last.get_time_us() / 1000;
+        }
+        (self.rows, self.error) = (block.values.into_iter(), block.error);
+        self.byte_offset = block.end_byte_offset;
     }
 }
 
@@ -92,8 +108,35 @@ impl Iterator for TradeReader {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_trade().transpose()
+        while self.rows.len() == 0 {
+            if let Some(error) = self.error.take() {
+                self.blocks = Box::new(std::iter::empty());
+                return Some(Err(error));
+            }
+            let block = self.blocks.next()?;
+            self.start_block(block);
+        }
+        self.rows.next().map(Ok)
     }
+}
+
+#[inline]
+fn parse_trade(
+    row: Row,
+    previous: Option<&TradeRecordRow>,
+    names: &NameIndex,
+) -> Result<TradeRecordRow, InputError> {
+    let time_us = read_time_ms(row, previous.map_or(0, |row| row.get_time_us() / 1000))? * 1000;
+    let (quantity, amount) = (row.parse_amount(QUANTITY)?, row.parse_amount(AMOUNT)?);
+    Ok(match resolve_trade(row, names, time_us, quantity, amount) {
+        Ok(trade) => TradeRecordRow::Valid(trade),
+        Err(reason) => TradeRecordRow::Rejected(Box::new(RejectedRow {
+            time_us,
+            trade_id: row.get_bytes(TRADE_ID).into(),
+            submitter: row.get_bytes(SUBMITTER).into(),
+            reason,
+        })),
+    })
 }
 
 #[inline]

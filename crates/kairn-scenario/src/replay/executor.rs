@@ -1,7 +1,11 @@
 //! Sets up a ledger for a scenario, and applies the planned steps to it.
 
 use std::{
-    sync::mpsc::{Receiver, SyncSender},
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender},
+    },
     time::Instant,
 };
 
@@ -9,24 +13,30 @@ use kairn_ledger::{
     Admission, Ledger, PreparedEntry, Reply, SettlementOptions, SignatureCheck, prepare_entry,
 };
 use kairn_protocol::{
-    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, Genesis,
-    MemberAdmission, Outcome, Parameters, Principal, Receipt, RecordedCommand, ReplicaId,
-    ReplicaKey, SecretKey, SignedCommand, StreamId, TradeAck, compute_call_digest, decode,
+    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, EventBuffer, Genesis,
+    MemberAdmission, MemberId, Outcome, Parameters, Principal, Receipt, ReplicaId, ReplicaKey,
+    SecretKey, TradeAck, compute_call_digest, decode, encode,
     limits::{MAX_BATCH_TRADES, MAX_GROUP_TRADES},
 };
 
+use rayon::prelude::*;
+
 use super::{
     ReplayError, ReplayProgress,
-    output::{AckMessage, ResultMessage},
-    planner::{FundingAnswer, OrderedWindow, Step, TRADE_DATE, build_unsigned},
+    output::{AnsweredWindow, DecodedEvents, ResultMessage},
+    planner::{FundingAnswer, Step, TRADE_DATE, build_unsigned},
     send_to_stage,
+    windows::Window,
 };
-use crate::{CollectError, Scenario};
+use crate::{
+    Scenario,
+    jobs::{Job, map_ahead},
+};
 
 pub(super) struct Executor<'a> {
     scenario: &'a Scenario,
     ledger: Ledger,
-    ack_sender: SyncSender<AckMessage>,
+    ack_sender: SyncSender<Arc<AnsweredWindow>>,
     result_sender: SyncSender<ResultMessage>,
 }
 
@@ -64,7 +74,7 @@ impl<'a> Executor<'a> {
     pub(super) fn start(
         scenario: &'a Scenario,
         is_readmission_enabled: bool,
-        ack_sender: SyncSender<AckMessage>,
+        ack_sender: SyncSender<Arc<AnsweredWindow>>,
         result_sender: SyncSender<ResultMessage>,
     ) -> Result<Self, ReplayError> {
         let replica_key = derive_key("replica", "");
@@ -90,11 +100,14 @@ impl<'a> Executor<'a> {
         for step in steps {
             match step {
                 // The ledger may refuse a withdrawal or a deposit, and the run goes on.
-                Step::Events(entry) => drop(self.apply_prepared(entry.recv()?, &mut |_| {})?),
-                Step::Trades { entry, groups, window } => {
-                    progress.byte_offset = window.window.end_byte_offset;
-                    progress.row_count += window.window.rows.len() as u64;
-                    progress.rejected_count += self.apply_trades(entry.recv()?, groups, window)?;
+                Step::Events(entry) => {
+                    drop(self.apply_prepared(entry.wait_for_result(), &mut |_| {})?)
+                }
+                Step::Trades { entry, window } => {
+                    progress.byte_offset = window.end_byte_offset;
+                    progress.row_count += window.rows.len() as u64;
+                    progress.rejected_count +=
+                        self.apply_trades(entry.wait_for_result(), window)?;
                 }
                 Step::Close { batch_id, answers } => {
                     self.settle_batch(batch_id, &answers)?;
@@ -125,38 +138,37 @@ impl<'a> Executor<'a> {
             .map(|command| (Principal::Operator, command))
             .chain(agreements)
             .chain(scenario.build_opening_deposits());
-        for (signer, command) in commands {
-            expect_applied("a set-up command", self.ledger.execute(signer, &command))?;
-            self.publish_events(self.decode_events()?)?;
+        let mut sequences = BTreeMap::new();
+        let commands = commands.map(|(signer, command)| {
+            (signer, *sequences.entry(signer).and_modify(|last| *last += 1).or_insert(1), command)
+        });
+        let directory = Arc::clone(self.get_admission().directory());
+        let entries = map_ahead(commands, move |(signer, sequence, command)| {
+            let entry = Entry::Commands(vec![build_unsigned(signer, sequence, encode(&command))]);
+            prepare_entry(entry, &directory, SignatureCheck::Skip)
+        });
+        for entry in entries {
+            let mut replies = self.apply_prepared(entry, &mut |_| {})?;
+            expect_applied("a set-up command", replies.remove(0).outcome)?;
         }
         Ok(())
     }
 
     /// Returns the number of rejected rows.
-    fn apply_trades(
-        &mut self,
-        entry: PreparedEntry,
-        groups: Vec<SignedCommand>,
-        window: OrderedWindow,
-    ) -> Result<u64, ReplayError> {
+    fn apply_trades(&mut self, entry: PreparedEntry, window: Window) -> Result<u64, ReplayError> {
         let replies = self.apply_prepared(entry, &mut |_| {})?;
-        let mut group_acks = Vec::new();
-        let mut events = Vec::new();
-        for (command, Reply { index_in_entry, outcome, .. }) in groups.into_iter().zip(replies) {
-            let Outcome::Applied(Receipt::Trades(acks)) = &outcome else {
-                return Err(ReplayError::NotApplied { operation: "a trade group", outcome });
-            };
-            group_acks.push(acks.clone());
-            let stream = command.signer.stream_id();
-            let recorded = RecordedCommand { index_in_entry, command, outcome };
-            events.push((stream, Event::CommandRecorded(Box::new(recorded))));
-        }
-        self.publish_events(events)?;
+        let group_acks = replies.into_iter().map(|reply| match reply.outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => Ok(acks),
+            outcome => Err(ReplayError::NotApplied { operation: "a trade group", outcome }),
+        });
+        let group_acks = group_acks.collect::<Result<Vec<_>, _>>()?;
         let exceptions = group_acks.iter().flat_map(|acks| &acks.exceptions);
         let rejected_count =
             exceptions.filter(|(_, ack)| matches!(ack, TradeAck::Rejected(_))).count()
-                + (window.window.rows.len() - window.log_order.len());
-        send_to_stage(&self.ack_sender, AckMessage { window, group_acks })?;
+                + (window.rows.len() - window.log_order.len());
+        let answered = Arc::new(AnsweredWindow { window, group_acks });
+        send_to_stage(&self.result_sender, ResultMessage::Trades(Arc::clone(&answered)))?;
+        send_to_stage(&self.ack_sender, answered)?;
         Ok(rejected_count as u64)
     }
 
@@ -175,7 +187,7 @@ impl<'a> Executor<'a> {
                 cash_cap: *cash_cap,
                 delivery_caps: Vec::new(),
             });
-            build_unsigned(Principal::Member(*member), *sequence, &command)
+            build_unsigned(Principal::Member(*member), *sequence, encode(&command))
         });
         for reply in self.apply_entry(Entry::Commands(authorisations.collect()), &mut |_| {})? {
             expect_applied("a batch authorisation", reply.outcome)?;
@@ -203,16 +215,13 @@ impl<'a> Executor<'a> {
     fn freeze_batch(&mut self, batch_id: BatchId) -> Result<Vec<Digest>, ReplayError> {
         let time_ms = self.compute_close_time_ms(batch_id);
         self.ledger.apply(Entry::Freeze { batch_id, time_ms })?;
-        let events = self.decode_events()?;
-        let calls = events.iter().filter_map(|(_, event)| match event {
-            Event::FundingCalled(call) => Some(call),
-            _ => None,
+        self.publish_events()?;
+        let events: Vec<_> = self.ledger.events().iter().collect();
+        let digests = events.par_iter().with_min_len(8).filter_map(|(stream, event)| {
+            let Ok(Event::FundingCalled(call)) = decode(event) else { return None };
+            Some(compute_call_digest(batch_id, MemberId(stream.0 as u16 - 1), &call.positions))
         });
-        let call_digests = (self.scenario.iter_member_ids().zip(calls))
-            .map(|(member, call)| compute_call_digest(batch_id, member, &call.positions))
-            .collect();
-        self.publish_events(events)?;
-        Ok(call_digests)
+        Ok(digests.collect())
     }
 
     fn compute_close_time_ms(&self, batch_id: BatchId) -> u64 {
@@ -234,16 +243,21 @@ impl<'a> Executor<'a> {
         on_step: &mut dyn FnMut(Option<kairn_ledger::Step>),
     ) -> Result<Vec<Reply>, ReplayError> {
         let output = self.ledger.apply_prepared(entry, on_step)?;
-        self.publish_events(self.decode_events()?)?;
+        self.publish_events()?;
         Ok(output.replies)
     }
 
-    /// Returns the events of the last entry.
-    fn decode_events(&self) -> Result<Vec<(StreamId, Event)>, CollectError> {
-        self.ledger.events().iter().map(|(stream, event)| Ok((stream, decode(event)?))).collect()
+    /// Hands the events of the last entry to the stage that writes the results.
+    fn publish_events(&self) -> Result<(), ReplayError> {
+        let events = self.ledger.events().clone();
+        if events.is_empty() {
+            return Ok(());
+        }
+        let decoded = Job::spawn(move || decode_events(&events));
+        send_to_stage(&self.result_sender, ResultMessage::Events(self.ledger.log_index(), decoded))
     }
+}
 
-    fn publish_events(&self, events: Vec<(StreamId, Event)>) -> Result<(), ReplayError> {
-        send_to_stage(&self.result_sender, ResultMessage::Events(self.ledger.log_index(), events))
-    }
+fn decode_events(events: &EventBuffer) -> DecodedEvents {
+    events.iter().map(|(stream, event)| Ok((stream, decode(event)?))).collect()
 }

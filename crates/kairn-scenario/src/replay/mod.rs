@@ -1,7 +1,7 @@
 //! Runs a scenario through the real ledger, in one process and on a virtual clock.
 //!
-//! Five threads form a pipeline with bounded queues. Each keeps the order of its input, so the
-//! result files do not depend on scheduling:
+//! Five threads form a pipeline with bounded queues. They hand parsing, packing and hashing to the
+//! thread pool, but keep the order of their input, so the result files do not depend on scheduling:
 //!
 //! ```text
 //! read trades.csv -> plan log entries -> apply them -+-> write acks.csv
@@ -11,10 +11,11 @@
 mod executor;
 mod output;
 mod planner;
+mod windows;
 
 use std::{
     path::Path,
-    sync::mpsc::{Receiver, RecvError, SyncSender, sync_channel},
+    sync::mpsc::{SyncSender, sync_channel},
     thread::{self, ScopedJoinHandle},
 };
 
@@ -25,11 +26,9 @@ use planner::Planner;
 
 use crate::{
     AckWriter, CollectError, InputError, OutputError, ResultCollector, Scenario, TradeReader,
-    TradeRecordRow, TradeTotals, write_report,
+    TradeTotals, write_report,
 };
 
-/// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
-const MAX_WINDOW_ROWS: usize = 16_384;
 /// The capacity of each queue: enough windows to keep reading while a peak batch settles.
 const QUEUE_LENGTH: usize = 24;
 
@@ -52,12 +51,6 @@ pub enum ReplayError {
     StageStopped,
 }
 
-impl From<RecvError> for ReplayError {
-    fn from(_: RecvError) -> Self {
-        Self::StageStopped
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReplayProgress {
     /// The applied part of `trades.csv`.
@@ -65,13 +58,6 @@ pub struct ReplayProgress {
     pub row_count: u64,
     pub rejected_count: u64,
     pub last_settled: BatchId,
-}
-
-/// Consecutive rows of `trades.csv` that are in one batch.
-struct Window {
-    batch_id: BatchId,
-    rows: Vec<TradeRecordRow>,
-    end_byte_offset: u64,
 }
 
 /// Replays the scenario in `scenario_directory`. `report.json` is written last, and only on success.
@@ -91,7 +77,7 @@ pub fn replay_scenario(
         let (step_sender, steps) = sync_channel(QUEUE_LENGTH);
         let (ack_sender, acks) = sync_channel(QUEUE_LENGTH);
         let (result_sender, results) = sync_channel(2 * QUEUE_LENGTH);
-        scope.spawn(move || read_windows(reader, scenario, &window_sender));
+        scope.spawn(move || windows::read_windows(reader, scenario, &window_sender));
         let ack_thread = scope.spawn(move || output::write_acks(ack_writer, acks));
         let result_thread = scope.spawn(move || output::write_results(collector, results));
 
@@ -111,31 +97,6 @@ pub fn replay_scenario(
     })?;
     write_report(output_directory, &totals)?;
     Ok(totals)
-}
-
-type WindowReceiver = Receiver<Result<Window, InputError>>;
-
-fn read_windows(
-    mut reader: TradeReader,
-    scenario: &Scenario,
-    sender: &SyncSender<Result<Window, InputError>>,
-) -> Result<(), ReplayError> {
-    let mut window = Window { batch_id: BatchId::FIRST, rows: Vec::new(), end_byte_offset: 0 };
-    while let Some(row) = reader.next() {
-        let row = match row {
-            Ok(row) => row,
-            Err(error) => return send_to_stage(sender, Err(error)),
-        };
-        let batch_id = scenario.compute_batch_id(row.get_time_us() / 1000);
-        if batch_id != window.batch_id || window.rows.len() == MAX_WINDOW_ROWS {
-            let rows = Vec::with_capacity(window.rows.len());
-            let next_window = Window { batch_id, rows, end_byte_offset: 0 };
-            send_to_stage(sender, Ok(std::mem::replace(&mut window, next_window)))?;
-        }
-        window.rows.push(row);
-        window.end_byte_offset = reader.get_byte_offset();
-    }
-    send_to_stage(sender, Ok(window))
 }
 
 fn send_to_stage<T>(sender: &SyncSender<T>, message: T) -> Result<(), ReplayError> {

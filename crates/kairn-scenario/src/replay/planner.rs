@@ -9,34 +9,29 @@ use std::{
     slice,
     sync::{
         Arc,
-        mpsc::{Receiver, SyncSender, sync_channel},
+        mpsc::{Receiver, SyncSender},
     },
 };
 
-use hashbrown::HashSet;
 use kairn_ledger::{Admission, Directory, PreparedEntry, SignatureCheck, prepare_entry};
 use kairn_protocol::{
-    BatchId, Command, Entry, IssuerId, MemberId, Principal, Signature, SignedCommand, TradeDate,
-    TradeGroup, encode, limits::MAX_GROUP_TRADES,
+    BatchId, Entry, IssuerId, MemberId, Principal, Signature, SignedCommand, TradeDate, encode,
 };
 
-use super::{ReplayError, Window, WindowReceiver, send_to_stage};
-use crate::{Action, DEPOSITORY, Scenario, ScenarioEvent, ScheduledTrade, TradeRecordRow};
+use super::{
+    ReplayError, send_to_stage,
+    windows::{PackedWindow, Window, WindowMessage},
+};
+use crate::{Action, DEPOSITORY, Scenario, ScenarioEvent, jobs::Job};
 
 /// The date of every trade, on which the virtual clock starts.
 pub(super) const TRADE_DATE: TradeDate = TradeDate(20_000);
 const MAX_ENTRY_EVENTS: usize = 4096;
 
 pub(super) enum Step {
-    Events(Receiver<PreparedEntry>),
-    Trades { entry: Receiver<PreparedEntry>, groups: Vec<SignedCommand>, window: OrderedWindow },
+    Events(Job<PreparedEntry>),
+    Trades { entry: Job<PreparedEntry>, window: Window },
     Close { batch_id: BatchId, answers: Vec<FundingAnswer> },
-}
-
-pub(super) struct OrderedWindow {
-    pub(super) window: Window,
-    /// The indexes of the valid rows, in log order.
-    pub(super) log_order: Vec<u32>,
 }
 
 /// A batch authorisation, but for the call digest, which is known only after the freeze.
@@ -57,9 +52,8 @@ pub(super) struct Planner<'a> {
 }
 
 /// Replay's commands never leave the process, so they are neither signed nor verified.
-pub(super) fn build_unsigned(signer: Principal, sequence: u64, command: &Command) -> SignedCommand {
-    let (payload, signature) = (encode(command).into(), Signature([0; 64]));
-    SignedCommand { signer, sequence, payload, signature }
+pub(super) fn build_unsigned(signer: Principal, sequence: u64, payload: Vec<u8>) -> SignedCommand {
+    SignedCommand { signer, sequence, payload: payload.into(), signature: Signature([0; 64]) }
 }
 
 impl<'a> Planner<'a> {
@@ -81,14 +75,13 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub(super) fn run(mut self, windows: WindowReceiver) -> Result<(), ReplayError> {
+    pub(super) fn run(mut self, windows: Receiver<WindowMessage>) -> Result<(), ReplayError> {
         let mut last_trade_time_ms = None;
         for window in windows {
-            let window = window?;
-            let Some(last_row) = window.rows.last() else { continue };
-            last_trade_time_ms = Some(last_row.get_time_us() / 1000);
-            self.advance_to_batch(window.batch_id)?;
-            self.plan_trades(window)?;
+            let packed = window?.wait_for_result();
+            last_trade_time_ms = packed.0.rows.last().map(|row| row.get_time_us() / 1000);
+            self.advance_to_batch(packed.0.batch_id)?;
+            self.plan_trades(packed)?;
         }
         self.advance_to_batch(self.scenario.compute_last_batch(last_trade_time_ms).next())
     }
@@ -111,7 +104,11 @@ impl<'a> Planner<'a> {
         {
             match event.to_command() {
                 Some((signer, command)) => {
-                    commands.push(build_unsigned(signer, self.take_sequence(signer), &command));
+                    commands.push(build_unsigned(
+                        signer,
+                        self.take_sequence(signer),
+                        encode(&command),
+                    ));
                 }
                 None => {
                     self.has_stopped_funding[event.member.to_index()] =
@@ -139,30 +136,14 @@ impl<'a> Planner<'a> {
         send_to_stage(&self.sender, Step::Close { batch_id, answers })
     }
 
-    /// Groups the rows by submitter. Rows that repeat a trade id of the window follow all others,
-    /// so that the first row of the file is also the first in the log.
-    fn plan_trades(&mut self, window: Window) -> Result<(), ReplayError> {
-        let member_count = self.scenario.members.len();
-        let mut buckets: Vec<Vec<(u32, &ScheduledTrade)>> = vec![Vec::new(); 2 * member_count];
-        let mut trade_ids = HashSet::with_capacity(window.rows.len());
-        for (row_index, row) in (0..).zip(&window.rows) {
-            if let TradeRecordRow::Valid(trade) = row {
-                let is_repeat = !trade_ids.insert(trade.trade_id.as_bytes());
-                let bucket = usize::from(is_repeat) * member_count + trade.submitter.to_index();
-                buckets[bucket].push((row_index, trade));
-            }
-        }
-        drop(trade_ids);
-        let mut groups = Vec::new();
-        for rows in buckets.iter().flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)) {
-            let signer = Principal::Member(rows[0].1.submitter);
-            let trades = rows.iter().map(|(_, trade)| (trade.trade_id.as_bytes(), trade.terms));
-            let command = Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades));
-            groups.push(build_unsigned(signer, self.take_sequence(signer), &command));
-        }
-        let log_order = buckets.iter().flatten().map(|(row_index, _)| *row_index).collect();
-        let (entry, window) = (self.start_preparing(&groups), OrderedWindow { window, log_order });
-        send_to_stage(&self.sender, Step::Trades { entry, groups, window })
+    fn plan_trades(&mut self, (window, payloads): PackedWindow) -> Result<(), ReplayError> {
+        let groups = payloads.into_iter().map(|(submitter, payload)| {
+            let signer = Principal::Member(submitter);
+            build_unsigned(signer, self.take_sequence(signer), payload)
+        });
+        let groups: Vec<_> = groups.collect();
+        let entry = self.start_preparing(&groups);
+        send_to_stage(&self.sender, Step::Trades { entry, window })
     }
 
     fn take_sequence(&mut self, signer: Principal) -> u64 {
@@ -171,13 +152,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Prepares an entry on the thread pool, where the trade ids of several entries hash at once.
-    fn start_preparing(&self, commands: &[SignedCommand]) -> Receiver<PreparedEntry> {
+    fn start_preparing(&self, commands: &[SignedCommand]) -> Job<PreparedEntry> {
         let (entry, directory) = (Entry::Commands(commands.to_vec()), Arc::clone(&self.directory));
-        let (sender, receiver) = sync_channel(1);
-        rayon::spawn_fifo(move || {
-            // The receiver is gone only if the replay has failed.
-            let _ = sender.send(prepare_entry(entry, &directory, SignatureCheck::Skip));
-        });
-        receiver
+        Job::spawn(move || prepare_entry(entry, &directory, SignatureCheck::Skip))
     }
 }

@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
-    BatchCounts, BatchId, BatchReport, BatchTimings, Command, DecodeError, Event, LogIndex,
-    MemberId, Outcome, Position, Principal, Receipt, RecordedCommand, Statement, StatementError,
-    StreamId, TradeNumber,
+    BatchCounts, BatchId, BatchReport, BatchTimings, CertifiedStatement, Command, DecodeError,
+    Event, LogIndex, MemberId, Outcome, Position, Principal, Receipt, RecordedCommand,
+    StatementError, StreamId, TradeId, TradeNumber,
 };
+use rayon::prelude::*;
 
 use super::{
     OutputError, TableWriter, TradeTotals,
@@ -40,7 +41,7 @@ pub enum CollectError {
 #[derive(Default)]
 struct PartialBatch {
     positions: Vec<(MemberId, Vec<Position>)>,
-    statements: Vec<Statement>,
+    statements: Vec<(MemberId, CertifiedStatement)>,
     report: Option<(LogIndex, BatchReport)>,
 }
 
@@ -126,9 +127,9 @@ impl ResultCollector {
                 batch.positions.push((member, call.positions.clone()));
             }
             (Event::Settled(certified), Some(member)) => {
-                let statement = certified.open_statement(member)?;
-                let batch = self.partial_batches.entry(statement.batch_id).or_default();
-                batch.statements.push(statement);
+                let batch_id = certified.certificate.result.batch_id;
+                let batch = self.partial_batches.entry(batch_id).or_default();
+                batch.statements.push((member, CertifiedStatement::clone(certified)));
                 self.write_complete_batches()?;
             }
             (Event::BatchSettled(report), None) => {
@@ -140,6 +141,12 @@ impl ResultCollector {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Replaces the record of the trade's group, for a caller that has the trade itself.
+    #[inline]
+    pub(crate) fn record_accepted_trade(&mut self, number: TradeNumber, trade_id: TradeId) {
+        self.outcomes.record_trade(number, trade_id);
     }
 
     /// Writes the rest of every file. Trades of incomplete batches are pending.
@@ -186,8 +193,10 @@ impl ResultCollector {
         {
             let (batch_id, mut batch) = entry.remove_entry();
             batch.positions.sort_unstable_by_key(|(member, _)| *member);
-            batch.statements.sort_unstable_by_key(|statement| statement.member);
-            let (names, statements) = (&self.names, &batch.statements);
+            batch.statements.sort_unstable_by_key(|(member, _)| *member);
+            let statements = (batch.statements.par_iter().with_min_len(8))
+                .map(|(member, certified)| certified.open_statement(*member));
+            let (names, statements) = (&self.names, &statements.collect::<Result<Vec<_>, _>>()?);
             let ((positions, transfers), (outcomes, ())) = rayon::join(
                 || {
                     rayon::join(

@@ -20,6 +20,8 @@ pub(super) struct OutcomeWriter {
     table: TableWriter,
     /// The new trades of each incomplete batch, by their index in the batch.
     new_trades: BTreeMap<BatchId, Vec<Option<TradeId>>>,
+    /// The emptied buffer of a complete batch, which saves the next one its page faults.
+    spare_buffer: Vec<Option<TradeId>>,
     rolled_trades: HashMap<TradeNumber, TradeId>,
     settled_count: u64,
 }
@@ -46,6 +48,7 @@ impl OutcomeWriter {
         Ok(Self {
             table: TableWriter::create(output_directory, "outcomes.csv", header)?,
             new_trades: BTreeMap::new(),
+            spare_buffer: Vec::new(),
             rolled_trades: HashMap::new(),
             settled_count: 0,
         })
@@ -56,15 +59,22 @@ impl OutcomeWriter {
         group: &TradeGroup,
         acks: &TradeAcks,
     ) -> Result<(), CollectError> {
-        let trade_ids = self.new_trades.entry(acks.first_number.batch_id()).or_default();
         for (row, ack) in group.iter_rows().zip(acks.iter()) {
-            if let TradeAck::Accepted(number) = ack {
-                let index = number.index_in_batch() as usize;
-                trade_ids.resize(trade_ids.len().max(index + 1), None);
-                trade_ids[index] = TradeId::from_parts(&group.id_prefix, row?.id_suffix);
+            let trade_id = TradeId::from_parts(&group.id_prefix, row?.id_suffix);
+            if let (TradeAck::Accepted(number), Some(trade_id)) = (ack, trade_id) {
+                self.record_trade(number, trade_id);
             }
         }
         Ok(())
+    }
+
+    #[inline]
+    pub(super) fn record_trade(&mut self, number: TradeNumber, trade_id: TradeId) {
+        let trade_ids = self.new_trades.entry(number.batch_id());
+        let trade_ids = trade_ids.or_insert_with(|| std::mem::take(&mut self.spare_buffer));
+        let index = number.index_in_batch() as usize;
+        trade_ids.resize(trade_ids.len().max(index + 1), None);
+        trade_ids[index] = Some(trade_id);
     }
 
     /// Writes the trades that settled in `batch_id`, given the statements of all members.
@@ -83,7 +93,7 @@ impl OutcomeWriter {
                 self.write_settled(trade_id.ok_or(CollectError::UnknownTrade(number))?, batch_id)?;
             }
         }
-        let new_trades = self.new_trades.remove(&batch_id).unwrap_or_default();
+        let mut new_trades = self.new_trades.remove(&batch_id).unwrap_or_default();
         for (number, trade_id) in iter_new_trades(batch_id, &new_trades) {
             if rolled.next_if_eq(&number).is_some() {
                 self.rolled_trades.insert(number, trade_id);
@@ -91,6 +101,8 @@ impl OutcomeWriter {
                 self.write_settled(trade_id, batch_id)?;
             }
         }
+        new_trades.clear();
+        self.spare_buffer = new_trades;
         rolled.next().map_or(Ok(()), |number| Err(CollectError::UnknownTrade(number)))
     }
 

@@ -4,21 +4,25 @@
 //! separator. Rows above it and empty rows are skipped. Values are never guessed: `1,000` and `1.5`
 //! are errors, because an amount is an integer in minor units.
 
+mod blocks;
+mod header;
+
 use std::{
     fmt::{self, Display},
     fs::File,
-    io::{Chain, Cursor, Read},
+    io::{Cursor, Read},
     path::Path,
+    sync::Arc,
 };
 
+use blocks::{BlockSplitter, TextBlock};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use header::{find_column, find_header};
 use kairn_protocol::limits::MAX_AMOUNT;
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
-const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
-const HEADER_SEARCH_ROWS: usize = 20;
-const READ_BUFFER_BYTES: usize = 256 * 1024;
+use crate::jobs::map_ahead;
+
 const MAX_QUOTED_VALUE_BYTES: usize = 80;
 
 /// A file that is missing, unreadable or malformed.
@@ -45,20 +49,42 @@ impl Display for InputError {
     }
 }
 
-/// The terminated text, then one more terminator, which only an unclosed quote carries a record to.
-type Source = Chain<Box<dyn Read + Send>, Cursor<[u8; 1]>>;
-
-/// A CSV file, read one row at a time.
+/// A CSV file, read one row at a time or in parallel blocks.
 pub struct Table {
+    splitter: BlockSplitter,
+    block: RowBlock,
+}
+
+/// What the header says about every row.
+#[derive(Clone)]
+struct Layout {
     name: String,
-    reader: csv::Reader<Source>,
-    terminator: u8,
-    record: ByteRecord,
+    separator: u8,
     column_names: Vec<&'static str>,
     /// For each of `column_names`, where a record has it.
     fields: Vec<Option<Field>>,
     /// The number of header fields, without trailing empty ones.
     field_count: usize,
+}
+
+/// Consecutive rows of a table.
+struct RowBlock {
+    layout: Arc<Layout>,
+    reader: csv::Reader<Cursor<Vec<u8>>>,
+    record: ByteRecord,
+    preceding_line_count: u64,
+    end_byte_offset: u64,
+}
+
+/// The values of consecutive rows, from [`Table::parse_in_parallel`].
+pub struct ParsedBlock<T> {
+    pub values: Vec<T>,
+    /// The line of the first of `values`.
+    pub first_line: u64,
+    /// The number of bytes of the file up to the end of the block, for progress reports.
+    pub end_byte_offset: u64,
+    /// Why the row after `values` cannot be read.
+    pub error: Option<InputError>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +98,7 @@ struct Field {
 /// The current row of a [`Table`]. A `column` is an index into the required column names followed
 /// by the optional ones.
 #[derive(Clone, Copy)]
-pub struct Row<'a>(&'a Table);
+pub struct Row<'a>(&'a RowBlock);
 
 impl Table {
     pub fn open(
@@ -92,77 +118,117 @@ impl Table {
         required: &[&'static str],
         optional: &[&'static str],
     ) -> Result<Self, InputError> {
-        let mut text =
+        let text =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
-        let mut head = Vec::new();
-        let read_result = text.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut head);
-        read_result.map_err(|error| InputError::new(name, None, error))?;
-        let terminator =
-            if head.contains(&b'\r') && !head.contains(&b'\n') { b'\r' } else { b'\n' };
-        let (separator, header_index) = find_header(name, &head, terminator, required)?;
-
-        let source: Box<dyn Read + Send> =
-            Box::new(Cursor::new(head).chain(text).chain(Cursor::new([terminator])));
-        let mut table = Self {
+        let mut splitter = BlockSplitter::new(name, Box::new(text))?;
+        let (separator, header_index) = find_header(name, splitter.get_head(), required)?;
+        splitter.separator = separator;
+        let mut layout = Layout {
             name: name.to_owned(),
-            reader: build_reader(source.chain(Cursor::new([terminator])), separator, terminator),
-            terminator,
-            record: ByteRecord::new(),
+            separator,
             column_names: [required, optional].concat(),
             fields: Vec::new(),
             field_count: 0,
         };
+        let text = splitter.next().expect("the file is not empty")?;
+        let mut table = Self { splitter, block: RowBlock::new(Arc::new(layout.clone()), text) };
         for _ in 0..=header_index {
-            table.read_record()?;
+            while !table.block.read_record() && table.advance_block()? {}
         }
-        table.field_count = table.count_fields_without_padding();
-        for column_name in &table.column_names {
-            let mut indexes = find_column(&table.record, column_name);
-            table.fields.push(indexes.next().map(|index| {
-                let name = table.get_field(index);
+        let header = &table.block;
+        layout.field_count = header.count_fields_without_padding();
+        for column_name in &layout.column_names {
+            let mut indexes = find_column(&header.record, column_name);
+            layout.fields.push(indexes.next().map(|index| {
+                let name = header.get_field(index);
                 Field { index, is_padded: name != name.trim_ascii() }
             }));
             if indexes.next().is_some() {
                 let cause = format!("the header has column {column_name} twice");
-                return Err(Row(&table).build_error(cause));
+                return Err(Row(header).build_error(cause));
             }
         }
+        table.block.layout = Arc::new(layout);
         Ok(table)
     }
 
     /// Returns the next non-empty row, or `None` at the end of the file.
     #[inline]
     pub fn read_row(&mut self) -> Result<Option<Row<'_>>, InputError> {
-        while self.read_record()? {
+        while !self.block.advance_row()? {
+            if !self.advance_block()? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Row(&self.block)))
+    }
+
+    /// Parses the remaining rows on the thread pool, and returns the blocks in file order.
+    ///
+    /// `parse_row` also gets the value of the previous row, unless the row is the first of a block.
+    pub fn parse_in_parallel<T: Send + 'static>(
+        self,
+        parse_row: impl Fn(Row, Option<&T>) -> Result<T, InputError> + Send + Sync + 'static,
+    ) -> impl Iterator<Item = ParsedBlock<T>> + Send {
+        let layout = Arc::clone(&self.block.layout);
+        let blocks = self.splitter.map(move |text| Ok(RowBlock::new(Arc::clone(&layout), text?)));
+        map_ahead(std::iter::once(Ok(self.block)).chain(blocks), move |block| {
+            let mut parsed =
+                ParsedBlock { values: Vec::new(), first_line: 0, end_byte_offset: 0, error: None };
+            let result = block.and_then(|mut block: RowBlock| {
+                parsed.end_byte_offset = block.end_byte_offset;
+                let text = block.reader.get_ref().get_ref();
+                parsed.values.reserve_exact(memchr::memchr_iter(b'\n', text).count());
+                while block.advance_row()? {
+                    if parsed.values.is_empty() {
+                        parsed.first_line = Row(&block).get_line();
+                    }
+                    parsed.values.push(parse_row(Row(&block), parsed.values.last())?);
+                }
+                Ok(())
+            });
+            ParsedBlock { error: result.err(), ..parsed }
+        })
+    }
+
+    /// Returns whether the file has another block.
+    fn advance_block(&mut self) -> Result<bool, InputError> {
+        let Some(text) = self.splitter.next().transpose()? else { return Ok(false) };
+        self.block = RowBlock::new(Arc::clone(&self.block.layout), text);
+        Ok(true)
+    }
+}
+
+impl RowBlock {
+    fn new(layout: Arc<Layout>, block: TextBlock) -> Self {
+        let TextBlock { text, preceding_line_count, end_byte_offset } = block;
+        let reader = build_reader(Cursor::new(text), layout.separator);
+        Self { layout, reader, record: ByteRecord::new(), preceding_line_count, end_byte_offset }
+    }
+
+    /// Returns whether the block has another non-empty row.
+    #[inline]
+    fn advance_row(&mut self) -> Result<bool, InputError> {
+        while self.read_record() {
             if self.record.as_slice().trim_ascii_start().is_empty() {
                 continue;
             }
-            let (actual, expected) = (self.record.len(), self.field_count);
+            let (actual, expected) = (self.record.len(), self.layout.field_count);
             if actual < expected
                 || (actual > expected && self.count_fields_without_padding() > expected)
             {
                 let cause = format!("the row has {actual} fields, but the header has {expected}");
                 return Err(Row(self).build_error(cause));
             }
-            return Ok(Some(Row(self)));
+            return Ok(true);
         }
-        Ok(None)
-    }
-
-    /// Returns the number of bytes consumed, for progress reports.
-    pub fn get_byte_offset(&self) -> u64 {
-        self.reader.position().byte()
+        Ok(false)
     }
 
     #[inline]
-    fn read_record(&mut self) -> Result<bool, InputError> {
+    fn read_record(&mut self) -> bool {
         let has_record = self.reader.read_byte_record(&mut self.record);
-        let has_record = has_record.map_err(|error| InputError::new(&self.name, None, error))?;
-        if has_record && self.reader.get_ref().get_ref().1.position() > 0 {
-            let line = self.record.position().map(csv::Position::line);
-            return Err(InputError::new(&self.name, line, "a double quote is never closed"));
-        }
-        Ok(has_record)
+        has_record.expect("a flexible reader of bytes in memory cannot fail")
     }
 
     #[inline]
@@ -185,7 +251,7 @@ impl<'a> Row<'a> {
     /// Returns the field as given, unless its header is padded. An absent optional column is empty.
     #[inline]
     pub fn get_bytes(&self, column: usize) -> &'a [u8] {
-        let Some(Field { index, is_padded }) = self.0.fields[column] else { return &[] };
+        let Some(Field { index, is_padded }) = self.0.layout.fields[column] else { return &[] };
         let field = self.0.get_field(index);
         if is_padded { field.trim_ascii() } else { field }
     }
@@ -200,8 +266,9 @@ impl<'a> Row<'a> {
     /// Parses an integer from 0 to 2^63 - 1.
     #[inline]
     pub fn parse_amount(&self, column: usize) -> Result<u64, InputError> {
-        self.parse_optional_amount(column)?
-            .ok_or_else(|| self.build_error(format!("{} is empty", self.0.column_names[column])))
+        self.parse_optional_amount(column)?.ok_or_else(|| {
+            self.build_error(format!("{} is empty", self.0.layout.column_names[column]))
+        })
     }
 
     /// Like [`Self::parse_amount`], but an empty field is `None`.
@@ -224,23 +291,20 @@ impl<'a> Row<'a> {
     pub fn get_line(&self) -> u64 {
         // A record's own position precedes any blank lines, so count back from the record's end.
         let end = self.0.reader.position();
-        if self.0.terminator == b'\r' {
-            return end.record();
-        }
         let line_breaks = self.0.record.as_slice().iter().filter(|byte| **byte == b'\n');
-        end.line() - 1 - line_breaks.count() as u64
+        self.0.preceding_line_count + end.line() - 2 - line_breaks.count() as u64
     }
 
     #[cold]
     pub fn build_error(&self, cause: impl Display) -> InputError {
-        InputError::new(&self.0.name, Some(self.get_line()), cause)
+        InputError::new(&self.0.layout.name, Some(self.get_line()), cause)
     }
 
     /// Builds an error of the form `amount "1.5" <predicate>`.
     #[cold]
     pub fn build_field_error(&self, column: usize, predicate: impl Display) -> InputError {
         let value = quote_value(self.get_bytes(column));
-        self.build_error(format!("{} {value} {predicate}", self.0.column_names[column]))
+        self.build_error(format!("{} {value} {predicate}", self.0.layout.column_names[column]))
     }
 }
 
@@ -257,54 +321,13 @@ fn quote_value(value: &[u8]) -> String {
 }
 
 /// CRLF is read as LF with a trailing CR in the last field, which keeps line numbers exact.
-fn build_reader<R: Read>(source: R, separator: u8, terminator: u8) -> csv::Reader<R> {
+fn build_reader<R: Read>(source: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
         .delimiter(separator)
-        .terminator(Terminator::Any(terminator))
-        .buffer_capacity(READ_BUFFER_BYTES)
+        .terminator(Terminator::Any(b'\n'))
         .from_reader(source)
-}
-
-/// Returns the indexes of the fields that spell `column_name`: `Trade ID` matches `trade_id`.
-fn find_column(header: &ByteRecord, column_name: &str) -> impl Iterator<Item = usize> {
-    fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
-        name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
-    }
-    (0..header.len())
-        .filter(|index| normalize_name(&header[*index]).eq(normalize_name(column_name.as_bytes())))
-}
-
-/// Returns the separator, and the index of the header among the records of `head`.
-fn find_header(
-    name: &str,
-    head: &[u8],
-    terminator: u8,
-    required: &[&str],
-) -> Result<(u8, usize), InputError> {
-    let expected = required.join(",");
-    if head.trim_ascii().is_empty() {
-        let cause = format!("the file is empty; expected the header {expected}");
-        return Err(InputError::new(name, Some(1), cause));
-    }
-    let mut closest = (required.to_vec(), 1);
-    for separator in SEPARATORS {
-        let records = build_reader(head, separator, terminator).into_byte_records();
-        for (index, record) in records.map_while(Result::ok).take(HEADER_SEARCH_ROWS).enumerate() {
-            let mut missing = required.to_vec();
-            missing.retain(|column_name| find_column(&record, column_name).next().is_none());
-            if missing.is_empty() {
-                return Ok((separator, index));
-            }
-            if missing.len() < closest.0.len() {
-                closest = (missing, record.position().map_or(1, csv::Position::line));
-            }
-        }
-    }
-    let (missing, line) = closest;
-    let cause = format!("the header has no column {}; expected {expected}", missing.join(", "));
-    Err(InputError::new(name, Some(line), cause))
 }
 
 #[cfg(test)]
@@ -312,16 +335,31 @@ mod tests {
     use super::*;
 
     fn read_table(bytes: impl Into<Vec<u8>>) -> Result<Vec<(String, u64)>, String> {
+        fn parse_row(row: Row) -> Result<(String, u64), InputError> {
+            Ok((String::from_utf8_lossy(row.get_bytes(0)).into(), row.parse_amount(1)?))
+        }
+        let bytes = bytes.into();
+        let open_table = || {
+            Table::from_reader("a.csv", Cursor::new(bytes.clone()), &["trade_id", "amount"], &[])
+        };
         let read_rows = || {
-            let source = Cursor::new(bytes.into());
-            let mut table = Table::from_reader("a.csv", source, &["trade_id", "amount"], &[])?;
+            let mut table = open_table()?;
             let mut rows = Vec::new();
             while let Some(row) = table.read_row()? {
-                rows.push((String::from_utf8_lossy(row.get_bytes(0)).into(), row.parse_amount(1)?));
+                rows.push(parse_row(row)?);
             }
             Ok(rows)
         };
-        read_rows().map_err(|error: InputError| error.to_string())
+        let read_blocks = || {
+            let mut rows = Vec::new();
+            for block in open_table()?.parse_in_parallel(|row, _| parse_row(row)) {
+                rows.extend(block.error.map_or(Ok(block.values), Err)?);
+            }
+            Ok(rows)
+        };
+        let rows = read_rows();
+        assert!(rows == read_blocks(), "the parallel reader disagrees");
+        rows.map_err(|error: InputError| error.to_string())
     }
 
     #[test]
@@ -347,6 +385,21 @@ mod tests {
     }
 
     #[test]
+    fn block_boundary_never_splits_a_record_or_shifts_a_line_number() {
+        let records = "\"a\"\"\n,\"\"\n\",1\nb\"c,2\n\n\"d\"e\"f,3\n\u{feff}g,4\n";
+        let expected = [("a\"\n,\"\n", 1), ("b\"c", 2), ("de\"f", 3), ("\u{feff}g", 4)];
+        // The first block holds two reads.
+        for offset in 0..=records.len() {
+            let padding = "x".repeat(2 * blocks::BLOCK_BYTES - 19 - offset);
+            let text = format!("trade_id,amount\n{padding},0\n{records}");
+            let rows = read_table(&*text).unwrap();
+            assert!(rows[1..].iter().map(|(id, amount)| (&**id, *amount)).eq(expected), "{offset}");
+            let error = read_table(text + "h,x\n").unwrap_err();
+            assert!(error.starts_with("a.csv, line 10: amount"), "{offset}: {error}");
+        }
+    }
+
+    #[test]
     fn padded_header_shows_that_spaces_are_not_part_of_a_value() {
         assert_eq!(read_table("amount, trade_id\n1, a\n"), Ok(vec![("a".to_owned(), 1)]));
         assert_eq!(read_table("amount,trade_id\r\n1, a\r\n"), Ok(vec![(" a".to_owned(), 1)]));
@@ -362,6 +415,8 @@ mod tests {
             ("trade_id,amount\n\n\n\"a\nb\",-1\n", "line 4: amount \"-1\" is not an integer"),
             ("trade_id,amount\na,9223372036854775808\n", "line 2: amount \"9223372036854775808\""),
             ("trade_id,amount\na,1,000\n", "line 2: the row has 3 fields, but the header has 2"),
+            ("trade_id,amount\r\ra,1\r\rb,x", "line 5: amount \"x\" is not an integer"),
+            ("trade_id,amount,\"note\na,1,x\n", "line 1: a double quote is never closed"),
             ("trade_id,amount\na\n", "line 2: the row has 1 fields"),
             ("trade_id,amount\na,\n", "line 2: amount is empty"),
             ("trade_id,amount,note\na,1,\"x\nb,2,y\n", "line 2: a double quote is never closed"),

@@ -1,0 +1,81 @@
+//! Cuts the rows of `trades.csv` into windows, and packs each into the groups of one log entry.
+
+use std::sync::mpsc::SyncSender;
+
+use hashbrown::HashSet;
+use kairn_protocol::{BatchId, Command, MemberId, TradeGroup, encode, limits::MAX_GROUP_TRADES};
+
+use super::{ReplayError, planner::TRADE_DATE, send_to_stage};
+use crate::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow, jobs::Job};
+
+/// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
+const MAX_WINDOW_ROWS: usize = 16_384;
+
+/// Consecutive rows of `trades.csv` that are in one batch. There is at least one.
+pub(super) struct Window {
+    pub(super) batch_id: BatchId,
+    pub(super) rows: Vec<TradeRecordRow>,
+    /// The indexes of the valid rows, in log order.
+    pub(super) log_order: Vec<u32>,
+    pub(super) end_byte_offset: u64,
+}
+
+/// A window, and the submitter and encoded command of each of its groups, in log order.
+pub(super) type PackedWindow = (Window, Vec<(MemberId, Vec<u8>)>);
+pub(super) type WindowMessage = Result<Job<PackedWindow>, InputError>;
+
+pub(super) fn read_windows(
+    mut reader: TradeReader,
+    scenario: &Scenario,
+    sender: &SyncSender<WindowMessage>,
+) -> Result<(), ReplayError> {
+    let member_count = scenario.members.len();
+    let send_window = |batch_id, rows: Vec<_>, end_byte_offset| {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let pack = move || {
+            let (log_order, groups) = pack_groups(&rows, member_count);
+            (Window { batch_id, rows, log_order, end_byte_offset }, groups)
+        };
+        send_to_stage(sender, Ok(Job::spawn(pack)))
+    };
+    let (mut batch_id, mut rows) = (BatchId::FIRST, Vec::new());
+    while let Some(row) = reader.next() {
+        let row = match row {
+            Ok(row) => row,
+            Err(error) => return send_to_stage(sender, Err(error)),
+        };
+        let row_batch_id = scenario.compute_batch_id(row.get_time_us() / 1000);
+        if row_batch_id != batch_id || rows.len() == MAX_WINDOW_ROWS {
+            let next_rows = Vec::with_capacity(rows.len());
+            let window_rows = std::mem::replace(&mut rows, next_rows);
+            send_window(batch_id, window_rows, reader.get_byte_offset())?;
+            batch_id = row_batch_id;
+        }
+        rows.push(row);
+    }
+    send_window(batch_id, rows, reader.get_byte_offset())
+}
+
+/// Groups the rows by submitter. Rows that repeat a trade id of the window follow all others, so
+/// that the first row of the file is also the first in the log.
+fn pack_groups(
+    rows: &[TradeRecordRow],
+    member_count: usize,
+) -> (Vec<u32>, Vec<(MemberId, Vec<u8>)>) {
+    let mut buckets: Vec<Vec<(u32, &ScheduledTrade)>> = vec![Vec::new(); 2 * member_count];
+    let mut trade_ids = HashSet::with_capacity(rows.len());
+    for (row_index, row) in (0..).zip(rows) {
+        if let TradeRecordRow::Valid(trade) = row {
+            let is_repeat = !trade_ids.insert(trade.trade_id.as_bytes());
+            let bucket = usize::from(is_repeat) * member_count + trade.submitter.to_index();
+            buckets[bucket].push((row_index, trade));
+        }
+    }
+    let groups = buckets.iter().flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)).map(|rows| {
+        let trades = rows.iter().map(|(_, trade)| (trade.trade_id.as_bytes(), trade.terms));
+        (rows[0].1.submitter, encode(&Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades))))
+    });
+    (buckets.iter().flatten().map(|(row_index, _)| *row_index).collect(), groups.collect())
+}

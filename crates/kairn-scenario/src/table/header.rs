@@ -1,0 +1,47 @@
+//! Finds a table's header row, and with it the separator.
+
+use csv::ByteRecord;
+
+use super::{InputError, build_reader};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+const HEADER_SEARCH_ROWS: usize = 20;
+
+/// Returns the indexes of the fields that spell `column_name`: `Trade ID` matches `trade_id`.
+pub(super) fn find_column(header: &ByteRecord, column_name: &str) -> impl Iterator<Item = usize> {
+    fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
+        name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
+    }
+    (0..header.len())
+        .filter(|index| normalize_name(&header[*index]).eq(normalize_name(column_name.as_bytes())))
+}
+
+/// Returns the separator, and the index of the header among the records of `head`.
+pub(super) fn find_header(
+    name: &str,
+    head: &[u8],
+    required: &[&str],
+) -> Result<(u8, usize), InputError> {
+    let expected = required.join(",");
+    if head.trim_ascii().is_empty() {
+        let cause = format!("the file is empty; expected the header {expected}");
+        return Err(InputError::new(name, Some(1), cause));
+    }
+    let mut closest = (required.to_vec(), 1);
+    for separator in SEPARATORS {
+        let records = build_reader(head, separator).into_byte_records();
+        for (index, record) in records.map_while(Result::ok).take(HEADER_SEARCH_ROWS).enumerate() {
+            let mut missing = required.to_vec();
+            missing.retain(|column_name| find_column(&record, column_name).next().is_none());
+            if missing.is_empty() {
+                return Ok((separator, index));
+            }
+            if missing.len() < closest.0.len() {
+                closest = (missing, record.position().map_or(1, csv::Position::line));
+            }
+        }
+    }
+    let (missing, line) = closest;
+    let cause = format!("the header has no column {}; expected {expected}", missing.join(", "));
+    Err(InputError::new(name, Some(line), cause))
+}
