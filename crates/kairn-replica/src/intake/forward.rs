@@ -52,8 +52,11 @@ pub(crate) async fn forward_commands(node: Arc<Node>) -> Result<(), ReplicaError
 
 async fn resend_periodically(node: &Node) {
     loop {
+        let committed_index = node.consensus.get_progress().committed_index.unwrap_or(0);
         sleep(RESEND_TIMEOUT / 3).await;
-        node.intake.resend_commands(RESEND_TIMEOUT);
+        // A lagging replica's commands are probably in the log, and copies would add to its lag.
+        let is_lagging = node.admission_progress.borrow().index < committed_index;
+        node.intake.resend_commands(if is_lagging { Duration::MAX } else { RESEND_TIMEOUT });
     }
 }
 

@@ -48,10 +48,14 @@ struct FairQueue {
 impl FairQueue {
     fn push(&mut self, command: SignedCommand, now: Instant) {
         if self.queued_bytes < MAX_QUEUED_BYTES {
-            self.queued_bytes += get_cost_bytes(&command);
             self.last_push = Some(now);
             let lane = Lane::from_command(&command);
             let commands = self.lanes.entry(lane).or_default();
+            // The longer the queue, the more retries arrive, and every replica would verify each.
+            if commands.contains(&command) {
+                return;
+            }
+            self.queued_bytes += get_cost_bytes(&command);
             if commands.is_empty() {
                 self.turns.push_back(lane);
             }
@@ -165,11 +169,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn drops_a_retry_only_while_the_same_command_is_queued() {
+        let queue = ProposalQueue::default();
+        let (command, other) = (make_command(0, 0, 50), make_command(0, 0, 51));
+        for _ in 0..2 {
+            queue.push_commands(vec![command.clone(), other.clone(), command.clone()]);
+            assert_eq!(queue.take_entry().await, (vec![command.clone(), other.clone()], false));
+        }
+    }
+
+    #[tokio::test]
     async fn flooding_member_delays_neither_others_nor_its_own_funding() {
         let queue = ProposalQueue::default();
         let (flood, other, funding) =
             (make_command(0, 0, 100_000), make_command(1, 0, 50), make_command(0, 4, 50));
-        queue.push_commands(vec![flood.clone(); 100]);
+        queue.push_commands(
+            (1..=100).map(|sequence| SignedCommand { sequence, ..flood.clone() }).collect(),
+        );
         queue.push_commands(vec![other.clone(), funding.clone()]);
         assert_eq!(queue.take_entry().await, (vec![funding, flood, other], true));
     }
