@@ -12,6 +12,7 @@ mod key_file;
 mod memory;
 mod metadata;
 mod network_config;
+mod priority;
 mod server;
 mod settlement;
 mod tls;
@@ -22,6 +23,7 @@ pub use config_file::{ConfigError, Validate, load_toml, resolve_path, save_toml}
 pub use key_file::{generate_key_file, load_key, load_secret, save_key, save_secret};
 pub use memory::{MemoryListener, MemoryNetwork};
 pub use network_config::{NetworkConfig, validate_address};
+pub use priority::Prioritization;
 pub use server::{Caller, Listener, serve};
 pub use settlement::*;
 pub use tls_connector::TlsConnector;

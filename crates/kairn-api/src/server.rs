@@ -11,14 +11,15 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
 };
-use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Status, body::Body, service::Routes};
 use tower::ServiceExt;
 
 use crate::{
     HttpRequest, HttpResponse, MemoryListener,
     metadata::NetworkMetadata,
+    priority::{Prioritization, move_socket},
     tls::{Credentials, extract_public_key},
 };
 
@@ -51,6 +52,7 @@ impl Caller {
 /// The source of a server's connections.
 pub enum Listener {
     Tcp(TcpListener),
+    Prioritized(TcpListener, Prioritization),
     Memory(MemoryListener),
 }
 
@@ -70,6 +72,14 @@ impl Listener {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })
     }
+
+    /// Divides the connections of a TCP listener between two runtimes.
+    pub fn prioritize(self, prioritization: Prioritization) -> Self {
+        match self {
+            Self::Tcp(listener) => Self::Prioritized(listener, prioritization),
+            other => other,
+        }
+    }
 }
 
 /// Serves `routes` as the holder of `key` until `shutdown`. Each request has a [`Caller`].
@@ -86,8 +96,18 @@ pub async fn serve(
     let handler = Handler { metadata: NetworkMetadata::new(network_id), routes: routes.prepare() };
     match listener {
         Listener::Tcp(listener) => {
-            let accept = accept_connections(listener, &key, handler, compute_max_connections());
+            let accept =
+                accept_connections(listener, &key, handler, compute_max_connections(), None);
             shutdown.run_until_cancelled(accept).await;
+        }
+        Listener::Prioritized(listener, prioritization) => {
+            let runtime = prioritization.client_runtime.clone();
+            let accept = async move {
+                let max_connections = compute_max_connections();
+                accept_connections(listener, &key, handler, max_connections, Some(prioritization))
+                    .await
+            };
+            shutdown.run_until_cancelled(AbortOnDropHandle::new(runtime.spawn(accept))).await;
         }
         Listener::Memory(listener) => {
             let _registration = listener.register_server(key.public_key(), handler);
@@ -125,6 +145,7 @@ async fn accept_connections(
     key: &SecretKey,
     handler: Handler,
     max_connections: usize,
+    prioritization: Option<Prioritization>,
 ) {
     let acceptor = TlsAcceptor::from(Credentials::new(key).create_server_config());
     let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
@@ -137,8 +158,13 @@ async fn accept_connections(
         }
         match listener.accept().await {
             Ok((stream, peer)) => {
-                let connection =
-                    serve_connection(stream, permit, acceptor.clone(), handler.clone());
+                let connection = serve_connection(
+                    stream,
+                    permit,
+                    acceptor.clone(),
+                    handler.clone(),
+                    prioritization.clone(),
+                );
                 connections.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer, %error, "connection ended");
@@ -158,12 +184,28 @@ async fn serve_connection(
     handshake_permit: OwnedSemaphorePermit,
     acceptor: TlsAcceptor,
     handler: Handler,
+    prioritization: Option<Prioritization>,
 ) -> Result<(), tower::BoxError> {
     stream.set_nodelay(true)?;
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     drop(handshake_permit);
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let caller = Caller(extract_public_key(certificate.ok_or("no client certificate")?)?);
+    match prioritization.filter(|it| (it.has_priority)(&caller.0)) {
+        Some(Prioritization { priority_runtime, .. }) => {
+            move_socket(stream.get_mut().0, &priority_runtime)?;
+            AbortOnDropHandle::new(priority_runtime.spawn(serve_calls(stream, caller, handler)))
+                .await?
+        }
+        None => serve_calls(stream, caller, handler).await,
+    }
+}
+
+async fn serve_calls(
+    stream: TlsStream<TcpStream>,
+    caller: Caller,
+    handler: Handler,
+) -> Result<(), tower::BoxError> {
     let service = hyper::service::service_fn(move |request: http::Request<_>| {
         handler.clone().handle_request(caller, request.map(Body::new)).map(Ok::<_, Infallible>)
     });
@@ -195,7 +237,7 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let metadata = NetworkMetadata::new(NetworkId([0; 32]));
         let handler = Handler { metadata, routes: Routes::default() };
-        tokio::spawn(async move { accept_connections(listener, &key, handler, 1).await });
+        tokio::spawn(async move { accept_connections(listener, &key, handler, 1, None).await });
         let connector = tokio_rustls::TlsConnector::from(config);
         let connect = async || {
             connector.connect(address.ip().into(), TcpStream::connect(address).await?).await

@@ -219,3 +219,33 @@ async fn delays_follow_the_seed_overlap_and_keep_the_order() {
     assert_eq!(arrival_times, record_arrival_times(1).await);
     assert_ne!(arrival_times, record_arrival_times(2).await);
 }
+
+#[tokio::test]
+async fn answers_a_priority_caller_while_the_client_runtime_is_blocked() {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let client_runtime = builder.worker_threads(1).enable_all().build().unwrap();
+    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    let listener = Listener::Tcp(socket).prioritize(kairn_api::Prioritization {
+        client_runtime: client_runtime.handle().clone(),
+        priority_runtime: tokio::runtime::Handle::current(),
+        has_priority: Arc::new(|key| *key == create_key(CLIENT_SEED).public_key()),
+    });
+    let routes = Routes::new(create_settlement_server(EchoService));
+    let server =
+        serve(listener, NETWORK_ID, create_key(SERVER_SEED), routes, CancellationToken::new());
+    let server = Some(AbortOnDropHandle::new(tokio::spawn(server)));
+    let fixture = Fixture { memory: None, address, server };
+    let mut stream = fixture.open_stream().await;
+
+    let (unblock, blocked) = std::sync::mpsc::channel::<()>();
+    let (report_block, has_blocked) = tokio::sync::oneshot::channel();
+    client_runtime.spawn(async move { _ = (report_block.send(()), blocked.recv()) });
+    has_blocked.await.unwrap();
+    stream.send_bytes(vec![5]);
+    let reply =
+        tokio::time::timeout(std::time::Duration::from_secs(30), stream.receive_bytes()).await;
+    drop(unblock);
+    client_runtime.shutdown_background();
+    assert_eq!(reply.unwrap().unwrap(), vec![5]);
+}

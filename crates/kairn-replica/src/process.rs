@@ -25,9 +25,11 @@ const REPAIR_COUNT_VARIABLE: &str = "KAIRN_REPAIR_COUNT";
 const MAX_REPAIR_COUNT: u32 = 8;
 /// A process that ran this long was repaired, so the count starts again.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
-/// Enough for the clients' reads, the preparation of entries and the peers' reads together. On busy
+/// Enough for the preparation of entries and the peers' reads together. On busy
 /// cores tokio would start far more, and the allocator keeps memory for each thread.
-const MAX_BLOCKING_THREADS: usize = 48;
+const MAX_BLOCKING_THREADS: usize = 16;
+/// Enough for the reads that clients may run at a time.
+const MAX_CLIENT_BLOCKING_THREADS: usize = 32;
 const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
 
 /// Returns the file in memory that lets a restarted process resume without a full rejoin, or `None`
@@ -60,11 +62,16 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .thread_name(|index| format!("netting-{index}"))
         .start_handler(|_| Environment::lower_thread_priority())
         .build_global()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((core_count / 2).clamp(1, 4))
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
-        .enable_all()
-        .build()?;
+    let build_runtime = |name, max_blocking_threads| {
+        tokio::runtime::Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads((core_count / 2).clamp(1, 4))
+            .max_blocking_threads(max_blocking_threads)
+            .enable_all()
+            .build()
+    };
+    let runtime = build_runtime("replica", MAX_BLOCKING_THREADS)?;
+    let client_runtime = build_runtime("clients", MAX_CLIENT_BLOCKING_THREADS)?;
 
     let result = runtime.block_on(async {
         let shutdown = CancellationToken::new();
@@ -84,12 +91,13 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
             network,
             key,
             listener,
+            client_runtime: Some(client_runtime.handle().clone()),
             core_count,
         };
         anyhow::Ok(run_replica_with_console(setup, shutdown, console).await)
     });
     // Worker threads may still use the runtime, which the end of the process frees.
-    std::mem::forget(runtime);
+    std::mem::forget((runtime, client_runtime));
 
     let Err(error) = result? else { return Ok(()) };
     let repair_count = if start.elapsed() < STABLE_RUN_TIME { repair_count } else { 0 };

@@ -2,13 +2,18 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
-use kairn_api::{Connector, Listener, NetworkConfig, create_settlement_server, serve};
+use kairn_api::{
+    Connector, Listener, NetworkConfig, Prioritization, create_settlement_server, serve,
+};
 use kairn_consensus::{Consensus, ConsensusConfig};
 use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
@@ -35,6 +40,8 @@ pub struct ReplicaSetup {
     pub environment: Environment,
     pub connector: Arc<dyn Connector>,
     pub listener: Listener,
+    /// Serves every caller but the other replicas, so that consensus never waits behind members.
+    pub client_runtime: Option<Handle>,
     /// A file that survives a process restart and not a power loss; see `ConsensusConfig`.
     pub resume_file: Option<PathBuf>,
     /// Sizes quotas and queues. With 1, no thread pool is used.
@@ -90,7 +97,8 @@ pub(crate) async fn run_replica_with_console(
         key,
         environment,
         connector,
-        listener,
+        mut listener,
+        client_runtime,
         resume_file,
         core_count,
     } = setup;
@@ -213,6 +221,14 @@ pub(crate) async fn run_replica_with_console(
         );
     }
 
+    if let Some(client_runtime) = client_runtime {
+        let peers = node.peers.clone();
+        listener = listener.prioritize(Prioritization {
+            client_runtime,
+            priority_runtime: Handle::current(),
+            has_priority: Arc::new(move |key| peers.has_key(key)),
+        });
+    }
     let service = SettlementService::new(node.clone());
     let routes = Routes::new(create_settlement_server(service.clone()))
         .add_service(peer::proto::backup_server::BackupServer::new(service))

@@ -152,6 +152,7 @@ impl MemoryCluster {
             connector: self.create_connector(&host, &key),
             network: self.config.clone(),
             resume_file: Some(RESUME_FILE.into()),
+            client_runtime: None,
             core_count: 1,
             config,
             key,

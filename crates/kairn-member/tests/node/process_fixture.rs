@@ -75,6 +75,7 @@ impl ProcessFixture {
         config.tuning.min_free_disk_bytes = 1 << 20;
         let setup = ReplicaSetup {
             listener: Listener::Tcp(listener),
+            client_runtime: None,
             connector: Arc::new(TlsConnector::new(network.compute_network_id(), &key)),
             network: network.clone(),
             resume_file: None,

@@ -90,6 +90,11 @@ impl PeerTable {
         self.health.lock().clone()
     }
 
+    /// Returns whether `key` is a replica's, even one that is blocked or removed.
+    pub fn has_key(&self, key: &PublicKey) -> bool {
+        self.state.read().replicas.values().any(|replica| replica.key == *key)
+    }
+
     /// Returns the other replicas that have not been removed.
     pub fn list_peers(&self) -> Vec<ReplicaId> {
         let state = self.state.read();
