@@ -1,6 +1,6 @@
 //! Settings, and their translation to openraft's.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf};
 
 use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
@@ -52,20 +52,16 @@ impl ConsensusConfig {
     }
 
     pub(crate) fn build_raft_config(&self) -> Result<openraft::Config, FatalError> {
-        const STAGGER_STEP_COUNT: u64 = 8;
         let tuning = &self.tuning;
-        // openraft waits for the leader's lease (`election_timeout_max`) and then for a timeout
-        // from `min..max`. A range of one value keeps its unseeded generator out of the simulation,
-        // and the replica id staggers the timeouts instead.
-        let stagger = STAGGER_STEP_COUNT - 1 - self.replica_id.0 % STAGGER_STEP_COUNT;
-        let timeout_ms = tuning.election_timeout_ms / 2 + stagger * tuning.election_timeout_ms / 64;
+        // `failover` starts the elections. openraft's timeout is a fallback, and also the leader's
+        // lease: it rejects writes while acknowledgements take longer, so it must be long. A range
+        // of one value keeps openraft's unseeded generator out of the simulation.
+        let timeout_ms = 2 * tuning.election_timeout_ms + self.replica_id.0 % 8;
         let config = openraft::Config {
             heartbeat_interval: tuning.heartbeat_interval_ms,
             heartbeat_min_interval: Some(tuning.heartbeat_interval_ms),
             election_timeout_min: timeout_ms,
             election_timeout_max: timeout_ms + 1,
-            // A leader that can send but not receive must fall silent, or nobody would replace it.
-            quorum_loss_probe_interval: Some(2 * (timeout_ms + 1)),
             enable_pre_vote: Some(true),
             enable_elect: false,
             enable_leader_restore: Some(false),
@@ -87,7 +83,8 @@ impl ConsensusConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct ConsensusTuning {
     pub heartbeat_interval_ms: u64,
-    /// A follower campaigns after this much silence from the leader, plus up to 22% by its id.
+    /// A follower campaigns after this much silence from the leader, or up to three times as much
+    /// if it has recently observed long delays.
     pub election_timeout_ms: u64,
     /// A leader hands over when its disk trails a majority's by this much three times in a row.
     pub slow_disk_timeout_ms: u64,
@@ -111,13 +108,5 @@ impl Default for ConsensusTuning {
             retained_log_bytes: 64 << 20,
             max_retained_log_bytes: 4 << 30,
         }
-    }
-}
-
-impl ConsensusTuning {
-    /// Returns how long a replica counts as connected after its last contact with a majority. It
-    /// exceeds a normal failover, which therefore does not interrupt members.
-    pub(crate) fn get_majority_timeout(&self) -> Duration {
-        Duration::from_millis(self.election_timeout_ms * 7 / 4)
     }
 }

@@ -1,21 +1,23 @@
-//! Replaces a leader sooner than the election timeout would: one that has exited or
-//! stepped down, or whose disk is slow. Safety never depends on this, since reads do not use the
-//! leader's lease.
+//! Replaces a leader that is silent, has exited or stepped down, or has a slow disk. Safety never
+//! depends on this, since reads do not use the leader's lease.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use kairn_coordinator::rejoin::{Ballot, Report};
 use kairn_protocol::ReplicaId;
 use openraft::{ServerState, errors::Fatal, raft::TransferLeaderRequest};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tonic::Code;
 
 use crate::{
     ConsensusError, FatalError,
     log::get_next_index,
     node::{Metrics, Node, read_metrics},
-    raft_types::{Raft, Types, get_ballot},
+    raft_types::{Raft, Types, Vote, get_ballot},
     status::{get_committed_index, iter_responsive_followers},
     transport::ControlMethod,
 };
@@ -24,6 +26,7 @@ use crate::{
 const FIRST_CAMPAIGN_DELAY: Duration = Duration::from_millis(3);
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
 const CAMPAIGN_ROUND_COUNT: usize = 4;
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const SLOW_DISK_SAMPLE_COUNT: u32 = 3;
 
 /// Reports the end of a caller's append stream when dropped.
@@ -57,8 +60,55 @@ impl CampaignLimit {
     }
 }
 
-/// Campaigns when the leader's append stream closes, and it has exited or been deposed.
+/// Campaigns when the leader is silent, or its append stream closes and it has stopped leading.
 pub(crate) async fn elect_after_leader_loss(node: &Node, raft: &Raft) -> Result<(), FatalError> {
+    // A replica that has heard no leader yet waits only for a first heartbeat.
+    let mut earliest_campaign = Instant::now() + node.detector.get_election_timeout() / 2;
+    loop {
+        let (metrics, cause) = tokio::select! {
+            biased;
+            metrics = wait_for_leader_exit(node, raft) => (metrics?, "has exited or stepped down"),
+            metrics = wait_for_silence(node, raft, earliest_campaign) => (metrics?, "is silent"),
+        };
+        let ballot = get_ballot(&metrics.vote);
+        if node.status.borrow().has_majority {
+            let timeout = node.detector.get_election_timeout();
+            tracing::info!(leader = %ballot.candidate, ?timeout, "the leader {cause}; campaigning");
+        }
+        *node.campaign_limit.0.lock() = Some(ballot.term + 1);
+        campaign(node, raft, &metrics).await.map_err(FatalError::from_raft)?;
+        *node.campaign_limit.0.lock() = None;
+        earliest_campaign = Instant::now();
+        if node.log.get_vote() != ballot {
+            earliest_campaign += node.detector.get_election_timeout();
+        }
+    }
+}
+
+/// Returns Raft's state once no leader has been heard, and no vote cast, for an election timeout.
+async fn wait_for_silence(
+    node: &Node,
+    raft: &Raft,
+    mut earliest_campaign: Instant,
+) -> Result<Metrics, FatalError> {
+    let mut last_ballot = node.log.get_vote();
+    loop {
+        sleep(SILENCE_CHECK_INTERVAL).await;
+        let (metrics, timeout) = (read_metrics(raft)?, node.detector.get_election_timeout());
+        let ballot = get_ballot(&metrics.vote);
+        if std::mem::replace(&mut last_ballot, ballot) != ballot {
+            earliest_campaign = Instant::now() + timeout;
+        }
+        let is_due = node.detector.get_silence() >= timeout && Instant::now() >= earliest_campaign;
+        if is_due && metrics.state != ServerState::Leader {
+            return Ok(metrics);
+        }
+        // openraft 0.10.2 can leave ready work until its next event (upstream cce681fdb).
+        raft.trigger().tick().await.map_err(FatalError::from_raft)?;
+    }
+}
+
+async fn wait_for_leader_exit(node: &Node, raft: &Raft) -> Result<Metrics, FatalError> {
     let mut changes = node.closed_streams.subscribe();
     loop {
         drop(changes.wait_for(|callers| !callers.is_empty()).await);
@@ -67,10 +117,7 @@ pub(crate) async fn elect_after_leader_loss(node: &Node, raft: &Raft) -> Result<
         let ballot = get_ballot(&metrics.vote);
         let is_suspected = metrics.vote.committed && callers.contains(&ballot.candidate);
         if is_suspected && has_stopped_leading(node, ballot).await {
-            tracing::info!(leader = %ballot.candidate, "the leader has exited or stepped down");
-            *node.campaign_limit.0.lock() = Some(ballot.term + 1);
-            campaign(node, raft, &metrics).await.map_err(FatalError::from_raft)?;
-            *node.campaign_limit.0.lock() = None;
+            return Ok(metrics);
         }
     }
 }
@@ -92,23 +139,36 @@ async fn has_stopped_leading(node: &Node, ballot: Ballot) -> bool {
     true
 }
 
+/// Ends the lease of the leader of `vote` on this replica, which would otherwise refuse votes.
+pub(crate) async fn end_lease(raft: &Raft, vote: Vote) -> Result<(), Fatal<Types>> {
+    // A transfer from the leader to itself has no other effect, except on that leader.
+    let leader = get_ballot(&vote).candidate.0;
+    if vote.committed && leader != *raft.node_id() {
+        raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await?.ok();
+    }
+    Ok(())
+}
+
 async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fatal<Types>> {
     let ballot = get_ballot(&metrics.vote);
-    let leader = ballot.candidate.0;
-    // A transfer from the leader to itself only ends its lease here, which would otherwise make
-    // this replica refuse votes.
-    raft.handle_transfer_leader(TransferLeaderRequest::new(metrics.vote, leader, None)).await?.ok();
+    end_lease(raft, metrics.vote).await?;
 
     // The highest id goes first: its ballot wins a tie, so later campaigns cannot disrupt it.
-    let candidates: Vec<_> =
-        metrics.membership_config.voter_ids().filter(|&id| id != leader).collect();
-    let rank = candidates.iter().filter(|&&id| id > metrics.id).count();
+    let lost_leader = metrics.vote.committed.then_some(ballot.candidate.0);
+    let is_candidate = |&id: &u64| Some(id) != lost_leader || id == metrics.id;
+    let mut candidates: Vec<_> =
+        metrics.membership_config.voter_ids().filter(is_candidate).collect();
+    candidates.sort_by_key(|&id| (is_lagging(node, ReplicaId(id)), Reverse(id)));
     sleep(FIRST_CAMPAIGN_DELAY).await;
-    for turn in 0..CAMPAIGN_ROUND_COUNT * candidates.len() {
+    for &candidate in candidates.iter().cycle().take(CAMPAIGN_ROUND_COUNT * candidates.len()) {
         if node.log.get_vote() != ballot {
             break;
         }
-        if turn % candidates.len() == rank {
+        if candidate == metrics.id {
+            // A leader without a majority still renews its lease with each message.
+            if node.detector.is_leader_suspected() {
+                end_lease(raft, metrics.vote).await?;
+            }
             raft.trigger().elect(true).await?;
             // The limit must outlast the trigger's wait in Raft's queue.
             raft.with_raft_state(|_| ()).await?;
@@ -116,6 +176,10 @@ async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fat
         sleep(CAMPAIGN_STAGGER).await;
     }
     Ok(())
+}
+
+fn is_lagging(node: &Node, replica: ReplicaId) -> bool {
+    node.lagging_replicas.lock().contains(&replica)
 }
 
 /// Hands over when the followers repeatedly commit entries long before this leader has synced them.
@@ -136,7 +200,7 @@ pub(crate) async fn hand_over_if_disk_is_slow(node: &Node, raft: &Raft) -> Resul
     }
 }
 
-/// Starts a transfer to the responsive voter with the longest log.
+/// Starts a transfer to the responsive voter with the longest log, preferring one that does not lag.
 pub(crate) async fn transfer_leadership(node: &Node) -> Result<(), ConsensusError> {
     let raft = node.get_rejoined_raft()?;
     let metrics = read_metrics(&raft).map_err(ConsensusError::from_cause)?;
@@ -147,7 +211,9 @@ pub(crate) async fn transfer_leadership(node: &Node) -> Result<(), ConsensusErro
     let (target, _) = iter_responsive_followers(&metrics, max_age)
         .filter(|(id, _)| metrics.membership_config.voter_ids().any(|voter| voter == id.0))
         // Ties go to the next id in cyclic order, so that repeated transfers visit every voter.
-        .max_by_key(|&(id, matched_index)| (matched_index, metrics.id.wrapping_sub(id.0)))
+        .max_by_key(|&(id, matched_index)| {
+            (!is_lagging(node, id), matched_index, metrics.id.wrapping_sub(id.0))
+        })
         .ok_or_else(|| ConsensusError::from_cause("no other voter is responsive"))?;
     raft.trigger().transfer_leader(target.0).await.map_err(ConsensusError::from_cause)
 }

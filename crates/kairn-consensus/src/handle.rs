@@ -1,6 +1,6 @@
 //! The public handle.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kairn_api::Connector;
@@ -83,6 +83,17 @@ impl Consensus {
     /// On the leader, starts a transfer to the most up-to-date other voter.
     pub async fn transfer_leadership(&self) -> Result<(), ConsensusError> {
         failover::transfer_leadership(&self.node).await
+    }
+
+    /// Names the replicas, possibly this one, whose state machine is far behind their log. They
+    /// campaign last, and receive a transfer only if no other voter is responsive.
+    pub fn set_lagging_replicas(&self, replicas: BTreeSet<ReplicaId>) {
+        *self.node.lagging_replicas.lock() = replicas;
+    }
+
+    /// Adds `delay` to each sync of the log, to rehearse a slow disk.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        self.node.log.sync_delay.send_replace(delay);
     }
 
     /// Offers `snapshot` to other replicas, and allows the log before it to be purged. A restart

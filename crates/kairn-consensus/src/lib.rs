@@ -8,6 +8,7 @@
 //! - A replica may restart from an old, empty or corrupt disk. It follows
 //!   [`kairn_coordinator::rejoin`] before it votes.
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
+//! - The election timeout grows with the delays that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over.
 //!
 //! No openraft type is public or stored on disk.
@@ -15,6 +16,7 @@
 mod backup;
 mod config;
 mod delivery;
+mod detector;
 mod entry;
 mod error;
 mod failover;

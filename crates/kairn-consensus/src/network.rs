@@ -27,9 +27,9 @@ use tonic::{Response, Status, Streaming};
 
 use crate::{
     SnapshotPoint,
+    detector::FailureDetector,
     failover::CampaignLimit,
     raft_types::*,
-    status::MajorityContact,
     transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
     wire::{Envelope, decode_append_result, encode_append},
 };
@@ -55,7 +55,7 @@ fn start_append_call(
 #[derive(Clone)]
 pub(crate) struct Network {
     pub transport: Arc<Transport>,
-    pub majority_contact: Arc<MajorityContact>,
+    pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
 }
 
@@ -65,7 +65,7 @@ impl Network {
     }
 
     fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
-        encode_append(request, self.majority_contact.is_fresh())
+        encode_append(request, self.detector.is_fresh())
     }
 }
 

@@ -14,6 +14,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     ConsensusConfig, ConsensusError, FatalError, Output, Peers, SnapshotPoint, Status,
     delivery::{Delivery, StateMachine},
+    detector::{self, FailureDetector},
     failover::{self, CampaignLimit},
     log::LogStore,
     maintenance,
@@ -21,8 +22,7 @@ use crate::{
     proposals::{self, PendingProposal},
     raft_types::{Raft, Types},
     reads::{self, PendingRead},
-    rejoin,
-    status::{self, MajorityContact},
+    rejoin, status,
     transport::Transport,
 };
 
@@ -86,12 +86,14 @@ pub(crate) struct Node {
     pub log: LogStore,
     pub delivery: Arc<Delivery>,
     pub transport: Arc<Transport>,
-    pub majority_contact: Arc<MajorityContact>,
+    pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
     pub rejoin: Mutex<Rejoin>,
     pub status: watch::Sender<Status>,
     /// The replicas whose append stream has closed since the last check.
     pub closed_streams: watch::Sender<BTreeSet<ReplicaId>>,
+    /// The replicas that should lead only if no other can.
+    pub lagging_replicas: Mutex<BTreeSet<ReplicaId>>,
     pub proposals: mpsc::UnboundedSender<PendingProposal>,
     pub reads: mpsc::UnboundedSender<PendingRead>,
     raft_config: Arc<openraft::Config>,
@@ -142,11 +144,12 @@ impl Node {
             delivery: Arc::new(Delivery::new(log.clone(), output, restored)),
             log,
             transport: Arc::new(Transport::new(connector, peers, config.lost_replicas.clone())),
-            majority_contact: Arc::new(MajorityContact::new(&config.tuning)),
+            detector: Arc::new(FailureDetector::new(&config.tuning)),
             campaign_limit: Arc::default(),
             rejoin: Mutex::new(rejoin),
             status: watch::Sender::default(),
             closed_streams: watch::Sender::default(),
+            lagging_replicas: Mutex::default(),
             proposals,
             reads,
             raft_config,
@@ -174,6 +177,7 @@ impl Node {
             biased;
             status::publish_status(self, &raft),
             failover::elect_after_leader_loss(self, &raft),
+            detector::poll_voters_during_silence(self, &raft),
             failover::hand_over_if_disk_is_slow(self, &raft),
             maintenance::compact_log(self, &raft),
         )?;
@@ -197,7 +201,7 @@ impl Node {
         }
         let network = Network {
             transport: self.transport.clone(),
-            majority_contact: self.majority_contact.clone(),
+            detector: self.detector.clone(),
             campaign_limit: self.campaign_limit.clone(),
         };
         let state_machine = StateMachine::new(self.delivery.clone(), start_point);

@@ -4,25 +4,33 @@
 use std::{
     fmt::Display,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
-use futures::{StreamExt, future, stream::BoxStream};
+use futures::{
+    Stream, StreamExt, future,
+    stream::{self, BoxStream},
+};
 use kairn_api::Caller;
 use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
 use kairn_protocol::{PublicKey, ReplicaId};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::Serialize;
+use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     FatalError, SnapshotPoint,
-    failover::StreamWatch,
-    node::Node,
+    failover::{self, StreamWatch},
+    node::{Node, read_metrics},
     raft_types::*,
     reads::ReadScope,
     rejoin,
     wire::{self, Envelope, proto::raft_server},
 };
+
+/// Above the interval between entries under load, and below the heartbeat interval.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 type Reply = Result<Response<Envelope>, Status>;
 
@@ -78,6 +86,10 @@ impl Call<Envelope> {
             let denial = VoteResponse::<Types>::new(own_vote, None, false);
             return self.reply(Envelope::from_header(&denial));
         }
+        if self.node.detector.is_leader_suspected() {
+            let vote = read_metrics(&raft).map_err(to_refusal)?.vote;
+            failover::end_lease(&raft, vote).await.map_err(to_refusal)?;
+        }
         self.reply_with(ask_raft(raft, request).await)
     }
 
@@ -119,12 +131,28 @@ fn accept_append(
     let caller = node.transport.authorize_caller(key)?;
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
-    check_same_history(node, get_ballot(&request.vote), log_ids.map(from_raft_log_id))?;
+    let ballot = get_ballot(&request.vote);
+    check_same_history(node, ballot, log_ids.map(from_raft_log_id))?;
     // A deposed leader's message may arrive late, and then proves no contact with a majority.
-    if has_majority && get_ballot(&request.vote) >= node.log.get_vote() {
-        node.majority_contact.record(tokio::time::Instant::now());
+    if has_majority && ballot >= node.log.get_vote() {
+        node.detector.record_leader_contact(ballot, tokio::time::Instant::now());
     }
     Ok(request)
+}
+
+/// Holds each deferrable reply until the next one is ready, so that both share a packet.
+///
+/// An append without entries only announces a commit, and the leader needs nothing from its reply.
+fn defer_replies<T: Send>(
+    replies: impl Stream<Item = (T, bool)> + Send,
+) -> impl Stream<Item = T> + Send {
+    stream::unfold(Box::pin(replies.peekable()), async |mut replies| {
+        let (reply, is_deferrable) = replies.next().await?;
+        if is_deferrable {
+            tokio::time::timeout(MAX_REPLY_DELAY, replies.as_mut().peek()).await.ok();
+        }
+        Some((reply, replies))
+    })
 }
 
 #[tonic::async_trait]
@@ -138,6 +166,7 @@ impl raft_server::Raft for Service {
         let Call { node, key, caller, message: envelopes } = self.authorize(request)?;
         let raft = node.get_raft().map_err(to_refusal)?;
         let service = Self(self.0.clone());
+        let (count_sender, mut entry_counts) = mpsc::unbounded_channel();
         // The stream ends at the first invalid message, which the caller sees as a missing reply.
         let requests = envelopes.scan((), move |(), envelope| {
             let request = envelope.and_then(|envelope| {
@@ -146,9 +175,15 @@ impl raft_server::Raft for Service {
             });
             future::ready(request.inspect_err(|error| tracing::debug!(%caller, %error)).ok())
         });
+        let requests =
+            requests.inspect(move |request| _ = count_sender.send(request.entries.len()));
+        let results = raft.stream_append(requests).map(move |result| {
+            let is_deferrable = entry_counts.try_recv() == Ok(0) && matches!(result, Ok(Ok(_)));
+            (result, is_deferrable)
+        });
         let transport = node.transport.clone();
         let stream_watch = StreamWatch::new(&node, caller);
-        let replies = raft.stream_append(requests).map(move |result| {
+        let replies = defer_replies(results).map(move |result| {
             let _ = &stream_watch;
             transport.authorize_caller(&key)?;
             result.map(wire::encode_append_result).map_err(to_refusal)

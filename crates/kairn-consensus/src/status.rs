@@ -7,13 +7,12 @@ use std::{
 
 use kairn_protocol::{LogIndex, ReplicaId};
 use openraft::{ServerState, async_runtime::WatchReceiver};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    ConsensusTuning, FatalError,
+    FatalError,
     node::{Metrics, Node, read_metrics, wait_for_raft_error},
-    raft_types::{Raft, from_raft_membership},
+    raft_types::{Raft, from_raft_membership, get_ballot},
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(25);
@@ -89,33 +88,6 @@ pub(crate) fn iter_responsive_followers(
     })
 }
 
-/// The last time that this replica was in contact with a majority, directly or through the leader.
-pub(crate) struct MajorityContact {
-    time: Mutex<Option<Instant>>,
-    timeout: Duration,
-}
-
-impl MajorityContact {
-    pub fn new(tuning: &ConsensusTuning) -> Self {
-        Self { time: Mutex::new(None), timeout: tuning.get_majority_timeout() }
-    }
-
-    pub fn record(&self, time: Instant) {
-        let mut last_time = self.time.lock();
-        *last_time = (*last_time).max(Some(time));
-    }
-
-    /// Returns whether a leader may tell its followers that it has a majority. The bound is short
-    /// because the followers' own timeout adds to it.
-    pub fn is_fresh(&self) -> bool {
-        self.is_within(self.timeout / 4)
-    }
-
-    fn is_within(&self, max_age: Duration) -> bool {
-        self.time.lock().is_some_and(|time| time.elapsed() < max_age)
-    }
-}
-
 /// Keeps the status of a rejoined replica current, until Raft fails.
 pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Result<(), FatalError> {
     let mut changes = raft.server_metrics();
@@ -130,9 +102,11 @@ pub(crate) async fn publish_status(node: &Node, raft: &Raft) -> Result<(), Fatal
             }
             is_changed
         });
-        if let Ok(Err(_)) = tokio::time::timeout(REFRESH_INTERVAL, changes.changed()).await {
+        let deadline = Instant::now() + REFRESH_INTERVAL;
+        if let Ok(Err(_)) = tokio::time::timeout_at(deadline, changes.changed()).await {
             return Err(wait_for_raft_error(raft).await);
         }
+        node.detector.record_delay(deadline.elapsed());
     }
 }
 
@@ -145,14 +119,15 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
     };
     let membership = from_raft_membership(metrics.membership_config.membership());
     let voters = membership.collect_voters();
-    let contact = &node.majority_contact;
+    let (detector, ballot) = (&node.detector, get_ballot(&metrics.vote));
     if role == Role::Leader {
         let previous = node.status.borrow();
         let is_new_leader = (previous.role, previous.term) != (role, metrics.current_term);
         if is_new_leader || voters.iter().eq([&node.config.replica_id]) {
-            contact.record(Instant::now());
+            detector.record_leader_contact(ballot, Instant::now());
         } else if let Some(time) = &metrics.last_quorum_acked {
-            contact.record(Instant::now() - openraft::Instant::elapsed(&**time));
+            let time = Instant::now() - openraft::Instant::elapsed(&**time);
+            detector.record_leader_contact(ballot, time);
         }
     }
     Status {
@@ -163,7 +138,7 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
         is_joint: membership.voter_sets.len() > 1,
         learners: membership.learners,
         is_rejoined: true,
-        has_majority: contact.is_within(contact.timeout),
+        has_majority: detector.has_majority(),
         rejoin_blocker: None,
     }
 }

@@ -19,6 +19,8 @@ pub struct Faults {
     pub delay_settle: bool,
     /// A leader creates `<control file>.fired` and dies, at a `Freeze` with three batches in flight.
     pub crash_at_freeze: Option<CrashPoint>,
+    /// Each sync of the log takes this much longer.
+    pub sync_delay_ms: u64,
     /// The replica computes wrong batch results.
     pub wrong_result: bool,
     /// The replica acts as a build whose newest settlement rules have this version.
@@ -46,6 +48,7 @@ pub(crate) async fn poll_control_file(node: Arc<Node>) -> Result<(), ReplicaErro
             && let Ok(faults) = toml::from_slice::<Faults>(&contents.unwrap_or_default())
         {
             node.peers.set_blocked(&faults.blocked_peers);
+            node.consensus.set_sync_delay(Duration::from_millis(faults.sync_delay_ms));
             node.faults
                 .send_if_modified(|current| std::mem::replace(current, faults.clone()) != faults);
         }

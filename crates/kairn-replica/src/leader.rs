@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kairn_consensus::{Proposal, Role, Status};
 use kairn_coordinator::schedule::{Action, Now, PipelineView, Scheduler};
-use kairn_protocol::{Certificate, Entry, SettleEntry, encode, limits::MAX_BATCHES_IN_FLIGHT};
+use kairn_protocol::{
+    Certificate, Entry, ReplicaId, SettleEntry, encode, limits::MAX_BATCHES_IN_FLIGHT,
+};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -66,18 +68,23 @@ pub(crate) async fn hand_over(node: &Node) {
     .await;
 }
 
+/// Returns the replicas, possibly this one, that have applied far less than another. The peers'
+/// reports are older than the own index, so they are compared only with each other.
+pub(crate) fn list_lagging_replicas(node: &Node) -> BTreeSet<ReplicaId> {
+    let get_index = |peer: &PeerHealth| (peer.status.replica, peer.status.applied_index);
+    let mut indexes: Vec<_> = node.peers.list_health().iter().map(get_index).collect();
+    let max_peer_index = indexes.iter().map(|&(_, index)| index).max().unwrap_or(0);
+    indexes.push((node.id, node.admission_progress.borrow().index));
+    let lagging = indexes.into_iter().filter(|(_, index)| index + MAX_LAG_ENTRIES < max_peer_index);
+    lagging.map(|(replica, _)| replica).collect()
+}
+
 /// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
 /// settle nothing until it had caught up.
 async fn hand_over_when_lagging(node: &Node) {
     loop {
-        let applied_index = node.admission_progress.borrow().index;
-        let is_ahead =
-            |peer: &PeerHealth| peer.status.applied_index > applied_index + MAX_LAG_ENTRIES;
-        if node.peers.list_health().iter().any(is_ahead) {
-            tracing::warn!(
-                applied_index,
-                "another replica has applied far more; handing over leadership"
-            );
+        if list_lagging_replicas(node).contains(&node.id) {
+            tracing::warn!("another replica has applied far more; handing over leadership");
             hand_over(node).await;
         }
         tokio::time::sleep(LAG_POLL_INTERVAL).await;

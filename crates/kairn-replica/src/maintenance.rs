@@ -12,7 +12,7 @@ use kairn_protocol::{BatchId, NetworkId};
 use kairn_storage::{Format, HistoryHandle, read_value, write_value};
 
 use crate::{
-    ReplicaConfig, ReplicaError,
+    ReplicaConfig, ReplicaError, leader,
     node::Node,
     peer::{PeerHealth, PeerRequest},
 };
@@ -71,6 +71,7 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
         node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
         node.shedder.end_period(reports.iter().filter_map(|report| report.ack_latency).collect());
         node.peers.record_health(reports);
+        node.consensus.set_lagging_replicas(leader::list_lagging_replicas(&node));
         tokio::time::sleep(HEALTH_INTERVAL).await;
     }
 }

@@ -39,6 +39,8 @@ pub(crate) struct LogStore {
     durable_log_id: watch::Receiver<Option<LogId>>,
     cache_bytes: u64,
     has_abandoned_log: bool,
+    /// An injected fault: the time added to each sync.
+    pub sync_delay: watch::Sender<std::time::Duration>,
 }
 
 impl LogStore {
@@ -69,6 +71,7 @@ impl LogStore {
             durable_log_id: durable_log_id.subscribe(),
             cache_bytes: config.tuning.log_cache_bytes,
             has_abandoned_log: disk.metadata.has_abandoned_log(),
+            sync_delay: watch::Sender::default(),
         };
         let writer = Writer {
             disk,
@@ -77,6 +80,7 @@ impl LogStore {
             durable_log_id,
             resume_path: config.resume_file.clone(),
             resume_file: None,
+            sync_delay: store.sync_delay.subscribe(),
         };
         let writer = lifecycle.track(writer.run(receiver, lifecycle.clone()));
         environment.spawn_worker("raft-log", writer);

@@ -1,6 +1,6 @@
 //! The one worker that changes the log's files, in order and with group commit.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_platform::FileSystem;
@@ -39,6 +39,7 @@ pub(super) struct Writer {
     pub durable_log_id: watch::Sender<Option<LogId>>,
     pub resume_path: Option<PathBuf>,
     pub resume_file: Option<ResumeFile>,
+    pub sync_delay: watch::Receiver<Duration>,
 }
 
 impl Writer {
@@ -52,6 +53,10 @@ impl Writer {
             let (operations, callbacks): (Vec<_>, Vec<_>) = group.drain(..).unzip();
             if let Err(error) = self.write_group(operations) {
                 return lifecycle.fail(error.into());
+            }
+            let delay = *self.sync_delay.borrow();
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
             }
             self.durable_log_id.send_replace(self.last_log_id);
             callbacks.into_iter().for_each(|callback| callback());

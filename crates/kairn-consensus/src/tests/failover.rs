@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kairn_platform::{Environment, Threading};
 use tokio::time::Instant;
 
 use super::cluster::*;
@@ -69,7 +68,7 @@ async fn minority_loses_its_majority_flag_and_fails_waiting_proposals() {
         *cluster.replicas[&id].peers.blocked.lock() = to_replica_ids(followers[1..].to_vec());
     }
     let proposal = cluster.get_consensus(leader).propose(Bytes::new());
-    sleep_ms(1250).await;
+    sleep_ms(950).await;
     assert!(futures::FutureExt::now_or_never(proposal).unwrap().is_err());
     for _ in 0..100 {
         assert!(![leader, followers[0]].iter().any(|&id| cluster.get_status(id).has_majority));
@@ -137,31 +136,90 @@ async fn transfers_leadership_to_a_responsive_voter() {
     assert!(measure_failover(&mut cluster, leader).await < Duration::from_millis(100));
 }
 
-/// Runs in real time, because only a real thread can block as a slow disk does.
-#[tokio::test]
-async fn leader_with_a_stalled_disk_commits_and_hands_over() {
-    let mut cluster = Cluster::new(3, 1);
-    for id in 1..=3 {
-        let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, id);
-        environment.threading = Threading::Threads;
-        cluster.start_in(id, environment).await;
-    }
-    cluster.write(1).await;
-    cluster.check_convergence().await;
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_slow_disk_commits_and_hands_over_unless_every_disk_is_slow() {
+    let mut cluster = Cluster::launch(3).await;
     let leader = cluster.wait_for_leader().await;
-    let (resume_writer, stall) = std::sync::mpsc::channel::<()>();
-    let log = &cluster.get_consensus(leader).node.log;
-    let (report_stall, has_stalled) = tokio::sync::oneshot::channel();
-    let block_writer = move || _ = (report_stall.send(()), stall.recv());
-    log.append(Vec::new(), Box::new(block_writer)).await.unwrap();
-    has_stalled.await.unwrap();
-    cluster.write(1).await;
-    measure_failover(&mut cluster, leader).await;
-    drop(resume_writer);
+    let set_delay = |cluster: &Cluster, id, delay_ms| {
+        cluster.get_consensus(id).set_sync_delay(Duration::from_millis(delay_ms));
+    };
+    (1..=3).for_each(|id| set_delay(&cluster, id, 300));
+    cluster.write(20).await;
+    assert_eq!(cluster.get_status(leader).term, 1);
+    (1..=3).for_each(|id| set_delay(&cluster, id, if id == leader { 3000 } else { 0 }));
+    assert!(cluster.try_write(100).await);
+    assert!(measure_failover(&mut cluster, leader).await < Duration::from_secs(1));
+    set_delay(&cluster, leader, 0);
     cluster.check_convergence().await;
-    // The writer threads must end before the runtime does.
-    for id in 1..=3 {
-        cluster.kill(id).await;
+}
+
+/// Saturated replicas look like a slow network to each other.
+#[tokio::test(start_paused = true)]
+async fn keeps_the_leader_and_the_majority_while_delays_grow_and_then_fails_over_in_time() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let statuses: Vec<_> = (1..=5).map(|id| cluster.get_consensus(id).watch_status()).collect();
+    for delay_ms in [50, 100, 150, 200, 250] {
+        cluster.set_delay_ms(delay_ms);
+        for _ in 0..100 {
+            drop(cluster.get_consensus(leader).propose(Bytes::new()));
+            sleep_ms(20).await;
+        }
+        assert!(cluster.try_write(2 * delay_ms + 50).await, "delay_ms is {delay_ms}");
+    }
+    assert!(statuses.iter().all(|status| !status.has_changed().unwrap()));
+    cluster.set_delay_ms(1);
+    sleep_ms(10_000).await;
+    cluster.set_isolated(leader, true);
+    assert!(measure_failover(&mut cluster, leader).await < Duration::from_millis(700));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_majority_through_a_slow_election() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let followers = cluster.list_followers(leader);
+    for &id in &followers {
+        cluster.get_consensus(id).set_sync_delay(Duration::from_millis(250));
+    }
+    cluster.set_isolated(leader, true);
+    wait_until("another replica leads", || {
+        assert!(followers.iter().all(|&id| cluster.get_status(id).has_majority));
+        cluster.find_leader().is_some_and(|id| id != leader)
+    })
+    .await;
+    cluster.write(1).await;
+}
+
+/// With one replica dead, the election needs the vote of the follower that still hears the leader.
+#[tokio::test(start_paused = true)]
+async fn replaces_a_leader_that_reaches_only_one_follower() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let followers = cluster.list_followers(leader);
+    cluster.kill(followers[0]).await;
+    *cluster.replicas[&leader].peers.blocked.lock() = to_replica_ids(followers[2..].to_vec());
+    assert!(measure_failover(&mut cluster, leader).await < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_replicas_win_neither_a_transfer_nor_an_election() {
+    let mut cluster = Cluster::launch(5).await;
+    for is_transfer in [true, false] {
+        let leader = cluster.wait_for_leader().await;
+        let mut lagging = cluster.list_followers(leader);
+        let expected = lagging.remove(1);
+        for id in 1..=5 {
+            cluster.get_consensus(id).set_lagging_replicas(to_replica_ids(lagging.clone()));
+        }
+        if is_transfer {
+            cluster.get_consensus(leader).transfer_leadership().await.unwrap();
+        } else {
+            cluster.kill(leader).await;
+        }
+        measure_failover(&mut cluster, leader).await;
+        assert_eq!(cluster.find_leader(), Some(expected));
+        cluster.check_convergence().await;
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest};
@@ -44,17 +45,20 @@ async fn launch_follower() -> (Cluster, ApplyPoint) {
 }
 
 fn create_append(term: u64, previous: LogId, log_ids: &[LogId]) -> Envelope {
+    encode_append(create_request(term, previous, log_ids), false)
+}
+
+fn create_request(term: u64, previous: LogId, log_ids: &[LogId]) -> AppendEntriesRequest<Types> {
     let entries = log_ids.iter().map(|&log_id| Entry {
         header: EntryHeader { log_id, kind: EntryKind::Blank },
         payload: Bytes::new(),
     });
-    let request = AppendEntriesRequest {
+    AppendEntriesRequest {
         vote: to_raft_vote(create_log_id(term, 0).ballot, true),
         prev_log_id: Some(to_raft_log_id(previous)),
         entries: to_raft_entries(entries.collect()),
         leader_commit: None,
-    };
-    encode_append(request, false)
+    }
 }
 
 async fn send_append(cluster: &Cluster, append: Envelope) -> Result<AppendResult<Types>, Status> {
@@ -108,6 +112,36 @@ async fn survives_malformed_messages() {
     cluster.start_all([2, 3]).await;
     cluster.write(1).await;
     cluster.check_convergence().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_leaders_message_is_no_evidence_of_a_majority() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    sleep_ms(5000).await;
+    send_append(&cluster, create_append(9, last, &[])).await.unwrap().unwrap();
+    for (term, expected) in [(8, false), (9, true)] {
+        let append = encode_append(create_request(term, last, &[]), true);
+        assert_eq!(send_append(&cluster, append).await.unwrap().is_ok(), expected);
+        sleep_ms(100).await;
+        assert_eq!(cluster.get_status(FOLLOWER).has_majority, expected, "term {term}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_a_commit_notice_together_with_the_next_entry() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let mut replies = create_client(&cluster, SENDER).append(requests).await.unwrap().into_inner();
+    let next = create_log_id(9, last.index + 1);
+    for (append, wait_ms, expected_count) in [
+        (create_append(9, last, &[]), 10, 0),
+        (create_append(9, last, &[next]), 5, 2),
+        (create_append(9, next, &[]), 30, 1),
+    ] {
+        sender.unbounded_send(append).unwrap();
+        sleep_ms(wait_ms).await;
+        assert_eq!(std::iter::from_fn(|| replies.next().now_or_never()).count(), expected_count);
+    }
 }
 
 /// openraft once treated a purged previous entry as a conflict, and deleted committed entries.

@@ -1,6 +1,12 @@
 //! Crashes, partitions and changes of the replica set.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use kairn_client::ClientError;
 use kairn_protocol::*;
@@ -66,6 +72,33 @@ async fn leader_without_a_majority_refuses_trades_reads_and_settlement() {
     assert_eq!(fixture.get_status(leader).await.unwrap().pipeline, isolated.pipeline);
     fixture.cluster.set_faults(leader, &Faults::default());
     fixture.check_settled(leader, batch_id, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_lags_in_applying_hands_over() {
+    let mut fixture = Fixture::start().await;
+    // Every replica gets a thread delay, which applies only to the one that `stalled` names.
+    let stalled = Arc::new(AtomicU64::new(0));
+    for id in (1..=5).map(ReplicaId) {
+        let stalled = stalled.clone();
+        fixture.cluster.kill_replica(id);
+        fixture.cluster.get_machine(id).thread_delay = Some(Arc::new(move |name| {
+            let is_stalled = name == "admission" && stalled.load(SeqCst) == id.0;
+            Duration::from_secs(if is_stalled { 600 } else { 0 })
+        }));
+    }
+    fixture.cluster.start_all();
+    fixture.purchase("first").await;
+    sleep_ms(2_000).await;
+    let leader = fixture.find_leader().await;
+    stalled.store(leader.0, SeqCst);
+    // Each purchase is one entry. The stalled leader closes no batch.
+    let mut last_number = None;
+    for index in 0..400 {
+        last_number = Some(fixture.purchase(&format!("T{index}")).await);
+    }
+    let follower = ReplicaId(leader.0 % 5 + 1);
+    fixture.check_settled(follower, last_number.unwrap().batch_id(), 401).await;
 }
 
 #[tokio::test(start_paused = true)]
