@@ -25,6 +25,8 @@ pub struct Report {
     pub faults: Vec<FaultRecord>,
     pub replica_cpu_seconds: Vec<f64>,
     pub replica_peak_rss_bytes: Vec<u64>,
+    /// Raft's term at the end. It is 1 if the first leader stayed.
+    pub term_count: u64,
     /// The trades that settled in the batch that acknowledged them.
     pub settled_in_first_batch: u64,
     /// The trades per second that a generated workload offered.
@@ -108,8 +110,12 @@ impl Report {
         let mut timeline = AckTimeline::default();
         summaries.iter().for_each(|summary| timeline.merge(&summary.ack_timeline));
         for fault in &mut faults {
-            fault.longest_ack_gap_ms =
-                timeline.compute_longest_gap_ms(fault.time_ms..fault.repaired_ms);
+            let period_ms = fault.time_ms..fault.repaired_ms;
+            let member_gaps = summaries.iter().map(|summary| {
+                (1000 * summary.ack_timeline.compute_longest_gap_ms(period_ms.clone()), 1)
+            });
+            fault.member_gap_ms = Percentiles::from_samples(member_gaps);
+            fault.longest_ack_gap_ms = timeline.compute_longest_gap_ms(period_ms);
         }
         let ack_samples =
             summaries.iter().flat_map(|summary| summary.ack_latencies.iter().copied());

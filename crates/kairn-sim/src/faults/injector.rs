@@ -24,6 +24,8 @@ const OUTAGE_MS: std::ops::Range<u64> = 1500..3000;
 /// The time that a fault may take to strike, beyond the batch intervals that it waits for.
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const SLOW_SYNC_MS: u64 = 500;
+const THROTTLED_RUN_TIME: Duration = Duration::from_millis(20);
 
 pub struct FaultInjector<'a> {
     pub cluster: &'a LocalCluster,
@@ -55,8 +57,10 @@ impl FaultInjector<'_> {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let duration_ms = self.plan.compute_load_duration_ms();
         let mut records = Vec::new();
+        let (interval_ms, rate) =
+            (self.plan.parameters.batch_interval_ms, self.plan.compute_offered_rate());
         for (kind, start_ms) in
-            schedule_faults(kinds, duration_ms, self.plan.parameters.batch_interval_ms, rng)
+            schedule_faults(kinds, duration_ms, interval_ms, rate.unwrap_or(0), rng)
         {
             self.clock.sleep_until(start_ms * 1000).await;
             let result = self.inject_fault(kind, rng).await;
@@ -75,6 +79,7 @@ impl FaultInjector<'_> {
             repaired_ms: self.clock.get_time_ms(),
             is_under_load: time_ms < self.plan.compute_load_duration_ms(),
             longest_ack_gap_ms: 0,
+            member_gap_ms: Default::default(),
             detail,
         };
         (self.progress)(&Progress::FaultRepaired(record.clone()));
@@ -103,6 +108,10 @@ impl FaultInjector<'_> {
             FaultKind::RollingRestart => self.restart_replicas_in_turn().await?,
             FaultKind::Pause => self.pause_replicas(&leader_minority, outage).await?,
             FaultKind::Partition => self.cut_off_replicas(&leader_minority, outage).await?,
+            FaultKind::SlowDisk => self.slow_down_disk(leader, outage).await?,
+            FaultKind::SlowFollower => {
+                self.throttle_replica(follower_minority[0], 2 * outage).await?
+            }
             FaultKind::EmptyDisk => self.erase_disk(any_replica)?,
             FaultKind::CorruptDisk => self.corrupt_disk(any_replica, rng).await?,
             FaultKind::OldDisk => {
@@ -170,6 +179,36 @@ impl FaultInjector<'_> {
         sleep(outage).await;
         send_signal(Signal::CONT)?;
         Ok(format!("{} paused for {outage:?}", format_replicas(replicas)))
+    }
+
+    async fn throttle_replica(&self, replica: ReplicaId, duration: Duration) -> Result<String> {
+        let start = Instant::now();
+        while start.elapsed() < duration {
+            self.pause_replicas(&[replica], 4 * THROTTLED_RUN_TIME).await?;
+            sleep(THROTTLED_RUN_TIME).await;
+        }
+        Ok(format!("replica {replica} ran for a fifth of {duration:?}"))
+    }
+
+    async fn slow_down_disk(&self, leader: ReplicaId, outage: Duration) -> Result<String> {
+        self.set_faults(leader, &Faults { sync_delay_ms: SLOW_SYNC_MS, ..Faults::default() })?;
+        let start = Instant::now();
+        let find_successor = |statuses: &[ReplicaStatus]| {
+            statuses.iter().find_map(|status| status.leader.filter(|id| *id != leader))
+        };
+        // An idle leader writes nothing, so its slow disk does not show.
+        let is_under_load = self.clock.get_time_ms() + FAILOVER_TIMEOUT.as_millis() as u64
+            <= self.plan.compute_load_duration_ms();
+        let condition = "the leader with the slow disk hands over";
+        let outcome =
+            match self.monitor.wait_until(condition, FAILOVER_TIMEOUT, find_successor).await {
+                Ok(_) => format!("handed over after {} ms", start.elapsed().as_millis()),
+                Err(error) if is_under_load => return Err(error),
+                Err(_) => "stayed, because the load had ended".to_owned(),
+            };
+        sleep(outage).await;
+        self.set_all_faults(&Faults::default())?;
+        Ok(format!("leader {leader} had a slow disk, and {outcome}"))
     }
 
     async fn cut_off_replicas(&self, minority: &[ReplicaId], outage: Duration) -> Result<String> {

@@ -14,6 +14,8 @@ use anyhow::{Result, ensure};
 pub use injector::FaultInjector;
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 
+use crate::report::Percentiles;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
@@ -42,10 +44,14 @@ pub enum FaultKind {
     KillMember,
     /// SIGTERM and a restart for each replica in turn, as in an upgrade.
     RollingRestart,
+    /// Each sync of the leader's log takes 500 ms, and the leader must hand over.
+    SlowDisk,
+    /// A follower runs for a fifth of the time.
+    SlowFollower,
 }
 
 impl FaultKind {
-    /// Every failure. [`Self::RollingRestart`] is planned maintenance, and not among them.
+    /// Every failure. Planned maintenance and the slowdowns are not among them.
     pub const ALL: [Self; 11] = [
         Self::KillLeader,
         Self::KillLeaderAtFreeze,
@@ -97,6 +103,8 @@ pub struct FaultRecord {
     pub is_under_load: bool,
     /// The longest gap between `time_ms` and `repaired_ms`, which is known only after the run.
     pub longest_ack_gap_ms: u64,
+    /// The same for each member by itself, with one sample per member.
+    pub member_gap_ms: Percentiles,
     pub detail: String,
 }
 

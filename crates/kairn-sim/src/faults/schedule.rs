@@ -6,8 +6,11 @@ use super::FaultKind;
 
 /// A typical time from a fault until its repair, for those that do not wait for batches.
 const TYPICAL_FAULT_DURATION_MS: u64 = 4000;
+/// Above this many trades a second, a restarted replica may need most of a run to catch up.
+const HIGH_RATE: u64 = 200_000;
 
-/// Returns `kinds` in a random order, each with its earliest start.
+/// Returns `kinds` in a random order, each with its earliest start. At a high `rate`, those that
+/// need the load most come first, before any slow repair has used it up.
 ///
 /// Each fault gets a share of `load_duration_ms` in proportion to its typical duration, and starts
 /// at a random time that leaves it room in that share.
@@ -15,6 +18,7 @@ pub fn schedule_faults(
     kinds: &[FaultKind],
     load_duration_ms: u64,
     batch_interval_ms: u64,
+    rate: u64,
     rng: &mut impl Rng,
 ) -> Vec<(FaultKind, u64)> {
     let estimate_duration_ms = |kind| match kind {
@@ -24,6 +28,13 @@ pub fn schedule_faults(
     };
     let mut kinds = kinds.to_vec();
     kinds.shuffle(rng);
+    if rate > HIGH_RATE {
+        kinds.sort_by_key(|kind| match kind {
+            FaultKind::Pause | FaultKind::Partition => 0,
+            FaultKind::KillLeaderAtFreeze => 1,
+            _ => 2,
+        });
+    }
     let total_ms: u64 = kinds.iter().copied().map(estimate_duration_ms).sum();
     let warm_up_ms = load_duration_ms / 20;
     let scale = (load_duration_ms - 2 * warm_up_ms) as f64 / total_ms as f64;
@@ -45,10 +56,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn schedules_the_leader_faults_first_at_a_high_rate() {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let schedule = schedule_faults(&FaultKind::ALL, 60_000, 5_000, 1_000_000, rng);
+        assert!(schedule[..2].iter().any(|(kind, _)| *kind == FaultKind::Pause));
+        assert_eq!(schedule[2].0, FaultKind::KillLeaderAtFreeze);
+    }
+
+    #[test]
     fn schedules_every_kind_once_within_the_load() {
         for (seed, duration_ms) in [(1, 120_000), (2, 3_000), (3, 10_000_000)] {
             let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-            let schedule = schedule_faults(&FaultKind::ALL, duration_ms, 10_000, rng);
+            let schedule = schedule_faults(&FaultKind::ALL, duration_ms, 10_000, 40_000, rng);
             assert!(FaultKind::ALL.iter().all(|kind| schedule.iter().any(|item| item.0 == *kind)));
             assert!(schedule.is_sorted_by_key(|(_, start_ms)| *start_ms));
             assert!(schedule.iter().all(|(_, start_ms)| (1..duration_ms).contains(start_ms)));

@@ -54,6 +54,7 @@ impl FinishedRun<'_> {
     ) -> Result<Report> {
         let Self { plan, genesis, monitor, network_record, summaries, faults } = self;
         let usage = monitor.fetch_usage().await;
+        let term_count = monitor.fetch_statuses().await.iter().map(|status| status.term).max();
         let last_batch = BatchId(network_record.reports.len() as u64);
         let replicas = monitor.list_replicas();
         let views =
@@ -85,6 +86,7 @@ impl FinishedRun<'_> {
             max_batches_in_flight: network_record.max_batches_in_flight,
             replica_cpu_seconds: usage.iter().map(|usage| usage.get_cpu_seconds()).collect(),
             replica_peak_rss_bytes: usage.iter().map(|usage| usage.peak_rss_bytes).collect(),
+            term_count: term_count.unwrap_or(0),
             offered_rate: plan.compute_offered_rate(),
             failures: failures
                 .iter()
