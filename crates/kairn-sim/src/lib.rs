@@ -9,6 +9,7 @@
 //!
 //! [`run_locally`] does all of it around replica processes that it starts, and can inject faults.
 //! [`provision_network`], [`run_members`] and [`merge_run`] do one step each, on any machine.
+//! There the members also write full records, which [`verify_run`] gives to the independent check.
 
 mod check;
 mod clock;
@@ -36,5 +37,5 @@ pub use progress::{Progress, ProgressSink};
 pub use report::{BatchRow, Percentiles, Report};
 pub use run::{
     AuditMode, LatencyLimits, LocalRunOptions, MemberRunOptions, find_max_rate, merge_run,
-    provision_network, run_locally, run_members,
+    probe_run, provision_network, run_locally, run_members, verify_run,
 };

@@ -2,21 +2,20 @@
 //! `docs/guarantees.md`.
 
 use std::{
-    fs::File,
-    io::{BufReader, BufWriter},
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use clap::{Args, Parser};
 use kairn_api::{NetworkConfig, TlsConnector, load_key};
 use kairn_platform::Environment;
-use kairn_protocol::{MemberAdmission, ReplicaId};
+use kairn_protocol::MemberAdmission;
 use kairn_verification::{
-    Isolation, Keys, Options, Platform, check_records, read_records, record_run, write_records,
+    Isolation, Keys, Options, Platform, RecordFile, RecordSink, check_records, read_records,
+    record_run,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -32,7 +31,7 @@ enum Subcommand {
         record_file: PathBuf,
         /// REPLICA:START_MS:END_MS, a period of Unix time in which the replica was cut off from
         /// the majority in both directions. May be repeated
-        #[arg(long, value_parser = parse_isolation)]
+        #[arg(long)]
         isolated: Vec<Isolation>,
     },
 }
@@ -62,14 +61,6 @@ struct RecordArguments {
     seed: u64,
 }
 
-fn parse_isolation(text: &str) -> anyhow::Result<Isolation> {
-    let numbers = text.split(':').map(str::parse).collect::<Result<Vec<u64>, _>>()?;
-    let [replica, start_ms, end_ms] = numbers[..] else {
-        bail!("expected REPLICA:START_MS:END_MS")
-    };
-    Ok(Isolation { replica: ReplicaId(replica), start_ms, end_ms })
-}
-
 fn load_keys(directory: &Path) -> anyhow::Result<Keys> {
     #[derive(serde::Deserialize)]
     struct Admissions {
@@ -97,7 +88,7 @@ fn record_to_file(arguments: RecordArguments) -> anyhow::Result<()> {
     let (network_id, keys) =
         (network.compute_network_id(), load_keys(&arguments.network_directory)?);
     std::fs::create_dir(&arguments.data_directory).context("cannot create data_directory")?;
-    let file = File::create_new(&arguments.record_file).context("cannot create record_file")?;
+    let file = RecordFile::create(&arguments.record_file)?;
     let options = Options {
         seed: arguments.seed,
         rate: arguments.rate,
@@ -109,8 +100,9 @@ fn record_to_file(arguments: RecordArguments) -> anyhow::Result<()> {
     };
     let (sink, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     let writer = std::thread::spawn(move || {
-        let records = std::iter::from_fn(|| receiver.blocking_recv());
-        write_records(BufWriter::with_capacity(1 << 20, file), records)
+        std::iter::from_fn(|| receiver.blocking_recv())
+            .for_each(|record| file.write_record(record));
+        file.close()
     });
     // Dropping the runtime drops every clone of `sink`, which ends the writer.
     let result = tokio::runtime::Runtime::new()?.block_on(async {
@@ -121,7 +113,7 @@ fn record_to_file(arguments: RecordArguments) -> anyhow::Result<()> {
         };
         record_run(platform, keys, options, sink).await
     });
-    writer.join().expect("the writer does not panic").context("cannot write record_file")?;
+    writer.join().expect("the writer does not panic")?;
     result
 }
 
@@ -135,8 +127,7 @@ fn main() -> anyhow::Result<ExitCode> {
     match Subcommand::parse() {
         Subcommand::Record(arguments) => record_to_file(arguments).map(|()| ExitCode::SUCCESS),
         Subcommand::Check { record_file, isolated } => {
-            let file = File::open(record_file).context("cannot open record_file")?;
-            let verdict = check_records(&read_records(BufReader::new(file))?, &isolated)?;
+            let verdict = check_records(&read_records(&record_file)?, &isolated)?;
             println!("{verdict}");
             Ok(ExitCode::from(u8::from(!verdict.list_violated().is_empty())))
         }

@@ -1,19 +1,18 @@
-//! What the recorder saw, and the file that holds it.
+//! What a client sent and got back.
 
-use std::io::{Read, Write};
+use std::time::{Instant, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_protocol::{
-    Answer, BatchId, Command, Digest, Genesis, Holding, LogIndex, MemberId, Query, Receipt,
-    Rejection, ReplicaId, StreamId, TradeAck, TradeId, TradeTerms, decode, encode,
+    Answer, AssetAmount, BatchId, CertifiedStatement, Command, FundingCall, Genesis, Holding,
+    LogIndex, MemberId, NetworkId, Query, Receipt, Rejection, ReplicaId, StreamId, TradeAck,
+    TradeId, TradeTerms, encode,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-/// The magic and the format version.
-const FILE_HEADER: &[u8; 12] = b"KAIRNREC\x01\0\0\0";
-
-/// One exchange, with the Unix times of its start and end. All times come from one monotonic clock.
+/// One exchange, with the Unix times of its start and end. Each recording process has one
+/// monotonic clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub start_us: u64,
@@ -41,56 +40,81 @@ pub enum Exchange {
         command: Box<Command>,
         answer: Result<Result<Receipt, Rejection>, String>,
     },
-    /// The cash cap that a member told its node to grant.
-    FundingDecision { member: MemberId, batch_id: BatchId, cash_cap: u64 },
+    /// A member node received a funding call, with the checksum of [`hash_call`].
+    Called { member: MemberId, batch_id: BatchId, checksum: u128 },
+    /// The caps that a member told its node to grant.
+    FundingDecision {
+        member: MemberId,
+        batch_id: BatchId,
+        cash_cap: u64,
+        delivery_caps: Vec<AssetAmount>,
+    },
     /// A page of events as a replica served it, before any verification.
     Page { stream: StreamId, replica: ReplicaId, through_index: LogIndex, frames: Bytes },
+    /// The checksum of a whole stream through `through_index`, as `replica` served it after the load.
+    StreamCopy { stream: StreamId, replica: ReplicaId, through_index: LogIndex, checksum: u128 },
     /// One attempt to read from one replica.
     Read { replica: ReplicaId, query: Box<Query>, answer: Result<Box<Answer>, String> },
-    /// A member node reported a batch as final.
-    Booked { member: MemberId, batch_id: BatchId, settlement_digest: Digest },
-    /// A member node's own books, after the drain.
-    Books { member: MemberId, holdings: Vec<Holding> },
+    /// A member node reported a batch as final, with the checksum of [`hash_statement`].
+    Booked { member: MemberId, batch_id: BatchId, checksum: u128 },
+    /// A member node's own books, after the load.
+    Books { member: MemberId, last_settled: BatchId, holdings: Vec<Holding> },
+    /// The record holds everything that `member` sent to the network `network_id`.
+    MemberFinished { member: MemberId, network_id: NetworkId },
     /// A member node stopped, or the recorder timed out.
     Failure(String),
-    /// The last record: every trade had settled by `batch_id`, and every replica has been read.
-    Finished { batch_id: BatchId },
+    /// The last record: every replica has been read through `batch_id`. With `is_drained`, every
+    /// shortage had ended in time for every trade to settle.
+    Finished { batch_id: BatchId, is_drained: bool },
 }
 
-/// Writes the file header, then each record as length, CRC-32C and postcard encoding.
-pub fn write_records(
-    mut writer: impl Write,
-    records: impl Iterator<Item = Record>,
-) -> std::io::Result<()> {
-    writer.write_all(FILE_HEADER)?;
-    for record in records {
-        let payload = encode(&record);
-        writer.write_all(&(payload.len() as u32).to_le_bytes())?;
-        writer.write_all(&crc32c::crc32c(&payload).to_le_bytes())?;
-        writer.write_all(&payload)?;
+/// A member records this in place of the call, which the replicas still hold.
+pub fn hash_call(call: &FundingCall) -> u128 {
+    xxh3_128(&encode(call))
+}
+
+/// Covers the statement, its proof and its certificate.
+pub fn hash_statement(certified: &CertifiedStatement) -> u128 {
+    xxh3_128(&encode(certified))
+}
+
+/// Hashes the frames of a stream, however they are split into `pages`.
+pub fn hash_pages(pages: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u128 {
+    let mut hasher = Xxh3::new();
+    pages.into_iter().for_each(|page| hasher.update(page.as_ref()));
+    hasher.digest128()
+}
+
+/// Where records go, and the clock that dates them. No method blocks.
+pub trait RecordSink: Send + Sync {
+    /// Returns the Unix time. It never decreases.
+    fn get_time_us(&self) -> u64;
+
+    fn write_record(&self, record: Record);
+
+    /// Records an exchange that began at `start_us` and has just ended.
+    fn record_exchange(&self, start_us: u64, exchange: Exchange) {
+        self.write_record(Record { start_us, end_us: self.get_time_us(), exchange });
     }
-    writer.flush()
+
+    fn record_event(&self, exchange: Exchange) {
+        self.record_exchange(self.get_time_us(), exchange);
+    }
 }
 
-/// Reads the output of [`write_records`]. A torn last record is dropped; the checker then reports
-/// the missing [`Exchange::Finished`].
-pub fn read_records(mut reader: impl Read) -> anyhow::Result<Vec<Record>> {
-    let mut header = [0; FILE_HEADER.len()];
-    reader.read_exact(&mut header).context("cannot read the file header")?;
-    ensure!(&header == FILE_HEADER, "the file is not a record file of format version 1");
-    let (mut records, mut payload) = (Vec::new(), Vec::new());
-    loop {
-        let mut words = [[0; 4]; 2];
-        match reader.read_exact(words.as_flattened_mut()) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => return Ok(records),
-            result => result?,
-        }
-        let [length, checksum] = words.map(u32::from_le_bytes);
-        payload.clear();
-        if reader.by_ref().take(length.into()).read_to_end(&mut payload)? < length as usize {
-            return Ok(records);
-        }
-        ensure!(crc32c::crc32c(&payload) == checksum, "record {} is corrupt", records.len());
-        records.push(decode(&payload)?);
+/// A monotonic clock that starts at the system's Unix time.
+pub(crate) struct Clock {
+    start: Instant,
+    start_us: u64,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        let start_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Self { start: Instant::now(), start_us }
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.start_us + self.start.elapsed().as_micros() as u64
     }
 }

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream::FuturesOrdered};
 use kairn_member::{MemberNode, NewTrade};
 use kairn_protocol::{TradeAck, TradeDate};
 use kairn_scenario::ScheduledTrade;
+use kairn_verification::MemberRecorder;
 
 use super::{AckRecord, Incarnation, SimulatedMember};
 use crate::clock::RunClock;
@@ -38,6 +39,7 @@ struct Driver<'a, Trades: Iterator> {
     /// The submissions without an answer, oldest first.
     unanswered: VecDeque<Vec<ScheduledTrade>>,
     record: AckRecord,
+    recorder: Option<&'a MemberRecorder>,
 }
 
 /// Returns once every trade of `member` has an answer.
@@ -59,6 +61,7 @@ pub async fn play_trades(
         counters,
         unanswered: VecDeque::new(),
         record: AckRecord::new(keeps_acks),
+        recorder: member.recorder.as_ref(),
     };
     loop {
         let Incarnation { node, crash } = member.wait_for_node().await;
@@ -117,6 +120,11 @@ impl<Trades: Iterator<Item = ScheduledTrade>> Driver<'_, Trades> {
         ensure!(acks.len() == trades.len(), "{} trades got {} answers", trades.len(), acks.len());
         let time_us = self.clock.get_time_us();
         self.record.record_acks(&trades, acks, time_us, is_resubmission);
+        if let Some(recorder) = self.recorder {
+            let start_us = self.clock.get_start_time_ms() * 1000 + trades[0].time_us;
+            let rows = trades.iter().map(|trade| (trade.trade_id, trade.terms)).collect();
+            recorder.record_trades(start_us, rows, acks.to_vec());
+        }
         self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);
         self.counters.max_ack_us.fetch_max(time_us.saturating_sub(trades[0].time_us), Relaxed);
         Ok(())

@@ -17,6 +17,7 @@ use kairn_api::{NetworkConfig, TlsConnector};
 use kairn_member::{MemberConfig, MemberError, MemberNode, NodeConfig};
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Command, MemberId, SecretKey, TradeAck, TradeNumber};
+use kairn_verification::{MemberRecorder, RecordSink};
 pub use stream_record::StreamRecord;
 use stream_record::{SharedStreamRecord, StreamObserver};
 use tokio::sync::watch;
@@ -65,6 +66,7 @@ pub struct SimulatedMember {
     plan: Arc<RunPlan>,
     incarnation: watch::Sender<Option<Incarnation>>,
     stream_record: SharedStreamRecord,
+    recorder: Option<MemberRecorder>,
 }
 
 impl SimulatedMember {
@@ -86,7 +88,16 @@ impl SimulatedMember {
             plan,
             incarnation: watch::Sender::new(None),
             stream_record: Arc::new(StreamRecord::new(id, events).into()),
+            recorder: None,
         })
+    }
+
+    /// Also writes everything that the member sends and gets back to `sink`.
+    pub fn with_recorder(mut self, sink: Arc<dyn RecordSink>) -> Self {
+        let recorder = MemberRecorder::new(self.id, sink);
+        self.config.funding_rule =
+            self.config.funding_rule.map(|rule| recorder.wrap_funding_rule(rule));
+        Self { recorder: Some(recorder), ..self }
     }
 
     /// Starts the node, or restarts it from its data directory.
@@ -99,7 +110,7 @@ impl SimulatedMember {
                 self.key.clone(),
                 create_environment(),
                 Arc::new(TlsConnector::new(network_id, &self.key)),
-                Some(Arc::new(StreamObserver::new(&self.stream_record))),
+                Some(Arc::new(StreamObserver::new(&self.stream_record, self.recorder.clone()))),
             );
             match start.await {
                 Ok(node) => break node,
@@ -146,9 +157,17 @@ impl SimulatedMember {
     /// Applies `command` once, however often the node crashes.
     pub async fn execute_command(&self, command: &Command, key: &str) -> Result<(), MemberError> {
         let request = |node: MemberNode| async move {
-            node.execute_command(command.clone(), Some(key)).await.map(drop)
+            node.execute_command(command.clone(), Some(key)).await
         };
-        self.call_node(request).await
+        let result = self.call_node(request).await;
+        match (&self.recorder, &result) {
+            (Some(recorder), Ok(receipt)) => recorder.record_command(command, Ok(receipt.clone())),
+            (Some(recorder), Err(MemberError::Rejected(rejection))) => {
+                recorder.record_command(command, Err(rejection.clone()));
+            }
+            _ => {}
+        }
+        result.map(drop)
     }
 
     /// Returns once the node has read its stream through its own first command, and so through its
@@ -196,6 +215,9 @@ impl SimulatedMember {
             if summary.has_expected_balances() || poller.wait_for_retry().await.is_err() {
                 break;
             }
+        }
+        if let Some(recorder) = &self.recorder {
+            recorder.record_end(&node).await;
         }
         let acks =
             ack_record.complete_summary(&mut summary, &self.stream_record.lock().own_numbers);

@@ -7,6 +7,7 @@ use kairn_protocol::{
     AssetAmount, BatchId, Command, Event, FundingCall, LogIndex, MemberId, Outcome, Position,
     Receipt, RecordedCommand, StatementTransfer, TradeAck,
 };
+use kairn_verification::MemberRecorder;
 use parking_lot::Mutex;
 
 use super::ack_record::NumberRanges;
@@ -165,11 +166,12 @@ impl StreamRecord {
 pub struct StreamObserver {
     record: SharedStreamRecord,
     position: Mutex<StreamPosition>,
+    recorder: Option<MemberRecorder>,
 }
 
 impl StreamObserver {
-    pub fn new(record: &SharedStreamRecord) -> Self {
-        Self { record: Arc::clone(record), position: Mutex::new((0, 0)) }
+    pub fn new(record: &SharedStreamRecord, recorder: Option<MemberRecorder>) -> Self {
+        Self { record: Arc::clone(record), position: Mutex::new((0, 0)), recorder }
     }
 
     /// Calls `update` unless the record already has the event.
@@ -208,6 +210,7 @@ impl Observer for StreamObserver {
         self.record_once(log_index, |record| {
             record.forward_event(log_index, || Event::FundingCalled(call.clone().into()));
         });
+        self.recorder.iter().for_each(|recorder| recorder.on_funding_called(log_index, call));
     }
 
     fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
@@ -229,5 +232,6 @@ impl Observer for StreamObserver {
             batch.finality_us = final_time_us.saturating_sub(close_time_us);
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
         });
+        self.recorder.iter().for_each(|recorder| recorder.on_settled(log_index, settled));
     }
 }

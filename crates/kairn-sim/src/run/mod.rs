@@ -7,6 +7,7 @@ mod result_files;
 mod search;
 mod spread;
 mod verdict;
+mod verify;
 
 use anyhow::Result;
 pub(crate) use local::run_in_scratch_directory;
@@ -16,6 +17,7 @@ pub use search::{LatencyLimits, find_max_rate};
 pub use spread::{MemberRunOptions, merge_run, provision_network, run_members};
 use tokio::signal::unix::{SignalKind, signal};
 pub use verdict::AuditMode;
+pub use verify::{probe_run, verify_run};
 
 /// Runs `future` until it completes, or returns `None` on SIGINT, SIGTERM or SIGHUP.
 pub async fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<Option<T>> {

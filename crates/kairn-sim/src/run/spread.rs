@@ -14,14 +14,17 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kairn_client::Client;
 use kairn_protocol::{BatchId, MemberId, Principal};
+use kairn_verification::{Exchange, RecordFile, RecordSink};
 
 use super::{
     AuditMode, member_group::MemberGroup, network_record::NetworkFollower, verdict::FinishedRun,
+    verify::create_record_file,
 };
 use crate::{
     Progress, ProgressSink, Report, RunPlan,
     check::{MemberSummary, SUMMARY_FORMAT_VERSION},
     clock::{Poller, RunClock},
+    files::find_files,
     member::SimulatedMember,
     network::{NetworkLayout, Provisioner, ReplicaMonitor},
 };
@@ -73,32 +76,47 @@ pub struct MemberRunOptions {
     pub crash_time: Option<Duration>,
 }
 
-/// Runs some members' part of `plan`, and returns the summary file that it wrote for each.
+/// Runs some members' part of `plan`, and returns the summary file that it wrote for each. It also
+/// writes one record file for them all, even if the run fails.
 pub async fn run_members(
-    mut plan: RunPlan,
+    plan: RunPlan,
     options: &MemberRunOptions,
     progress: &ProgressSink,
 ) -> Result<Vec<PathBuf>> {
-    let output_directory = &options.output_directory;
-    fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    let directory = options.member_directories.first().context("no member directory was given")?;
+    let client = NetworkLayout::create_client(directory)?;
+    let name = format!("{:.16}", client.key().public_key().to_string());
+    let record_file = create_record_file(&options.output_directory, &name)?;
+    let result = play_members(plan, options, &client, &record_file, progress).await;
+    if let Err(error) = &result {
+        record_file.record_event(Exchange::Failure(format!("{}: {error:#}", directory.display())));
+    }
+    let closing = record_file.close();
+    let summary_files = result?;
+    closing.map(|()| summary_files)
+}
+
+async fn play_members(
+    mut plan: RunPlan,
+    options: &MemberRunOptions,
+    client: &Client,
+    record_file: &Arc<RecordFile>,
+    progress: &ProgressSink,
+) -> Result<Vec<PathBuf>> {
     // Only the issuers need them, and they are most of a member process's memory.
     plan.scenario.opening_balances = Vec::new();
     let plan = Arc::new(plan);
     progress(&Progress::Step("waiting for the operator to start the run".to_owned()));
-    let directories = &options.member_directories;
-    let client = NetworkLayout::create_client(
-        directories.first().context("no member directory was given")?,
-    )?;
     let start = async {
         let mut members = Vec::new();
-        for directory in directories {
+        for directory in &options.member_directories {
             let id = wait_for_admission(&NetworkLayout::create_client(directory)?).await?;
             ensure!(id.to_index() < plan.scenario.members.len(), "the plan has no member {id}");
-            members.push(SimulatedMember::load(id, directory, Arc::clone(&plan), None)?);
+            let member = SimulatedMember::load(id, directory, Arc::clone(&plan), None)?;
+            members.push(member.with_recorder(record_file.clone()));
         }
         let group = MemberGroup::start(members, Arc::clone(&plan)).await?;
-        anyhow::Ok((group, wait_for_schedule(&client, &plan).await?))
+        anyhow::Ok((group, wait_for_schedule(client, &plan).await?))
     };
     let start = tokio::time::timeout(options.start_timeout, start).await;
     let (group, clock) = start
@@ -113,7 +131,7 @@ pub async fn run_members(
     };
     let record_run = async {
         let (records, ()) = tokio::try_join!(group.play_trades(clock, false), crash_nodes)?;
-        let last_batch = group.wait_for_workload_end(&client).await?;
+        let last_batch = group.wait_for_workload_end(client).await?;
         group.wait_for_batch(last_batch.max(plan.compute_min_last_batch())).await?;
         group.summarise_members(records).await
     };
@@ -124,7 +142,7 @@ pub async fn run_members(
     let mut files = Vec::new();
     for (summary, _) in summaries {
         let bic = &plan.scenario.members[summary.member.to_index()].bic;
-        let path = output_directory.join(format!("{SUMMARY_PREFIX}{bic}.json"));
+        let path = options.output_directory.join(format!("{SUMMARY_PREFIX}{bic}.json"));
         fs::write(&path, serde_json::to_vec(&summary)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         files.push(path);
@@ -204,12 +222,6 @@ pub async fn merge_run(
 
 /// Reads every summary file in `directory` and its subdirectories.
 fn read_summaries(directory: &Path) -> Result<Vec<MemberSummary>> {
-    let files = crate::files::list_files(directory)
-        .with_context(|| format!("cannot read {}", directory.display()))?;
-    let is_summary = |file: &&PathBuf| {
-        let name = file.file_name().unwrap_or_default().to_string_lossy();
-        name.starts_with(SUMMARY_PREFIX) && name.ends_with(".json")
-    };
     let read_summary = |path: &Path| {
         let summary: MemberSummary = serde_json::from_slice(&fs::read(path)?)?;
         let version = summary.format_version;
@@ -219,7 +231,7 @@ fn read_summaries(directory: &Path) -> Result<Vec<MemberSummary>> {
         );
         Ok(summary)
     };
-    let paths = files.iter().filter(is_summary).map(|file| directory.join(file));
+    let paths = find_files(directory, SUMMARY_PREFIX, ".json")?.into_iter();
     paths
         .map(|path| read_summary(&path).with_context(|| format!("cannot read {}", path.display())))
         .collect()

@@ -1,14 +1,12 @@
 //! The model of one member's account.
 
-use std::{
-    collections::HashMap,
-    hash::{DefaultHasher, Hash, Hasher},
-};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kairn_protocol::{AssetId, Holding};
+use rustc_hash::FxHashMap;
 
 /// Sums of these compare large multisets without keeping them.
-pub fn compute_hash(value: impl Hash) -> u64 {
+fn compute_hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     hasher.finish()
@@ -24,7 +22,7 @@ pub struct ModelHolding {
 
 #[derive(Default)]
 pub struct Account {
-    holdings: HashMap<AssetId, ModelHolding>,
+    holdings: FxHashMap<AssetId, ModelHolding>,
     /// The sum of the hashes of the non-zero holdings.
     pub fingerprint: u64,
 }

@@ -1,12 +1,13 @@
 //! Compares all members' views of each batch with each other and with its certificate.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use kairn_protocol::{
-    BatchReport, BatchResult, Certificate, Digest, Event, Genesis, LogIndex, MemberId, ReplicaKey,
-    compute_batch_salt, compute_call_digest, compute_positions_digest,
+    BatchReport, BatchResult, Certificate, Command, Digest, Event, Genesis, LogIndex, MemberId,
+    ReplicaKey, compute_batch_salt, compute_positions_digest,
 };
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use super::{
     member::{MemberBatch, MemberHistory, sum_by_asset},
@@ -46,6 +47,7 @@ pub fn check_batches(
         );
         results.push(result.clone());
     }
+    check_schedule(genesis, network_events, &results, verdict);
     let verdicts = reports.par_iter().enumerate().map(|(index, report)| {
         let views: Vec<_> = histories.iter().map(|history| &history.batches[index]).collect();
         let mut verdict = Verdict::default();
@@ -54,9 +56,38 @@ pub fn check_batches(
         check_exclusion(report, &views, &mut verdict);
         verdict
     });
-    verdicts.collect::<Vec<_>>().into_iter().for_each(|other| verdict.merge(other));
+    verdict.merge_all(verdicts);
     verdict.add_count("batches", results.len() as u64);
     results
+}
+
+/// A run sets its parameters and its schedule once, before the first batch.
+fn check_schedule(
+    genesis: &Genesis,
+    network_events: &[(LogIndex, Event)],
+    results: &[BatchResult],
+    verdict: &mut Verdict,
+) {
+    let (mut interval_ms, mut next_close_ms) = (genesis.parameters.batch_interval_ms, 0);
+    for (_, event) in network_events {
+        let Event::CommandRecorded(recorded) = event else { continue };
+        match recorded.command.decode_command() {
+            Ok(Command::SetParameters(parameters)) => interval_ms = parameters.batch_interval_ms,
+            Ok(Command::SetSchedule { first_close_ms }) => next_close_ms = first_close_ms,
+            _ => {}
+        }
+    }
+    for &BatchResult { batch_id, close_time_ms, .. } in results {
+        let delay_ms = close_time_ms.checked_sub(next_close_ms);
+        check!(
+            verdict,
+            OrderedFinality,
+            delay_ms.is_some_and(|delay_ms| delay_ms.is_multiple_of(interval_ms)),
+            "batch {batch_id} closes at {close_time_ms} ms, expected {next_close_ms} ms plus a multiple of {interval_ms} ms"
+        );
+        verdict.add_count("closes_skipped", delay_ms.unwrap_or(0) / interval_ms.max(1));
+        next_close_ms = close_time_ms + interval_ms;
+    }
 }
 
 fn count_signatures(certificate: &Certificate, signers: &[ReplicaKey]) -> usize {
@@ -70,7 +101,7 @@ fn count_signatures(certificate: &Certificate, signers: &[ReplicaKey]) -> usize 
 
 fn check_positions(report: &BatchReport, views: &[&MemberBatch], verdict: &mut Verdict) {
     let batch_id = report.certificate.result.batch_id;
-    let positions = views.iter().flat_map(|view| &view.call.positions);
+    let positions = views.iter().flat_map(|view| &view.positions);
     let sums = sum_by_asset(positions.map(|position| (position.asset, position.net)));
     check!(
         verdict,
@@ -81,17 +112,16 @@ fn check_positions(report: &BatchReport, views: &[&MemberBatch], verdict: &mut V
     );
     let mut digests = Vec::new();
     for (member, view) in (0..).map(MemberId).zip(views) {
-        let is_certified = view.certified.certificate == report.certificate
-            && view.certified.open_statement(member).is_ok();
+        let is_certified = view.certificate.as_ref() == Some(&report.certificate);
         check!(
             verdict,
             OrderedFinality,
             is_certified,
             "batch {batch_id}: the certificate does not cover the statement of member {member}"
         );
-        digests.push(compute_call_digest(batch_id, member, &view.call.positions));
+        digests.push(view.call_digest);
     }
-    let batch_salt = compute_batch_salt(views.iter().map(|view| view.statement.salt));
+    let batch_salt = compute_batch_salt(views.iter().map(|view| view.salt));
     let is_unchanged = compute_positions_digest(batch_salt, &digests)
         == report.certificate.result.positions_digest;
     check!(
@@ -112,9 +142,17 @@ fn check_transfers(report: &BatchReport, views: &[&MemberBatch], verdict: &mut V
         fingerprint == 0,
         "batch {batch_id}: buyers and sellers disagree on its trades or their outcomes"
     );
+    let backlog_count: i64 = views.iter().map(|view| view.backlog_count).sum();
+    check!(
+        verdict,
+        ExactlyOnce,
+        report.counts.backlog_count as i64 == backlog_count,
+        "batch {batch_id}: the network keeps {} unsettled trades, and the members {backlog_count}",
+        report.counts.backlog_count
+    );
     let (mut sent, mut received) = (Vec::new(), Vec::new());
     for (member, view) in (0..).map(MemberId).zip(views) {
-        for transfer in &view.statement.transfers {
+        for transfer in &view.transfers {
             let amount = transfer.amount.unsigned_abs();
             if transfer.amount < 0 {
                 sent.push((transfer.asset, member, transfer.counterparty, amount));
@@ -156,7 +194,8 @@ fn check_exclusion(report: &BatchReport, views: &[&MemberBatch], verdict: &mut V
         round_count <= MAX_EXCLUSION_ROUNDS,
         "batch {batch_id}: exclusion took {round_count} rounds"
     );
-    let excluded: HashSet<_> = report.exclusions.iter().map(|exclusion| exclusion.member).collect();
+    let excluded: FxHashSet<_> =
+        report.exclusions.iter().map(|exclusion| exclusion.member).collect();
     for (member, view) in (0..).map(MemberId).zip(views) {
         let is_justified =
             excluded.contains(&member) || view.uncovered_counterparties.is_subset(&excluded);
@@ -167,5 +206,15 @@ fn check_exclusion(report: &BatchReport, views: &[&MemberBatch], verdict: &mut V
             "batch {batch_id}: a trade of member {member} rolled although neither party was excluded"
         );
     }
+    let first_round = report.exclusions.iter().filter(|exclusion| exclusion.round == 1);
+    let first_excluded: BTreeSet<_> = first_round.map(|exclusion| exclusion.member).collect();
+    let short = (0..).map(MemberId).zip(views).filter(|(_, view)| view.is_short);
+    let short: BTreeSet<_> = short.map(|(member, _)| member).collect();
+    check!(
+        verdict,
+        Exclusion,
+        first_excluded == short && short.is_empty() == excluded.is_empty(),
+        "batch {batch_id}: round 1 excluded {first_excluded:?}, but the short members were {short:?}"
+    );
     verdict.add_count("exclusions", excluded.len() as u64);
 }

@@ -1,27 +1,42 @@
 //! Replays one member's event stream against the rules of `docs/commands.md`.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchId, CertifiedStatement, Command, Event,
-    FundingCall, Instruction, LogIndex, MemberId, Outcome, Receipt, RecordedCommand, Rejection,
-    RollReason, Statement, Trade, TradeAck, TradeId, TradeNumber, TradeStatus, decode,
+    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Certificate,
+    CertifiedStatement, Command, Digest, Event, FundingCall, Instruction, LogIndex, MemberId,
+    Outcome, Position, Receipt, RecordedCommand, Rejection, RollReason, Statement,
+    StatementTransfer, Trade, TradeAck, TradeId, TradeNumber, TradeStatus, compute_call_digest,
+    decode, decode_events,
 };
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    account::{Account, compute_hash},
+    account::Account,
+    trade_index::{AcceptedTrade, hash_trade, hash_trade_id},
     verdict::{Verdict, check},
 };
+use crate::record::{hash_call, hash_statement};
 
 /// One settled batch, as one member saw it.
 pub struct MemberBatch {
-    pub call: FundingCall,
-    pub certified: CertifiedStatement,
-    pub statement: Statement,
+    pub positions: Vec<Position>,
+    pub call_digest: Digest,
+    pub transfers: Vec<StatementTransfer>,
+    pub salt: Digest,
+    /// The certificate, if its result covers the member's statement.
+    pub certificate: Option<Certificate>,
+    pub call_checksum: u128,
+    pub statement_checksum: u128,
+    /// The member's purchases of this and earlier batches that are unsettled after this batch.
+    pub backlog_count: i64,
+    /// Whether a net debit exceeded its cover, without the held and cancelled trades.
+    pub is_short: bool,
     /// The hashes of the member's purchases with their outcomes, less those of its sales.
     pub outcome_fingerprint: u64,
     /// The counterparties of the trades that rolled for lack of cover.
-    pub uncovered_counterparties: HashSet<MemberId>,
+    pub uncovered_counterparties: FxHashSet<MemberId>,
 }
 
 /// The account from `log_index` until the next state.
@@ -34,9 +49,7 @@ pub struct AccountState {
 #[derive(Default)]
 pub struct MemberHistory {
     /// The trades that the member submitted and the network accepted.
-    pub accepted: Vec<(TradeId, Trade)>,
-    /// How each purchase ended.
-    pub final_statuses: HashMap<TradeNumber, TradeStatus>,
+    pub accepted: Vec<AcceptedTrade>,
     /// The commands other than trade groups.
     pub commands: Vec<(Command, Outcome)>,
     pub deposits: Vec<AssetAmount>,
@@ -46,8 +59,11 @@ pub struct MemberHistory {
 }
 
 struct PendingTrade {
-    trade_id: TradeId,
     trade: Trade,
+    /// See [`hash_trade`].
+    hash: u64,
+    /// The index in [`MemberHistory::accepted`], if the member submitted the trade.
+    accepted_index: Option<u32>,
     /// Whether the trade is in no batch.
     is_rolled: bool,
     /// By party: the member, then its counterparty.
@@ -66,49 +82,44 @@ struct OpenBatch {
 struct Replay {
     member: MemberId,
     account: Account,
-    sequences: HashSet<u64>,
+    sequences: FxHashSet<u64>,
+    /// The members that may bind this one.
+    submitters: FxHashSet<MemberId>,
+    backlog_count: i64,
     collected: Vec<TradeNumber>,
-    pending: HashMap<TradeNumber, PendingTrade>,
+    pending: FxHashMap<TradeNumber, PendingTrade>,
     open_batches: BTreeMap<BatchId, OpenBatch>,
     /// The batch whose funding has closed, and the member's net in it.
-    closed_batch: Option<(MemberBatch, BTreeMap<AssetId, i128>)>,
+    closed_batch: Option<(BatchId, MemberBatch, BTreeMap<AssetId, i128>)>,
     last_frozen: BatchId,
     history: MemberHistory,
     verdict: Verdict,
 }
 
+/// Replays the events in `pages`, up to the first batch that closes and does not settle in them.
 pub fn replay_stream(
     member: MemberId,
-    events: Vec<(LogIndex, Event)>,
+    pages: Vec<Bytes>,
 ) -> anyhow::Result<(MemberHistory, Verdict)> {
-    // Debits are reserved when funding closes, but the stream only names them at settlement.
-    let mut statements = HashMap::new();
-    for (_, event) in &events {
-        if let Event::Settled(certified) = event {
-            statements.insert(certified.certificate.result.batch_id, (**certified).clone());
-        }
-    }
     let mut replay = Replay { member, ..Replay::default() };
-    for (log_index, event) in events {
-        match event {
-            Event::TradeReceived { number, trade_id, terms, .. } => {
-                replay.add_trade(trade_id, terms.to_trade(member, number));
+    // Debits are reserved when funding closes, but the stream only names them at settlement. So
+    // the events from `FundingClosed` on wait for the statement.
+    let mut statements = FxHashMap::default();
+    let mut waiting = VecDeque::new();
+    for page in pages {
+        for item in decode_events(&page) {
+            let (log_index, event) = item?;
+            if let Event::Settled(certified) = &event {
+                statements.insert(certified.certificate.result.batch_id, (**certified).clone());
             }
-            Event::CommandRecorded(recorded) => replay.apply_command(*recorded)?,
-            Event::Deposited(amounts) => replay.apply_deposits(amounts),
-            Event::CounterpartyInstruction { trade, instruction } => {
-                replay.apply_instruction(trade, instruction, 1);
+            waiting.push_back((log_index, event));
+            while let Some((log_index, event)) = waiting.pop_front_if(|(_, event)| {
+                !matches!(event, Event::FundingClosed { batch_id } if !statements.contains_key(batch_id))
+            }) {
+                replay.apply_event(event, &mut statements)?;
+                replay.record_state(log_index);
             }
-            Event::FundingCalled(call) => replay.freeze_batch(*call),
-            Event::FundingClosed { batch_id } => match statements.remove(&batch_id) {
-                Some(certified) => replay.close_funding(batch_id, certified)?,
-                // The record ends before this batch settles.
-                None => break,
-            },
-            Event::Settled(certified) => replay.settle_batch(certified.certificate.result.batch_id),
-            _ => {}
         }
-        replay.record_state(log_index);
     }
     Ok((replay.history, replay.verdict))
 }
@@ -126,17 +137,73 @@ fn compute_net<'a>(
 
 /// Returns the non-zero sums.
 pub fn sum_by_asset(amounts: impl Iterator<Item = (AssetId, i128)>) -> BTreeMap<AssetId, i128> {
-    let mut sums = BTreeMap::new();
+    let mut sums = FxHashMap::<AssetId, i128>::default();
     amounts.for_each(|(asset, amount)| *sums.entry(asset).or_default() += amount);
-    sums.retain(|_, sum| *sum != 0);
-    sums
+    sums.into_iter().filter(|(_, sum)| *sum != 0).collect()
 }
 
 pub fn sum_amounts(amounts: &[AssetAmount]) -> BTreeMap<AssetId, i128> {
     sum_by_asset(amounts.iter().map(|item| (item.asset, item.amount.into())))
 }
 
+impl PendingTrade {
+    /// Returns the reason for which the parties' instructions keep the trade from settling.
+    fn get_required_reason(&self) -> Option<RollReason> {
+        match (self.is_cancelled, self.is_held) {
+            ([true, true], _) => Some(RollReason::Cancelling),
+            (_, [true, _]) => Some(RollReason::OwnHold),
+            (_, [_, true]) => Some(RollReason::CounterpartyHold),
+            _ => None,
+        }
+    }
+}
+
+impl OpenBatch {
+    /// Returns the caps that `member` granted for this batch alone.
+    fn compute_caps(&self, member: MemberId) -> BTreeMap<AssetId, i128> {
+        let Some(authorisation) = &self.authorisation else { return BTreeMap::new() };
+        let sales = self.trades.iter().filter(|trade| trade.seller == member);
+        let mut caps = sum_by_asset(sales.map(|trade| (trade.instrument, trade.quantity.into())));
+        let delivery_caps = authorisation.delivery_caps.iter();
+        caps.extend(delivery_caps.map(|cap| (cap.asset, i128::from(cap.amount))));
+        caps.insert(AssetId::CASH, authorisation.cash_cap.into());
+        caps
+    }
+}
+
 impl Replay {
+    fn apply_event(
+        &mut self,
+        event: Event,
+        statements: &mut FxHashMap<BatchId, CertifiedStatement>,
+    ) -> anyhow::Result<()> {
+        let member = self.member;
+        match event {
+            Event::TradeReceived { number, trade_id, terms, .. } => {
+                check!(
+                    self.verdict,
+                    Authorisation,
+                    self.submitters.contains(&terms.counterparty),
+                    "member {member}: trade {trade_id} binds it without a submission agreement"
+                );
+                self.add_trade(hash_trade_id(&trade_id), terms.to_trade(member, number), None);
+            }
+            Event::CommandRecorded(recorded) => self.apply_command(*recorded)?,
+            Event::Deposited(amounts) => self.apply_deposits(amounts),
+            Event::CounterpartyInstruction { trade, instruction } => {
+                self.apply_instruction(trade, instruction, 1);
+            }
+            Event::FundingCalled(call) => self.freeze_batch(*call),
+            Event::FundingClosed { batch_id } => {
+                let certified = statements.remove(&batch_id).expect("the event waited for it");
+                self.close_funding(batch_id, &certified)?;
+            }
+            Event::Settled(certified) => self.settle_batch(certified.certificate.result.batch_id),
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn get_last_settled(&self) -> BatchId {
         BatchId(self.history.batches.len() as u64)
     }
@@ -149,9 +216,11 @@ impl Replay {
         }
     }
 
-    fn add_trade(&mut self, trade_id: TradeId, trade: Trade) {
-        let (is_held, is_cancelled) = Default::default();
-        let pending = PendingTrade { trade_id, trade, is_rolled: false, is_held, is_cancelled };
+    fn add_trade(&mut self, id_hash: u128, trade: Trade, accepted_index: Option<u32>) {
+        let (is_rolled, is_held, is_cancelled) = Default::default();
+        let hash = hash_trade(id_hash, &trade);
+        let pending =
+            PendingTrade { trade, hash, accepted_index, is_rolled, is_held, is_cancelled };
         let is_new = self.pending.insert(trade.number, pending).is_none();
         let batch_id = self.last_frozen.next();
         check!(
@@ -203,8 +272,10 @@ impl Replay {
                     let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
                     if let (TradeAck::Accepted(number), Some(trade_id)) = (ack, trade_id) {
                         let trade = row.terms.to_trade(member, number);
-                        self.history.accepted.push((trade_id, trade));
-                        self.add_trade(trade_id, trade);
+                        let id_hash = hash_trade_id(&trade_id);
+                        let accepted_index = self.history.accepted.len().try_into()?;
+                        self.add_trade(id_hash, trade, Some(accepted_index));
+                        self.history.accepted.push(AcceptedTrade::new(id_hash, &trade));
                     }
                 }
                 return Ok(());
@@ -213,6 +284,14 @@ impl Replay {
                 self.apply_withdrawal(asset, amount.into(), outcome);
             }
             (_, Outcome::Rejected(_) | Outcome::Refused(_)) => {}
+            (Command::SetAgreements(agreements), _) => {
+                for agreement in agreements {
+                    match agreement.limit {
+                        AgreementLimit::Revoked => self.submitters.remove(&agreement.submitter),
+                        _ => self.submitters.insert(agreement.submitter),
+                    };
+                }
+            }
             (Command::Authorise(increments), _) => {
                 for (asset, amount) in sum_amounts(increments) {
                     self.account.update_holding(asset, |holding| holding.standing_cap += amount);
@@ -313,7 +392,7 @@ impl Replay {
     fn close_funding(
         &mut self,
         batch_id: BatchId,
-        certified: CertifiedStatement,
+        certified: &CertifiedStatement,
     ) -> anyhow::Result<()> {
         let (member, settled) = (self.member, self.get_last_settled());
         let open = self.open_batches.remove(&batch_id);
@@ -324,15 +403,32 @@ impl Replay {
             "member {member}: funding of batch {batch_id} closed with {settled} settled"
         );
         let Some(open) = open else { return Ok(()) };
+        let statement: Statement = decode(&certified.statement)?;
+        let caps = open.compute_caps(member);
+        let is_covered = certified.open_statement(member).is_ok();
         let mut batch = MemberBatch {
-            call: open.call.clone(),
-            statement: decode(&certified.statement)?,
-            certified,
+            positions: open.call.positions.clone(),
+            call_digest: compute_call_digest(batch_id, member, &open.call.positions),
+            transfers: statement.transfers.clone(),
+            salt: statement.salt,
+            certificate: is_covered.then(|| certified.certificate.clone()),
+            call_checksum: hash_call(&open.call),
+            statement_checksum: hash_statement(certified),
+            backlog_count: 0,
+            is_short: self.is_short(&open, &caps),
             outcome_fingerprint: 0,
-            uncovered_counterparties: HashSet::new(),
+            uncovered_counterparties: FxHashSet::default(),
         };
-        let net = compute_net(member, &self.resolve_trades(&open.trades, &mut batch));
-        let transfers = batch.statement.transfers.iter();
+        check!(
+            self.verdict,
+            FrozenPositions,
+            statement.call_digest == batch.call_digest && statement.retried == open.call.retried,
+            "member {member}: the statement of batch {batch_id} is for another funding call"
+        );
+        let settled_trades = self.resolve_trades(&open, &statement, &mut batch);
+        batch.backlog_count = self.backlog_count;
+        let net = compute_net(member, &settled_trades);
+        let transfers = statement.transfers.iter();
         let transferred =
             sum_by_asset(transfers.map(|transfer| (transfer.asset, transfer.amount.into())));
         check!(
@@ -341,20 +437,37 @@ impl Replay {
             transferred == net,
             "member {member}: the transfers of batch {batch_id} are not the net of its settled trades"
         );
-        self.reserve_debits(&open, &batch.statement, &transferred);
-        self.closed_batch = Some((batch, transferred));
+        self.reserve_debits(batch_id, &caps, &statement, &transferred);
+        self.closed_batch = Some((batch_id, batch, transferred));
         Ok(())
     }
 
-    /// Gives each of `trades` the outcome that the statement reports, and returns those that settle.
-    fn resolve_trades(&mut self, trades: &[Trade], batch: &mut MemberBatch) -> Vec<Trade> {
-        let (member, batch_id) = (self.member, batch.call.batch_id);
-        let mut rolled = HashMap::new();
-        for (reason, numbers) in &batch.statement.rolled {
+    fn is_short(&self, open: &OpenBatch, batch_caps: &BTreeMap<AssetId, i128>) -> bool {
+        let is_eligible = |trade: &&Trade| {
+            self.pending.get(&trade.number).and_then(PendingTrade::get_required_reason).is_none()
+        };
+        let net = compute_net(self.member, open.trades.iter().filter(is_eligible));
+        net.into_iter().filter(|(_, amount)| *amount < 0).any(|(asset, amount)| {
+            let holding = self.account.get_holding(asset);
+            let cap = holding.standing_cap + batch_caps.get(&asset).unwrap_or(&0);
+            -amount > holding.balance.min(cap)
+        })
+    }
+
+    /// Gives each trade of `open` the outcome that `statement` reports, and returns those that settle.
+    fn resolve_trades(
+        &mut self,
+        open: &OpenBatch,
+        statement: &Statement,
+        batch: &mut MemberBatch,
+    ) -> Vec<Trade> {
+        let (member, batch_id, trades) = (self.member, open.call.batch_id, &open.trades);
+        let mut rolled = FxHashMap::default();
+        for (reason, numbers) in &statement.rolled {
             rolled.extend(numbers.iter().map(|number| (number, *reason)));
         }
         let in_batch = trades.iter().map(|trade| (trade.number, false));
-        let cancelled = batch.statement.cancelled.iter().map(|number| (number, true));
+        let cancelled = statement.cancelled.iter().map(|number| (number, true));
         let mut settled = Vec::new();
         for (number, is_listed_as_cancelled) in in_batch.chain(cancelled) {
             let pending = self.pending.get_mut(&number);
@@ -366,14 +479,8 @@ impl Replay {
                 "member {member}: batch {batch_id} resolves trade {number}, which is not pending in it"
             );
             let Some(pending) = pending else { continue };
-            let (trade_id, trade, reason) =
-                (pending.trade_id, pending.trade, rolled.remove(&number));
-            let required_reason = match (pending.is_cancelled, pending.is_held) {
-                ([true, true], _) => Some(RollReason::Cancelling),
-                (_, [true, _]) => Some(RollReason::OwnHold),
-                (_, [_, true]) => Some(RollReason::CounterpartyHold),
-                _ => None,
-            };
+            let PendingTrade { trade, hash, accepted_index, .. } = *pending;
+            let (reason, required_reason) = (rolled.remove(&number), pending.get_required_reason());
             let (status, count_name) = match reason {
                 _ if is_listed_as_cancelled => {
                     (TradeStatus::Cancelled(batch_id), "trades_cancelled")
@@ -402,15 +509,21 @@ impl Replay {
             if status == TradeStatus::Settled(batch_id) {
                 settled.push(trade);
             }
-            let Trade { quantity, amount, instrument, buyer, seller, .. } = trade;
-            let hash = compute_hash((
-                trade_id, number, quantity, amount, instrument, buyer, seller, count_name,
-            ));
-            let signed_hash = if buyer == member { hash } else { hash.wrapping_neg() };
+            if let Some(index) = accepted_index {
+                self.history.accepted[index as usize].set_final_status(status);
+            }
+            // An odd factor keeps the hashes of different trades different.
+            let hash = hash.wrapping_mul(match status {
+                TradeStatus::Pending => 1,
+                TradeStatus::Settled(_) => 3,
+                TradeStatus::Cancelled(_) => 5,
+            });
+            let signed_hash = if trade.buyer == member { hash } else { hash.wrapping_neg() };
             batch.outcome_fingerprint = batch.outcome_fingerprint.wrapping_add(signed_hash);
-            if buyer == member {
+            if trade.buyer == member {
                 self.verdict.add_count(count_name, 1);
-                self.history.final_statuses.insert(number, status);
+                self.backlog_count += i64::from(number.batch_id() == batch_id)
+                    - i64::from(status != TradeStatus::Pending);
             }
         }
         check!(
@@ -425,19 +538,12 @@ impl Replay {
 
     fn reserve_debits(
         &mut self,
-        open: &OpenBatch,
+        batch_id: BatchId,
+        batch_caps: &BTreeMap<AssetId, i128>,
         statement: &Statement,
         net: &BTreeMap<AssetId, i128>,
     ) {
-        let (member, batch_id) = (self.member, open.call.batch_id);
-        let mut batch_caps = BTreeMap::new();
-        if let Some(authorisation) = &open.authorisation {
-            let sales = open.trades.iter().filter(|trade| trade.seller == member);
-            batch_caps = sum_by_asset(sales.map(|trade| (trade.instrument, trade.quantity.into())));
-            let caps = authorisation.delivery_caps.iter();
-            batch_caps.extend(caps.map(|cap| (cap.asset, i128::from(cap.amount))));
-            batch_caps.insert(AssetId::CASH, authorisation.cash_cap.into());
-        }
+        let member = self.member;
         let (stated_balances, mut draws) = (sum_amounts(&statement.balances), BTreeMap::new());
         for (&asset, &amount) in net {
             let holding = self.account.get_holding(asset);
@@ -476,7 +582,7 @@ impl Replay {
     }
 
     fn settle_batch(&mut self, batch_id: BatchId) {
-        let closed = self.closed_batch.take().filter(|(batch, _)| batch.call.batch_id == batch_id);
+        let closed = self.closed_batch.take().filter(|(closed_id, ..)| *closed_id == batch_id);
         check!(
             self.verdict,
             OrderedFinality,
@@ -484,7 +590,7 @@ impl Replay {
             "member {}: batch {batch_id} settled twice, or before its funding closed",
             self.member
         );
-        let Some((batch, net)) = closed else { return };
+        let Some((_, batch, net)) = closed else { return };
         for (asset, amount) in net {
             self.account.update_holding(asset, |holding| {
                 holding.balance += amount;

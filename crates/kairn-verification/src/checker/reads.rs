@@ -1,26 +1,29 @@
-//! Compares what single replicas and member nodes reported with the replayed histories.
+//! Compares what single replicas reported with the replayed histories.
 
-use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchResult, Event, LogIndex, MemberId, Query, TradeId,
-    TradeStatus, TradeView, limits::MAX_BATCHES_IN_FLIGHT,
+    AccountView, Answer, BatchId, BatchResult, Event, LogIndex, MemberId, Query, TradeStatus,
+    TradeView, limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use super::{
     Isolation,
     account::Account,
     member::MemberHistory,
-    requests::AcceptedTrade,
+    trade_index::{AcceptedTrade, TradeIndex},
     verdict::{Verdict, check},
 };
-use crate::{Exchange, Record};
+use crate::{
+    Exchange, Record,
+    record::{hash_call, hash_statement},
+};
 
 /// The highest value that the recorder had seen by each time.
 struct HighWaterMarks(Vec<(u64, u64)>);
 
 impl HighWaterMarks {
-    fn new(records: &[Record], get_value: impl Fn(&Exchange) -> Option<u64>) -> Self {
+    fn new(records: &[&Record], get_value: impl Fn(&Exchange) -> Option<u64>) -> Self {
         let marks =
             records.iter().filter_map(|record| Some((record.end_us, get_value(&record.exchange)?)));
         let mut marks: Vec<_> = marks.collect();
@@ -47,37 +50,51 @@ fn is_account_current(history: &MemberHistory, view: &AccountView, min_index: Lo
     states.any(|state| (state.last_settled, state.fingerprint) == (last_settled, fingerprint))
 }
 
-/// Returns whether `view` is right for a read that began at `start_us`, when `min_settled` had settled.
+/// Returns whether `view` is right for a read that began at `start_us`. `batches` runs from the last
+/// one that had settled by then to the last one in the record.
 fn is_trade_current(
     accepted: Option<&AcceptedTrade>,
     view: Option<TradeView>,
     start_us: u64,
-    min_settled: u64,
+    batches: RangeInclusive<u64>,
 ) -> bool {
     let Some(view) = view else {
-        return accepted.is_none_or(|accepted| accepted.acknowledged_us >= start_us);
+        let acknowledged_us = accepted.and_then(AcceptedTrade::get_acknowledged_us);
+        return acknowledged_us.is_none_or(|acknowledged_us| acknowledged_us >= start_us);
     };
-    accepted.is_some_and(|AcceptedTrade { trade, final_status, .. }| {
-        let may_be_pending = !matches!(final_status,
-            TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) if batch_id.0 <= min_settled);
-        (view.number, view.buyer, view.seller) == (trade.number, trade.buyer, trade.seller)
-            && (view.status == *final_status || (view.status == TradeStatus::Pending && may_be_pending))
+    let ends_after = |status, batch: &u64| match status {
+        TradeStatus::Pending => true,
+        TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) => batch_id.0 > *batch,
+    };
+    accepted.is_some_and(|accepted| {
+        let is_current = match (view.status, accepted.get_final_status()) {
+            (TradeStatus::Pending, last) => ends_after(last, batches.start()),
+            (status, TradeStatus::Pending) => ends_after(status, batches.end()),
+            (status, last) => status == last,
+        };
+        is_current
+            && (view.number, view.buyer, view.seller)
+                == (accepted.number, accepted.buyer, accepted.seller)
     })
 }
 
-fn get_by_batch<T>(items: &[T], batch_id: BatchId) -> Option<&T> {
+pub fn get_by_batch<T>(items: &[T], batch_id: BatchId) -> Option<&T> {
     items.get(batch_id.to_index().checked_sub(1)?)
 }
 
 pub fn check_reads(
-    records: &[Record],
+    records: &[&Record],
     histories: &[MemberHistory],
     results: &[BatchResult],
-    trades: &HashMap<TradeId, AcceptedTrade>,
+    trades: &TradeIndex,
     verdict: &mut Verdict,
 ) {
     let log_indexes = HighWaterMarks::new(records, |exchange| match exchange {
         Exchange::Page { through_index, .. } => Some(*through_index),
+        Exchange::Read { answer: Ok(answer), .. } => match **answer {
+            Answer::Identity(identity) => Some(identity.log_index),
+            _ => None,
+        },
         _ => None,
     });
     let settled_batches = HighWaterMarks::new(records, |exchange| match exchange {
@@ -89,30 +106,11 @@ pub fn check_reads(
         get_by_batch(results, batch_id).is_none_or(|result| result.compute_digest() == digest)
     };
     let mut max_in_flight = 0;
-    for &Record { start_us, ref exchange, .. } in records {
+    for &&Record { start_us, ref exchange, .. } in records {
         let (replica, query, answer) = match exchange {
             Exchange::Read { replica, query, answer: Ok(answer) } => (replica, &**query, &**answer),
             Exchange::Read { .. } => {
                 verdict.add_count("probe_reads_failed", 1);
-                continue;
-            }
-            Exchange::Booked { member, batch_id, settlement_digest } => {
-                check!(
-                    verdict,
-                    OrderedFinality,
-                    is_certified(*batch_id, *settlement_digest),
-                    "member {member} booked another result of batch {batch_id}"
-                );
-                continue;
-            }
-            Exchange::Books { member, holdings } => {
-                let expected = get_history(member).states.last().map(|state| state.fingerprint);
-                check!(
-                    verdict,
-                    Balances,
-                    expected == Some(Account::from_holdings(holdings).fingerprint),
-                    "member {member}: its node's final books differ from its movements"
-                );
                 continue;
             }
             _ => continue,
@@ -139,7 +137,12 @@ pub fn check_reads(
                 check!(
                     verdict,
                     LinearizableReads,
-                    is_trade_current(trades.get(trade_id), *view, start_us, min_settled),
+                    is_trade_current(
+                        trades.find_trade(trade_id),
+                        *view,
+                        start_us,
+                        min_settled..=results.len() as u64
+                    ),
                     "replica {replica} at {start_us} us: trade {trade_id} read as {view:?}"
                 );
             }
@@ -168,11 +171,10 @@ pub fn check_reads(
                 let Some(batch) = get_by_batch(&get_history(member).batches, *batch_id) else {
                     continue;
                 };
-                let is_same = view.call == batch.call
-                    && view
-                        .statement
-                        .as_ref()
-                        .is_none_or(|statement| *statement == batch.certified);
+                let is_same = hash_call(&view.call) == batch.call_checksum
+                    && view.statement.as_ref().is_none_or(|statement| {
+                        hash_statement(statement) == batch.statement_checksum
+                    });
                 check!(
                     verdict,
                     FrozenPositions,
@@ -187,7 +189,7 @@ pub fn check_reads(
 }
 
 pub fn check_isolation(
-    records: &[Record],
+    records: &[&Record],
     network_events: &[(LogIndex, Event)],
     isolation: &Isolation,
     verdict: &mut Verdict,

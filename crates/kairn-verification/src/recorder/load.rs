@@ -15,7 +15,7 @@ use super::{
     Options, Recorder,
     workload::{Profile, Workload, get_profile},
 };
-use crate::Exchange;
+use crate::{Exchange, RecordSink};
 
 const TICK_MS: u64 = 20;
 

@@ -18,9 +18,7 @@ use anyhow::{Context as _, ensure};
 use futures::future::try_join_all;
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
-use kairn_member::{
-    FundingDecision, FundingPolicy, FundingRule, MemberNode, NodeConfig, Observer, SettledBatch,
-};
+use kairn_member::{FundingDecision, FundingPolicy, MemberNode, NodeConfig};
 use kairn_platform::Environment;
 use kairn_protocol::{
     BatchId, Command, LogIndex, MemberAdmission, MemberId, SecretKey, StreamId, TradeDate, TradeId,
@@ -34,7 +32,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::workload::{AMPLE_AMOUNT, Workload};
-use crate::{Exchange, Record};
+use crate::{Exchange, MemberRecorder, Record, RecordSink, reader::ReplicaReader};
 
 /// Clients retry through any outage; only [`Options::timeout`] ends a run.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(86_400);
@@ -98,19 +96,6 @@ struct Recorder {
 }
 
 impl Recorder {
-    fn get_time_us(&self) -> u64 {
-        self.start_us + self.start.elapsed().as_micros() as u64
-    }
-
-    fn record_exchange(&self, start_us: u64, exchange: Exchange) {
-        // A closed sink means that the writer failed, which the caller learns from the writer.
-        let _ = self.sink.send(Record { start_us, end_us: self.get_time_us(), exchange });
-    }
-
-    fn record_event(&self, exchange: Exchange) {
-        self.record_exchange(self.get_time_us(), exchange);
-    }
-
     /// Waits for `request`, unless the run is abandoned first.
     async fn wait_for_answer<T, E: ToString>(
         &self,
@@ -142,13 +127,14 @@ impl Recorder {
     }
 }
 
-impl Observer for Recorder {
-    fn on_settled(&self, _: LogIndex, batch: &SettledBatch<'_>) {
-        self.record_event(Exchange::Booked {
-            member: batch.statement.member,
-            batch_id: batch.statement.batch_id,
-            settlement_digest: batch.certified.certificate.result.compute_digest(),
-        });
+impl RecordSink for Recorder {
+    fn get_time_us(&self) -> u64 {
+        self.start_us + self.start.elapsed().as_micros() as u64
+    }
+
+    fn write_record(&self, record: Record) {
+        // A closed sink means that the writer failed, which the caller learns from the writer.
+        let _ = self.sink.send(record);
     }
 }
 
@@ -185,7 +171,7 @@ pub async fn record_run(
     recorder.requests.close();
     recorder.requests.wait().await;
     recorder.record_event(match &result {
-        Ok(batch_id) => Exchange::Finished { batch_id: *batch_id },
+        Ok(batch_id) => Exchange::Finished { batch_id: *batch_id, is_drained: true },
         Err(error) => Exchange::Failure(format!("{error:#}")),
     });
     result.map(drop)
@@ -219,7 +205,18 @@ async fn run_phases(
             recorder.record_event(Exchange::Failure(format!("node {}: {error}", node.member_id())));
         });
     }
-    let prober = probe::Prober::start(recorder, platform, keys, &workload, &mut background).await?;
+    let reader = Arc::new(ReplicaReader {
+        auditor: recorder.auditor.clone(),
+        connector: (platform.create_connector)(&keys.auditor),
+        sink: recorder.clone(),
+    });
+    for replica in platform.network.replicas.iter().map(|replica| replica.id) {
+        let (reader, recorder) = (reader.clone(), recorder.clone());
+        let member_count = nodes.len() as u16;
+        let get_trade = move || Some((recorder.trade_date, (*recorder.last_acknowledged.lock())?));
+        background.spawn(async move { reader.probe_reads(replica, member_count, get_trade).await });
+    }
+    let prober = probe::Prober::start(recorder, platform, keys, &workload).await?;
 
     tracing::info!("the load starts");
     load::drive_load(recorder, &nodes, &mut workload, options).await;
@@ -227,8 +224,15 @@ async fn run_phases(
     let drain = async {
         let batch_id = drain_trades(recorder, &nodes, &workload).await?;
         tracing::info!(%batch_id, "every trade has settled; reading every replica");
-        prober.read_final_state(batch_id).await;
+        prober.record_end();
+        let member_count = keys.members.len() as u16;
+        reader.read_final_state(member_count, batch_id).await;
         let log_index = recorder.auditor.get_identity().await?.log_index;
+        for replica in &platform.network.replicas {
+            for stream in (0..=member_count.into()).map(StreamId) {
+                reader.record_stream_copy(replica, stream, log_index).await?;
+            }
+        }
         for cursor in &mut cursors {
             cursor.wait_for(|cursor| *cursor >= log_index).await?;
         }
@@ -240,21 +244,18 @@ async fn run_phases(
 async fn start_node(
     recorder: &Arc<Recorder>,
     platform: &Platform,
+    member: MemberId,
     data_directory: PathBuf,
     key: &SecretKey,
 ) -> anyhow::Result<MemberNode> {
-    let observer = recorder.clone();
+    let observer = Arc::new(MemberRecorder::new(member, recorder.clone()));
     let recorder = recorder.clone();
-    let funding_rule: FundingRule = Arc::new(move |member, call| {
-        let decision = if recorder.is_draining.load(Ordering::Relaxed) {
-            FundingDecision { cash_cap: call.worst_case_cash as u64, delivery_caps: Vec::new() }
-        } else {
-            workload::decide_funding(member, call)?
-        };
-        let (batch_id, cash_cap) = (call.batch_id, decision.cash_cap);
-        recorder.record_event(Exchange::FundingDecision { member, batch_id, cash_cap });
-        Some(decision)
-    });
+    let funding_rule = observer.wrap_funding_rule(Arc::new(move |member, call| {
+        if !recorder.is_draining.load(Ordering::Relaxed) {
+            return workload::decide_funding(member, call);
+        }
+        Some(FundingDecision { cash_cap: call.worst_case_cash as u64, delivery_caps: Vec::new() })
+    }));
     let config = NodeConfig {
         network: platform.network.clone(),
         data_directory,
@@ -293,9 +294,8 @@ async fn drain_trades(
             break;
         }
     }
-    for (index, node) in nodes.iter().enumerate() {
-        let holdings = node.read_books(|books| books.compute_holdings()).await;
-        recorder.record_event(Exchange::Books { member: MemberId(index as u16), holdings });
+    for node in nodes {
+        MemberRecorder::new(node.member_id(), recorder.clone()).record_end(node).await;
     }
     Ok(recorder.auditor.get_identity().await?.settled_batch)
 }

@@ -14,7 +14,7 @@ use super::{
     Keys, Options, Platform, Recorder, start_node,
     workload::{AMPLE_AMOUNT, Profile, Workload, get_profile},
 };
-use crate::Exchange;
+use crate::{Exchange, RecordSink};
 
 fn format_isin(index: u32) -> String {
     let body = format!("XS{index:09}");
@@ -61,9 +61,10 @@ pub async fn provision_network(
     let (member, command) = (Some(probe_member), Box::new(command));
     recorder.record_exchange(start_us, Exchange::Command { member, command, answer });
 
-    let nodes = try_join_all(node_keys.iter().map(|(admission, key)| {
-        start_node(recorder, platform, options.data_directory.join(&admission.bic), key)
-    }));
+    let nodes =
+        try_join_all((0..).map(MemberId).zip(node_keys).map(|(member, (admission, key))| {
+            start_node(recorder, platform, member, options.data_directory.join(&admission.bic), key)
+        }));
     let nodes = nodes.await?;
     join_all(nodes.iter().map(async |node| {
         let member = node.member_id();

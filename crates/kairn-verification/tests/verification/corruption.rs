@@ -133,6 +133,20 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("no probes", MinorityRefusal, remove_records(|exchange| matches!(exchange, Exchange::Trades { .. } | Exchange::Read { .. }))),
         ("unanswered trades", Liveness, corrupt!(edit_exchanges, Exchange::Trades { answer, .. } => *answer = Err(String::new()))),
         ("unanswered commands", Liveness, corrupt!(edit_exchanges, Exchange::Command { answer, .. } => *answer = Err(String::new()))),
+        ("another call at the member", FrozenPositions, corrupt!(edit_exchanges, Exchange::Called { checksum, .. } => *checksum ^= 1)),
+        ("a statement for another call", FrozenPositions, edit_statements(|statement| statement.call_digest = Digest::ZERO)),
+        ("another statement at the member", OrderedFinality, corrupt!(edit_exchanges, Exchange::Booked { checksum, .. } => *checksum ^= 1)),
+        ("a batch that no member booked", OrderedFinality, remove_records(|exchange| matches!(exchange, Exchange::Booked { batch_id: BatchId(3), .. }))),
+        ("closes off the schedule", OrderedFinality, corrupt!(edit_events, BatchSettled(report) => report.certificate.result.close_time_ms += 1)),
+        ("a backlog that the network forgot", ExactlyOnce, corrupt!(edit_events, BatchSettled(report) => report.counts.backlog_count = 0)),
+        ("wrong books", Balances, corrupt!(edit_exchanges, Exchange::Books { holdings, .. } => holdings[0].balance += 1)),
+        ("trades without an agreement", Authorisation, repeat_events(0, |event| is_command(event, |command| matches!(command, Command::SetAgreements(_))))),
+        ("delivery caps that were dropped", Authorisation, corrupt!(edit_exchanges, Exchange::FundingDecision { delivery_caps, .. } =>
+            delivery_caps.push(AssetAmount { asset: AssetId(1), amount: 0 }))),
+        ("a covered member excluded", Exclusion, corrupt!(edit_events, BatchSettled(report) =>
+            report.exclusions.push(kairn_protocol::Exclusion { member: MemberId(9), round: 1, asset: AssetId::CASH, shortfall: 1 }))),
+        ("another stream on a replica", IdenticalStreams, corrupt!(edit_exchanges, Exchange::StreamCopy { replica: ReplicaId(2), checksum, .. } => *checksum ^= 1)),
+        ("a missing member record", Liveness, remove_records(|exchange| matches!(exchange, Exchange::MemberFinished { member: MemberId(3), .. }))),
         ("an unfinished run", Liveness, corrupt!(edit_exchanges, exchange @ Exchange::Finished { .. } => *exchange = Exchange::Failure(String::new()))),
     ]
 }
@@ -163,11 +177,19 @@ async fn every_check_fails_for_some_corruption() {
 
 #[test]
 fn record_file_drops_a_torn_tail_and_refuses_a_flipped_bit() {
-    let record = Record { start_us: 1, end_us: 2, exchange: Exchange::Failure("cause".to_owned()) };
-    let (records, mut bytes) = ([record.clone(), record], Vec::new());
-    write_records(&mut bytes, records.iter().cloned()).unwrap();
-    assert_eq!(read_records(&bytes[..]).unwrap(), records);
-    assert_eq!(read_records(&bytes[..bytes.len() - 1]).unwrap(), records[..1]);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("record");
+    let exchange = Exchange::Failure("cause".repeat(20_000));
+    let records = vec![Record { start_us: 1, end_us: 2, exchange }; 3];
+    let file = RecordFile::create(&path).unwrap();
+    records.iter().for_each(|record| file.write_record(record.clone()));
+    file.close().unwrap();
+    assert_eq!(read_records(&path).unwrap(), records);
+
+    let mut bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(read_records(&path).unwrap(), records[..2]);
     *bytes.last_mut().unwrap() ^= 1;
-    assert!(read_records(&bytes[..]).is_err());
+    std::fs::write(&path, bytes).unwrap();
+    assert!(read_records(&path).is_err());
 }

@@ -126,7 +126,7 @@ fn demo_shows_a_default_and_its_recovery() {
 }
 
 #[test]
-fn spread_out_run_passes_only_with_every_summary() {
+fn spread_out_run_passes_only_with_every_summary_and_record() {
     let mut workspace = Workspace::new();
     let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
     workspace.write_file("hosts", &hosts.join("\n"));
@@ -143,6 +143,7 @@ fn spread_out_run_passes_only_with_every_summary() {
     let directories: Vec<_> = names.map(|path| path.display().to_string()).collect();
     let commands = [
         "load provision".to_owned(),
+        "load probe --output summaries --seconds 6".to_owned(),
         format!("load members {} --output summaries/a --crash-at-ms 1000", directories[0]),
         format!("load members {} --output summaries/b", directories[1..].join(" ")),
     ];
@@ -155,6 +156,10 @@ fn spread_out_run_passes_only_with_every_summary() {
     let report = workspace.get_json("load merge summaries --output results");
     assert_eq!([&report["accepted"], &report["settled"]], [1600, 1600]);
     workspace.expect_error("load merge summaries/b --output results", 1, "has 0 summaries");
+    let verdict = workspace.get_json("load verify summaries");
+    assert_eq!(verdict["counts"]["trades_settled"], 1600);
+    let error = "violated guarantees: {TradeDurability, Authorisation, CommandsOnce, Liveness}";
+    workspace.expect_error("load verify summaries/b", 1, error);
     workspace.expect_error("load provision", 1, "already run");
 }
 

@@ -6,8 +6,10 @@ use std::{
 };
 
 use kairn_sim::{
-    MemberRunOptions, NetworkLayout, RunPlan, merge_run, provision_network, run_members,
+    MemberRunOptions, NetworkLayout, RunPlan, merge_run, probe_run, provision_network, run_members,
+    verify_run,
 };
+use kairn_verification::Isolation;
 
 use super::{AuditChoice, create_progress_sink, print_report};
 use crate::{
@@ -36,12 +38,12 @@ enum Step {
         #[arg(long, default_value_t = 600, value_name = "SECONDS")]
         wait_seconds: u64,
     },
-    /// Run simulated members to the end of the plan, and write a summary for each
+    /// Run simulated members to the end of the plan, and write their summaries and their record
     Members {
         /// One member's directory, or several
         #[arg(required = true, value_name = "DIRECTORY")]
         directories: Vec<PathBuf>,
-        /// The directory for the summaries
+        /// The directory for the summaries and the record
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
         /// How long to wait for the start of the run
@@ -63,6 +65,28 @@ enum Step {
         /// When to recompute the whole history, on top of the members' checks
         #[arg(long, default_value = "auto", value_name = "WHEN")]
         audit: AuditChoice,
+    },
+    /// Auditor: read from each replica during the run, and write the answers to a record
+    Probe {
+        /// The directory for the record
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArgs,
+        /// How long to read
+        #[arg(long)]
+        seconds: u64,
+    },
+    /// Auditor: check the members' records and the running replicas against each guarantee
+    Verify {
+        /// The directory that holds every member's record, at any depth
+        records: PathBuf,
+        #[command(flatten)]
+        network: NetworkArgs,
+        /// A period of Unix time in which `load probe` ran, and the replica was cut off from the
+        /// majority in both directions. May be repeated
+        #[arg(long, value_name = "REPLICA:START_MS:END_MS")]
+        isolated: Vec<Isolation>,
     },
 }
 
@@ -101,6 +125,20 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
             let merge =
                 merge_run(&layout, &plan, &summaries, &output_directory, audit.into(), &progress);
             print_report(&block_on(merge)?)
+        }
+        Step::Probe { output: output_directory, network, seconds } => {
+            let layout = NetworkLayout::new(network.get_directory());
+            let (plan, duration) = (load_plan(layout.get_root())?, Duration::from_secs(seconds));
+            block_on(probe_run(&layout, &plan, &output_directory, duration))
+        }
+        Step::Verify { records, network, isolated } => {
+            let layout = NetworkLayout::new(network.get_directory());
+            let plan = load_plan(layout.get_root())?;
+            let verdict = block_on(verify_run(&layout, &plan, &records, isolated))?;
+            output.print(&verdict.summarise(), || verdict.to_string())?;
+            let violated = verdict.list_violated();
+            anyhow::ensure!(violated.is_empty(), "violated guarantees: {violated:?}");
+            Ok(())
         }
     }
 }

@@ -1,0 +1,172 @@
+//! Every accepted trade of a run, by trade id, in 48 bytes each.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use kairn_protocol::{BatchId, MemberId, Trade, TradeId, TradeNumber, TradeStatus, TradeTerms};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::verdict::{Verdict, check};
+
+/// Keeps a shard's binary search short, and the memory that a growing shard copies small.
+const SHARD_COUNT: usize = 4096;
+
+pub fn hash_trade_id(trade_id: &TradeId) -> u128 {
+    xxh3_128(trade_id.as_bytes())
+}
+
+/// Hashes a trade's id, number and terms.
+pub fn hash_trade(id_hash: u128, trade: &Trade) -> u64 {
+    let Trade { number, quantity, amount, instrument, buyer, seller } = *trade;
+    let names = u64::from(instrument.0) << 32 | u64::from(buyer.0) << 16 | u64::from(seller.0);
+    let words = [id_hash as u64, number.0, quantity, amount, names];
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+/// 96 bits of a trade id's hash: a billion ids collide with a probability below 10^-11.
+type TradeKey = [u32; 3];
+
+fn to_key(id_hash: u128) -> TradeKey {
+    [id_hash as u32, (id_hash >> 32) as u32, (id_hash >> 64) as u32]
+}
+
+/// A trade that its submitter's stream records as accepted.
+pub struct AcceptedTrade {
+    key: TradeKey,
+    pub number: TradeNumber,
+    pub buyer: MemberId,
+    pub seller: MemberId,
+    /// See [`hash_trade`].
+    hash: u64,
+    /// The batch in which the trade ended, or 0.
+    final_batch: u32,
+    is_cancelled: bool,
+    /// When a client first got its number.
+    acknowledged_us: AtomicU64,
+    was_sent: AtomicBool,
+    was_answered_as_new: AtomicBool,
+}
+
+impl AcceptedTrade {
+    pub fn new(id_hash: u128, trade: &Trade) -> Self {
+        Self {
+            key: to_key(id_hash),
+            number: trade.number,
+            buyer: trade.buyer,
+            seller: trade.seller,
+            hash: hash_trade(id_hash, trade),
+            final_batch: 0,
+            is_cancelled: false,
+            acknowledged_us: u64::MAX.into(),
+            was_sent: false.into(),
+            was_answered_as_new: false.into(),
+        }
+    }
+
+    /// Returns whether this is the trade that `terms` describe for `party`.
+    pub fn has_terms(&self, party: MemberId, terms: TradeTerms) -> bool {
+        let id_hash = u128::from(self.key[1]) << 32 | u128::from(self.key[0]);
+        self.hash == hash_trade(id_hash, &terms.to_trade(party, self.number))
+    }
+
+    pub fn get_final_status(&self) -> TradeStatus {
+        match (self.final_batch.into(), self.is_cancelled) {
+            (0, _) => TradeStatus::Pending,
+            (batch, false) => TradeStatus::Settled(BatchId(batch)),
+            (batch, true) => TradeStatus::Cancelled(BatchId(batch)),
+        }
+    }
+
+    pub fn set_final_status(&mut self, status: TradeStatus) {
+        (self.final_batch, self.is_cancelled) = match status {
+            TradeStatus::Pending => (0, false),
+            TradeStatus::Settled(batch_id) => (batch_id.0 as u32, false),
+            TradeStatus::Cancelled(batch_id) => (batch_id.0 as u32, true),
+        };
+    }
+
+    pub fn mark_sent(&self, acknowledged_us: Option<u64>) {
+        self.was_sent.store(true, Relaxed);
+        self.acknowledged_us.fetch_min(acknowledged_us.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// Returns whether this is the first such answer.
+    pub fn mark_answered_as_new(&self) -> bool {
+        !self.was_answered_as_new.swap(true, Relaxed)
+    }
+
+    pub fn was_sent(&self) -> bool {
+        self.was_sent.load(Relaxed)
+    }
+
+    pub fn get_acknowledged_us(&self) -> Option<u64> {
+        Some(self.acknowledged_us.load(Relaxed)).filter(|time_us| *time_us < u64::MAX)
+    }
+}
+
+/// Takes the trades of several replays at once.
+pub struct TradeIndexBuilder {
+    shards: Vec<Mutex<Vec<AcceptedTrade>>>,
+}
+
+impl TradeIndexBuilder {
+    pub fn new() -> Self {
+        Self { shards: (0..SHARD_COUNT).map(|_| Mutex::default()).collect() }
+    }
+
+    pub fn insert_trades(&self, trades: Vec<AcceptedTrade>) {
+        for trade in trades {
+            self.shards[trade.key[2] as usize % SHARD_COUNT].lock().push(trade);
+        }
+    }
+
+    /// Checks that ids are unique, and that each batch numbers its trades from 0 without a gap.
+    pub fn build_index(self, verdict: &mut Verdict) -> TradeIndex {
+        let mut shards: Vec<_> = self.shards.into_iter().map(Mutex::into_inner).collect();
+        verdict.merge_all(shards.par_iter_mut().map(|shard| {
+            let mut verdict = Verdict::default();
+            shard.sort_unstable_by_key(|trade| trade.key);
+            for trades in shard.chunk_by(|left, right| left.key == right.key) {
+                check!(
+                    verdict,
+                    ExactlyOnce,
+                    trades.len() == 1,
+                    "trades {} and {} have the same trade id",
+                    trades[0].number,
+                    trades[1].number
+                );
+            }
+            verdict
+        }));
+        let mut numbers = Vec::with_capacity(shards.iter().map(Vec::len).sum());
+        numbers.extend(shards.iter().flatten().map(|trade| trade.number));
+        numbers.par_sort_unstable();
+        for batch in numbers.chunk_by(|left, right| left.batch_id() == right.batch_id()) {
+            let is_consecutive =
+                batch.iter().map(|number| number.index_in_batch()).eq(0..batch.len() as u32);
+            check!(
+                verdict,
+                ExactlyOnce,
+                is_consecutive,
+                "batch {}: its trade numbers have a gap or a repeat",
+                batch[0].batch_id()
+            );
+        }
+        verdict.add_count("trades_accepted", numbers.len() as u64);
+        TradeIndex { shards }
+    }
+}
+
+pub struct TradeIndex {
+    /// Each in ascending order of key.
+    pub shards: Vec<Vec<AcceptedTrade>>,
+}
+
+impl TradeIndex {
+    pub fn find_trade(&self, trade_id: &TradeId) -> Option<&AcceptedTrade> {
+        let key = to_key(hash_trade_id(trade_id));
+        let shard = &self.shards[key[2] as usize % SHARD_COUNT];
+        shard.binary_search_by_key(&key, |trade| trade.key).ok().map(|index| &shard[index])
+    }
+}

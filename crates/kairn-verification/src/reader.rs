@@ -1,0 +1,152 @@
+//! An auditor's reads of single replicas, with no failover to hide what each one answers.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use kairn_api::{Connector, create_settlement_client, proto::SubscribeRequest};
+use kairn_client::Client;
+use kairn_protocol::{
+    Answer, BatchId, EventFrame, LogIndex, MemberId, Query, ReplicaId, ReplicaInfo, StreamId,
+    TradeDate, TradeId, decode_next,
+};
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Exchange, RecordSink};
+
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica sends a page every second, but a busy one serves many streams.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The reads that one replica has in flight after the load.
+const MAX_CONCURRENT_READS: usize = 8;
+
+pub struct ReplicaReader {
+    pub auditor: Client,
+    /// Authenticates as `auditor`.
+    pub connector: Arc<dyn Connector>,
+    pub sink: Arc<dyn RecordSink>,
+}
+
+/// Returns the frames of `page` up to and including the log index `through_index`.
+pub fn truncate_page(page: &Bytes, through_index: LogIndex) -> Bytes {
+    let (mut remainder, mut length) = (&page[..], 0);
+    while let Ok(EventFrame { log_index, .. }) = decode_next(&mut remainder)
+        && log_index <= through_index
+    {
+        length = page.len() - remainder.len();
+    }
+    page.slice(..length)
+}
+
+impl ReplicaReader {
+    /// Makes one attempt, and records it.
+    async fn read_replica(&self, replica: ReplicaId, query: Query) -> Option<Answer> {
+        let client = self.auditor.with_replica(replica).with_timeout(PROBE_TIMEOUT);
+        let start_us = self.sink.get_time_us();
+        let result = client.query(&query).await;
+        let answer = result.clone().map(Box::new).map_err(|error| error.to_string());
+        let query = Box::new(query);
+        self.sink.record_exchange(start_us, Exchange::Read { replica, query, answer });
+        result.ok()
+    }
+
+    /// Reads the status, and an account, a batch, a statement and the trade of `get_trade`, for ever.
+    pub async fn probe_reads(
+        &self,
+        replica: ReplicaId,
+        member_count: u16,
+        get_trade: impl Fn() -> Option<(TradeDate, TradeId)>,
+    ) {
+        for round in 0u64.. {
+            sleep(PROBE_INTERVAL).await;
+            let Some(Answer::Status(status)) = self.read_replica(replica, Query::Status).await
+            else {
+                continue;
+            };
+            let member = MemberId(((round + 61 * replica.0) % u64::from(member_count)) as u16);
+            let frozen = status.pipeline.last_frozen;
+            let earlier = BatchId(1 + round % frozen.0.max(1));
+            let batch_id = if round % 2 == 0 { frozen.max(BatchId::FIRST) } else { earlier };
+            let mut queries = vec![
+                Query::Identity,
+                Query::Account { member },
+                Query::Batch { batch_id },
+                Query::Statement { batch_id, member },
+            ];
+            queries.extend(
+                get_trade().map(|(trade_date, trade_id)| Query::Trade { trade_date, trade_id }),
+            );
+            join_all(queries.into_iter().map(|query| self.read_replica(replica, query))).await;
+        }
+    }
+
+    /// Sends each of `queries` to every replica, and retries until each has answered.
+    pub async fn read_every_replica(&self, queries: &[Query]) {
+        join_all(self.auditor.list_replicas().into_iter().map(|replica| {
+            stream::iter(queries).for_each_concurrent(
+                MAX_CONCURRENT_READS,
+                move |query| async move {
+                    while let None | Some(Answer::Batch(None)) =
+                        self.read_replica(replica.id, query.clone()).await
+                    {
+                        sleep(PROBE_INTERVAL).await;
+                    }
+                },
+            )
+        }))
+        .await;
+    }
+
+    /// Reads every account, and every batch up to `last_batch`, from every replica.
+    pub async fn read_final_state(&self, member_count: u16, last_batch: BatchId) {
+        // Its log index makes any earlier state of an account a stale answer.
+        self.read_every_replica(&[Query::Identity]).await;
+        let accounts = (0..member_count).map(|id| Query::Account { member: MemberId(id) });
+        let batches = (1..=last_batch.0).map(|id| Query::Batch { batch_id: BatchId(id) });
+        self.read_every_replica(&Vec::from_iter(accounts.chain(batches))).await;
+    }
+
+    /// Passes the frames of `stream`, from its start through `through_index`, to `consume_page`.
+    pub async fn read_stream(
+        &self,
+        replica: &ReplicaInfo,
+        stream: StreamId,
+        through_index: LogIndex,
+        mut consume_page: impl FnMut(Bytes),
+    ) -> anyhow::Result<()> {
+        let read_pages = async {
+            let channel = self.connector.create_channel(&replica.address, replica.key);
+            let mut client = create_settlement_client(channel);
+            let request = SubscribeRequest { stream: stream.0, after_index: 0 };
+            let mut pages = timeout(PAGE_TIMEOUT, client.subscribe(request)).await??.into_inner();
+            loop {
+                let page = timeout(PAGE_TIMEOUT, pages.message()).await??;
+                let page = page.context("the stream ended")?;
+                if page.through_index >= through_index {
+                    consume_page(truncate_page(&page.frames, through_index));
+                    return anyhow::Ok(());
+                }
+                consume_page(page.frames);
+            }
+        };
+        read_pages
+            .await
+            .with_context(|| format!("cannot read stream {stream} of replica {}", replica.id))
+    }
+
+    pub async fn record_stream_copy(
+        &self,
+        replica: &ReplicaInfo,
+        stream: StreamId,
+        through_index: LogIndex,
+    ) -> anyhow::Result<()> {
+        let mut hasher = Xxh3::new();
+        self.read_stream(replica, stream, through_index, |page| hasher.update(&page)).await?;
+        let (replica, checksum) = (replica.id, hasher.digest128());
+        self.sink.record_event(Exchange::StreamCopy { stream, replica, through_index, checksum });
+        Ok(())
+    }
+}
