@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Reads the wall clock once, so a later step of it does not distort any latency.
+/// Reads the wall clock once, so a later step of it does not distort an acknowledgement's latency.
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {
     start_time_ms: u64,
@@ -39,6 +39,16 @@ impl RunClock {
     /// Converts a Unix time to the run's time.
     pub fn to_time_us(self, unix_time_ms: u64) -> u64 {
         unix_time_ms.saturating_sub(self.start_time_ms) * 1000
+    }
+
+    /// Returns the time since the Unix time `close_time_ms`, by whichever clock gives more.
+    ///
+    /// The leader closes batches by its wall clock, and by its monotonic one if that is ahead. After
+    /// a step of the wall clock, the other one would understate every later batch by that step.
+    pub fn measure_finality_us(&self, close_time_ms: u64) -> u64 {
+        let monotonic_us = self.get_time_us().saturating_sub(self.to_time_us(close_time_ms));
+        let wall_clock = get_unix_time().saturating_sub(Duration::from_millis(close_time_ms));
+        monotonic_us.max(wall_clock.as_micros() as u64)
     }
 
     pub async fn sleep_until(&self, time_us: u64) {
@@ -75,5 +85,21 @@ impl Poller {
         }
         tokio::time::sleep((elapsed / 20).clamp(POLL_INTERVAL, 10 * POLL_INTERVAL)).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_of_the_wall_clock_never_lowers_finality() {
+        let now_ms = get_unix_time().as_millis() as u64;
+        for step_us in [150_000, -150_000] {
+            let mut clock = RunClock::new(now_ms - 10_000);
+            clock.anchor_time_us -= step_us;
+            let leader_time_ms = now_ms.max(now_ms - 10_000 + clock.get_time_ms());
+            assert!(clock.measure_finality_us(leader_time_ms - 200) >= 200_000, "{step_us}");
+        }
     }
 }

@@ -216,10 +216,10 @@ impl Observer for StreamObserver {
     fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
         self.record_once(log_index, |record| {
             let result = &settled.certified.certificate.result;
-            let times = record
-                .clock
-                .map(|clock| (clock.get_time_us(), clock.to_time_us(result.close_time_ms)));
-            let (final_time_us, close_time_us) = times.unwrap_or_default();
+            let times = record.clock.map(|clock| {
+                (clock.get_time_us(), clock.measure_finality_us(result.close_time_ms))
+            });
+            let (final_time_us, finality_us) = times.unwrap_or_default();
             let batch = record.record_statement(
                 result.batch_id,
                 &settled.call.positions,
@@ -229,7 +229,7 @@ impl Observer for StreamObserver {
             batch.digests = Some((settled.statement.call_digest, result.compute_digest()));
             batch.statement_salt = settled.statement.salt;
             batch.final_time_us = final_time_us;
-            batch.finality_us = final_time_us.saturating_sub(close_time_us);
+            batch.finality_us = finality_us;
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
         });
         self.recorder.iter().for_each(|recorder| recorder.on_settled(log_index, settled));

@@ -113,8 +113,8 @@ fn describe_event(event: &Event, clock: RunClock) -> Option<Progress> {
         &Event::BatchFrozen { batch_id, .. } => Some(Progress::Frozen { time_ms, batch_id }),
         &Event::FundingClosed { batch_id } => Some(Progress::FundingClosed { time_ms, batch_id }),
         Event::BatchSettled(report) => {
-            let close_ms = clock.to_time_us(report.certificate.result.close_time_ms) / 1000;
-            let finality_ms = time_ms.saturating_sub(close_ms);
+            let finality_ms =
+                clock.measure_finality_us(report.certificate.result.close_time_ms) / 1000;
             Some(Progress::Settled { time_ms, finality_ms, report: report.clone() })
         }
         _ => None,
