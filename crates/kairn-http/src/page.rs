@@ -1,13 +1,15 @@
 //! The static files of a node's page. They hold no data, so they need no token.
 
-use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use axum::{Router, http::header::CONTENT_TYPE, response::Html, routing::get};
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
-/// Serves `html` as `/` and `script` as `/assets/main.js`, beside the files that both import.
-pub fn create_page_routes(html: &'static str, script: &'static str) -> Router {
+/// Serves a page of the HTML `sections` as `/`, and `script` as `/assets/main.js`, beside the files
+/// that both import.
+pub fn create_page_routes(title: &str, sections: &str, script: &'static str) -> Router {
+    let page = format!(include_str!("../assets/page.html"), title = title, sections = sections);
+    let router = Router::new().route("/", get(Html(page)));
     let files = [
-        ("/", "text/html; charset=utf-8", html),
         ("/assets/main.js", JAVASCRIPT, script),
         ("/assets/chart.js", JAVASCRIPT, include_str!("../assets/chart.js")),
         ("/assets/dom.js", JAVASCRIPT, include_str!("../assets/dom.js")),
@@ -16,7 +18,7 @@ pub fn create_page_routes(html: &'static str, script: &'static str) -> Router {
         ("/assets/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
         ("/assets/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
     ];
-    files.into_iter().fold(Router::new(), |router, (path, content_type, body)| {
+    files.into_iter().fold(router, |router, (path, content_type, body)| {
         router.route(path, get(async move || ([(CONTENT_TYPE, content_type)], body)))
     })
 }

@@ -76,7 +76,8 @@ fn create_router(state: Arc<ApiState>, token: Token) -> Router {
     Router::from(routes.with_state(state))
         .route("/openapi.json", get(async || Json(build_openapi())))
         .merge(create_page_routes(
-            include_str!("assets/index.html"),
+            "Kairn member",
+            include_str!("assets/sections.html"),
             include_str!("assets/main.js"),
         ))
         .fallback(async || ApiError::not_found("no such route; /openapi.json lists them"))

@@ -82,8 +82,11 @@ impl Console {
 }
 
 fn create_router(console: Arc<Console>, token: Token) -> Router {
-    let page =
-        create_page_routes(include_str!("assets/index.html"), include_str!("assets/main.js"));
+    let page = create_page_routes(
+        "Kairn console",
+        include_str!("assets/sections.html"),
+        include_str!("assets/main.js"),
+    );
     Router::new()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/overview", get(overview::get_overview))
