@@ -8,6 +8,7 @@
 
 mod channel;
 mod config_file;
+mod connections;
 mod key_file;
 mod memory;
 mod metadata;

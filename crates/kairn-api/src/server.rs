@@ -8,7 +8,6 @@ use kairn_protocol::{NetworkId, PublicKey, SecretKey};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -18,6 +17,7 @@ use tower::ServiceExt;
 
 use crate::{
     HttpRequest, HttpResponse, MemoryListener,
+    connections::{ConnectionTable, Slot},
     metadata::NetworkMetadata,
     priority::{Prioritization, move_socket},
     tls::{Credentials, extract_public_key},
@@ -33,7 +33,6 @@ pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Holds the simultaneous reconnection of every member after a failover.
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -82,7 +81,8 @@ impl Listener {
     }
 }
 
-/// Serves `routes` as the holder of `key` until `shutdown`. Each request has a [`Caller`].
+/// Serves `routes` as the holder of `key` until `shutdown`. Each request has a [`Caller`]. At
+/// the limit of connections, those whose key `is_registered` displace the others.
 ///
 /// When this future returns or is dropped, every open call is reset: streams never end by
 /// themselves, and clients handle a reset as they handle a crash.
@@ -91,21 +91,20 @@ pub async fn serve(
     network_id: NetworkId,
     key: SecretKey,
     routes: Routes,
+    is_registered: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
     shutdown: CancellationToken,
 ) {
     let handler = Handler { metadata: NetworkMetadata::new(network_id), routes: routes.prepare() };
+    let table = ConnectionTable::new(compute_max_connections(), Arc::new(is_registered));
     match listener {
         Listener::Tcp(listener) => {
-            let accept =
-                accept_connections(listener, &key, handler, compute_max_connections(), None);
+            let accept = accept_connections(listener, &key, handler, table, None);
             shutdown.run_until_cancelled(accept).await;
         }
         Listener::Prioritized(listener, prioritization) => {
             let runtime = prioritization.client_runtime.clone();
             let accept = async move {
-                let max_connections = compute_max_connections();
-                accept_connections(listener, &key, handler, max_connections, Some(prioritization))
-                    .await
+                accept_connections(listener, &key, handler, table, Some(prioritization)).await
             };
             shutdown.run_until_cancelled(AbortOnDropHandle::new(runtime.spawn(accept))).await;
         }
@@ -144,32 +143,33 @@ async fn accept_connections(
     listener: TcpListener,
     key: &SecretKey,
     handler: Handler,
-    max_connections: usize,
+    table: Arc<ConnectionTable>,
     prioritization: Option<Prioritization>,
 ) {
     let acceptor = TlsAcceptor::from(Credentials::new(key).create_server_config());
-    let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     let mut connections = JoinSet::new();
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+    loop {
         while connections.try_join_next().is_some() {}
-        if connections.len() >= max_connections {
-            tracing::warn!(max_connections, "accepting no connection until another ends");
-            connections.join_next().await;
-        }
         match listener.accept().await {
             Ok((stream, peer)) => {
-                let connection = serve_connection(
-                    stream,
-                    permit,
-                    acceptor.clone(),
-                    handler.clone(),
-                    prioritization.clone(),
-                );
+                let Some(slot) = table.admit_connection(peer.ip()) else {
+                    tracing::warn!(%peer, "refusing a connection: raise the limit on open files");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                };
+                let (acceptor, handler) = (acceptor.clone(), handler.clone());
+                let prioritization = prioritization.clone();
                 connections.spawn(async move {
-                    if let Err(error) = connection.await {
+                    let connection =
+                        serve_connection(stream, &slot, acceptor, handler, prioritization);
+                    if let Some(Err(error)) = slot.eviction.run_until_cancelled(connection).await {
                         tracing::debug!(%peer, %error, "connection ended");
                     }
                 });
+                // An evicted connection holds its file descriptor until its task has run.
+                if connections.len() > table.max_connections {
+                    connections.join_next().await;
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -181,16 +181,16 @@ async fn accept_connections(
 
 async fn serve_connection(
     stream: TcpStream,
-    handshake_permit: OwnedSemaphorePermit,
+    slot: &Slot,
     acceptor: TlsAcceptor,
     handler: Handler,
     prioritization: Option<Prioritization>,
 ) -> Result<(), tower::BoxError> {
     stream.set_nodelay(true)?;
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    drop(handshake_permit);
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let caller = Caller(extract_public_key(certificate.ok_or("no client certificate")?)?);
+    slot.set_key(caller.0);
     match prioritization.filter(|it| (it.has_priority)(&caller.0)) {
         Some(Prioritization { priority_runtime, .. }) => {
             move_socket(stream.get_mut().0, &priority_runtime)?;
@@ -225,27 +225,41 @@ async fn serve_calls(
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::timeout;
+    use tokio::{io::AsyncReadExt, time::timeout};
 
     use super::*;
 
     #[tokio::test]
-    async fn accepts_a_connection_above_the_limit_only_after_another_ends() {
-        let key = SecretKey::from_seed([1; 32]);
-        let config = Credentials::new(&key).create_client_config(key.public_key());
+    async fn registered_key_connects_and_stays_while_others_fill_the_limit() {
+        let [server_key, member_key, unknown_key] =
+            [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (server, member) = (server_key.public_key(), member_key.public_key());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let metadata = NetworkMetadata::new(NetworkId([0; 32]));
         let handler = Handler { metadata, routes: Routes::default() };
-        tokio::spawn(async move { accept_connections(listener, &key, handler, 1, None).await });
-        let connector = tokio_rustls::TlsConnector::from(config);
-        let connect = async || {
-            connector.connect(address.ip().into(), TcpStream::connect(address).await?).await
+        let table = ConnectionTable::new(2, Arc::new(move |key| *key == member));
+        tokio::spawn(async move {
+            accept_connections(listener, &server_key, handler, table, None).await
+        });
+        let connect = async |key: &SecretKey| {
+            let config = Credentials::new(key).create_client_config(server);
+            let socket = TcpStream::connect(address).await.unwrap();
+            let handshake =
+                tokio_rustls::TlsConnector::from(config).connect(address.ip().into(), socket);
+            let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap().unwrap();
+            // The server's first HTTP/2 frame shows that it has finished the handshake too.
+            stream.read_u8().await.unwrap();
+            stream
         };
-        let first = connect().await.unwrap();
-        let mut second = std::pin::pin!(connect());
-        assert!(timeout(Duration::from_millis(200), &mut second).await.is_err());
-        drop(first);
-        second.await.unwrap();
+        let mut strangers = vec![connect(&unknown_key).await, connect(&unknown_key).await];
+        let mut registered = connect(&member_key).await;
+        strangers.extend([connect(&unknown_key).await, connect(&unknown_key).await]);
+        for stranger in &mut strangers[..3] {
+            drop(timeout(HANDSHAKE_TIMEOUT, stranger.read_to_end(&mut Vec::new())).await.unwrap());
+        }
+        let mut received = Vec::new();
+        let closed = timeout(Duration::from_millis(200), registered.read_to_end(&mut received));
+        assert!(closed.await.is_err());
     }
 }

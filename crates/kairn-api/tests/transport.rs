@@ -90,7 +90,7 @@ impl Fixture {
         }
         let routes = Routes::new(create_settlement_server(EchoService));
         let key = create_key(SERVER_SEED);
-        let server = serve(listener, NETWORK_ID, key, routes, CancellationToken::new());
+        let server = serve(listener, NETWORK_ID, key, routes, |_| true, CancellationToken::new());
         self.server = Some(AbortOnDropHandle::new(tokio::spawn(server)));
         tokio::task::yield_now().await;
     }
@@ -232,8 +232,14 @@ async fn answers_a_priority_caller_while_the_client_runtime_is_blocked() {
         has_priority: Arc::new(|key| *key == create_key(CLIENT_SEED).public_key()),
     });
     let routes = Routes::new(create_settlement_server(EchoService));
-    let server =
-        serve(listener, NETWORK_ID, create_key(SERVER_SEED), routes, CancellationToken::new());
+    let server = serve(
+        listener,
+        NETWORK_ID,
+        create_key(SERVER_SEED),
+        routes,
+        |_| true,
+        CancellationToken::new(),
+    );
     let server = Some(AbortOnDropHandle::new(tokio::spawn(server)));
     let fixture = Fixture { memory: None, address, server };
     let mut stream = fixture.open_stream().await;

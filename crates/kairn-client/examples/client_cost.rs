@@ -105,7 +105,7 @@ async fn start_servers(runtime: &runtime::Runtime) -> NetworkConfig {
         network.replicas.push(ReplicaInfo { id, key, address });
         let routes = Routes::new(create_settlement_server(AcknowledgingService));
         let (network_id, key) = (network.compute_network_id(), create_key(id.0 as u32));
-        runtime.spawn(serve(listener, network_id, key, routes, Default::default()));
+        runtime.spawn(serve(listener, network_id, key, routes, |_| true, Default::default()));
     }
     network
 }

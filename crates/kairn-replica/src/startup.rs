@@ -233,11 +233,13 @@ pub(crate) async fn run_replica_with_console(
     let routes = Routes::new(create_settlement_server(service.clone()))
         .add_service(peer::proto::backup_server::BackupServer::new(service))
         .add_service(peer::create_server(node.clone()));
+    let peers = node.peers.clone();
     let server = serve(
         listener,
         network_id,
         key,
         node.consensus.add_service(routes),
+        move |key| peers.is_registered(key),
         CancellationToken::new(),
     );
     tracing::info!(replica = %id, %network_id, snapshot_index = state.index, "started");

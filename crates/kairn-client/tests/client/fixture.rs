@@ -67,6 +67,7 @@ impl Fixture {
             self.config.compute_network_id(),
             create_key(id.0),
             Routes::new(service),
+            |_| true,
             CancellationToken::new(),
         );
         self.servers.insert(id, AbortOnDropHandle::new(tokio::spawn(server)));

@@ -265,6 +265,7 @@ impl Cluster {
             NETWORK_ID,
             get_key(id),
             routes,
+            |_| true,
             CancellationToken::new(),
         ));
         tasks.spawn(apply_outputs(replica.machine.clone(), self.history.clone(), outputs));

@@ -69,6 +69,13 @@ impl PeerTable {
         state.directory = Some(directory.clone());
     }
 
+    /// Returns whether `key` is that of a replica or of any principal of the ledger.
+    pub fn is_registered(&self, key: &PublicKey) -> bool {
+        let directory = self.state.read().directory.clone();
+        directory.is_some_and(|directory| directory.find_principal(key).is_some())
+            || self.authorize_caller(key).is_some()
+    }
+
     pub fn set_voters(&self, voters: BTreeSet<ReplicaId>) {
         self.state.write().voters = voters;
     }
