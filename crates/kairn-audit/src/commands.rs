@@ -98,7 +98,7 @@ impl Auditor {
                 return Ok(Receipt::Revoked { amount });
             }
             Command::AuthoriseBatch(answer) => self.replay_batch_authorisation(member, answer)?,
-            Command::ReportReady | Command::ReportFundingEnabled { .. } => {}
+            Command::ReportReady | Command::ReportFundingEnabled { .. } | Command::Fence => {}
             Command::Withdraw(withdrawal) => self.replay_withdrawal(member, *withdrawal)?,
             Command::Hold { trade } => {
                 return self.replay_instruction(member, *trade, Instruction::Hold, streams);

@@ -100,7 +100,7 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
-    /// Returns a handle whose reads make one attempt, at `replica`. Commands and event streams
+    /// Returns a handle whose reads and event streams make one attempt, at `replica`. Commands
     /// still use any replica.
     pub fn with_replica(&self, replica: ReplicaId) -> Self {
         Self { target: Some(replica), ..self.clone() }

@@ -9,7 +9,10 @@ use kairn_protocol::{LogIndex, ReplicaId, StreamId};
 use tokio::time::Instant;
 use tonic::Status;
 
-use crate::{Client, ClientError, replica_set::Replica};
+use crate::{
+    Client, ClientError,
+    replica_set::{Replica, convert_status},
+};
 
 /// A replica sends a page every second.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -56,22 +59,16 @@ impl EventStream {
         self.cursor
     }
 
-    /// Shuns `replica`, whose data was wrong, and continues after `after_index` on another.
-    pub fn reject_page(&mut self, replica: ReplicaId, after_index: LogIndex) {
-        self.client.shun_replica(replica);
-        self.cursor = after_index;
-        self.subscription = None;
-    }
-
     /// Waits for the next page that advances the cursor. Cancel-safe.
     ///
-    /// It fails only if the network denies the client, and may then be called again.
+    /// It fails only if the network denies the client, or the one replica of
+    /// [`Client::with_replica`] fails, and may then be called again.
     pub async fn next_page(&mut self) -> Result<EventPage, ClientError> {
         loop {
             let subscription = match &mut self.subscription {
                 Some(open) if open.replica.get_penalty() <= open.penalty => open,
                 _ => {
-                    let subscription = self.open_subscription().await;
+                    let subscription = self.open_subscription().await?;
                     self.subscription.insert(subscription)
                 }
             };
@@ -91,20 +88,26 @@ impl EventStream {
                         self.timeout_factor = (self.timeout_factor * 2).min(MAX_TIMEOUT_FACTOR);
                     }
                     self.client.shared.replicas.record_failure(&replica, &status)?;
+                    if self.client.target.is_some() {
+                        return Err(convert_status(&replica, &status));
+                    }
                 }
             }
         }
     }
 
-    fn open_subscription(&self) -> impl Future<Output = Subscription> + use<> {
-        let replicas = self.client.shared.replicas.clone();
+    fn open_subscription(&self) -> impl Future<Output = Result<Subscription, ClientError>> + use<> {
+        let (replicas, target) = (self.client.shared.replicas.clone(), self.client.target);
         let request = SubscribeRequest { stream: self.stream.0, after_index: self.cursor };
         async move {
-            let replica = replicas.wait_for_replica().await;
+            let replica = match target {
+                Some(id) => replicas.get_replica(id)?,
+                None => replicas.wait_for_replica().await,
+            };
             let mut client = replicas.create_bulk_client(&replica);
             let call = async move { client.subscribe(request).await };
             let pages = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
-            Subscription { penalty: replica.get_penalty(), replica, pages, deadline: None }
+            Ok(Subscription { penalty: replica.get_penalty(), replica, pages, deadline: None })
         }
     }
 

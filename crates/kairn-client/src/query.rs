@@ -127,9 +127,7 @@ impl Client {
     ) -> Result<T, ClientError> {
         let replicas = &self.shared.replicas;
         if let Some(id) = self.target {
-            let replica = replicas.find_replica(id).ok_or_else(|| {
-                ClientError::InvalidRequest(format!("replica {id} is not in the replica set"))
-            })?;
+            let replica = replicas.get_replica(id)?;
             let result = attempt(replica.clone(), self.timeout).await;
             return result.map_err(|status| convert_status(&replica, &status));
         }

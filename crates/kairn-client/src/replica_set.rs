@@ -132,13 +132,16 @@ impl ReplicaSet {
         self.replicas.lock().iter().map(|replica| replica.info.clone()).collect()
     }
 
-    pub fn find_replica(&self, id: ReplicaId) -> Option<Arc<Replica>> {
+    pub fn get_replica(&self, id: ReplicaId) -> Result<Arc<Replica>, ClientError> {
         self.replicas
             .lock()
             .iter()
             .chain(&self.configured)
             .find(|replica| replica.info.id == id)
             .cloned()
+            .ok_or_else(|| {
+                ClientError::InvalidRequest(format!("replica {id} is not in the replica set"))
+            })
     }
 
     /// Returns the best replica, other than `excluded`, that is not in back-off. Among those that
@@ -204,7 +207,7 @@ impl ReplicaSet {
     }
 
     pub fn shun_replica(&self, id: ReplicaId) {
-        if let Some(replica) = self.find_replica(id) {
+        if let Ok(replica) = self.get_replica(id) {
             replica.state.lock().shunned_until = Some(Instant::now() + SHUN_DURATION);
             self.start_backoff(&replica, MAX_BACKOFF, false);
             replica.abandoned.notify_waiters();

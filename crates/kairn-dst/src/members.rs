@@ -27,8 +27,6 @@ pub(crate) struct Member {
     pub bic: String,
     pub timing: Timing,
     pub disk: RefCell<MemoryFileSystem>,
-    /// The number of times that the disk was lost.
-    pub disk_generation: Cell<u32>,
     /// Set while an injected fault makes the disk fail.
     pub is_disk_failing: Cell<bool>,
     /// Cancelled to end the current process.
@@ -43,7 +41,6 @@ impl Member {
             bic: format!("BANKDEF{id}"),
             timing: Timing::default(),
             disk: RefCell::new(MemoryFileSystem::new(disk_seed)),
-            disk_generation: Cell::new(0),
             is_disk_failing: Cell::new(false),
             process: RefCell::default(),
             node: watch::Sender::new(None),

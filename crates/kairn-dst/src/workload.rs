@@ -124,12 +124,10 @@ impl<'a> Workload<'a> {
                 terms: trade.terms,
             });
             self.submit_trades(member, records.collect()).await?;
-            // A node that lost its disk cannot tell its policy's holds from the back office's, and
-            // releases neither.
-            let has_lost_holds = policy.requires_own_record && member.disk_generation.get() > 0;
-            let releases = pending.iter().map(|item| item.trade.number).filter(|trade| {
-                has_lost_holds || self.holds.borrow().contains(&(member.id, *trade))
-            });
+            let releases = pending
+                .iter()
+                .map(|item| item.trade.number)
+                .filter(|trade| self.holds.borrow().contains(&(member.id, *trade)));
             try_join_all(
                 releases.map(|trade| self.execute_on_node(member, Command::Release { trade })),
             )
@@ -331,17 +329,12 @@ impl<'a> Workload<'a> {
             .map_err(|error| Check::Progress.to_failure(format!("{command:?}: {error}")))
     }
 
-    /// Sends `command` under one idempotency key until it is answered, or that key's record is lost
-    /// with the member's disk.
+    /// Sends `command` under one idempotency key until it is answered, also across a lost disk.
     async fn execute_on_node(&self, member: &Member, command: Command) -> Verdict {
         let idempotency_key = self.generate_serial().to_string();
-        let disk_generation = member.disk_generation.get();
         let request_index = self.world.record.lock().add_request(member.id, command.clone());
-        while member.disk_generation.get() == disk_generation {
+        loop {
             let request = member.call_node(async |node| {
-                if member.disk_generation.get() != disk_generation {
-                    return Err(MemberError::Stopped);
-                }
                 node.execute_command(command.clone(), Some(&idempotency_key)).await
             });
             let outcome = match request.await {
@@ -355,9 +348,8 @@ impl<'a> Workload<'a> {
             let is_applied = matches!(outcome, Outcome::Applied(_));
             self.trace_command(&command, is_applied, &(member.id, &outcome));
             self.world.record.lock().requests[request_index].outcome = Some(outcome);
-            break;
+            return Ok(());
         }
-        Ok(())
     }
 
     fn trace_command(&self, command: &Command, is_applied: bool, result: &dyn std::fmt::Debug) {

@@ -14,6 +14,7 @@ use crate::Directory;
 
 /// The usual size of an encoded trade row, rounded down. It only sizes buffers.
 const TYPICAL_ROW_BYTES: usize = 24;
+pub(crate) const UNDECODABLE_PAYLOAD: &str = "the payload is not an encoded command";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignatureCheck {
@@ -170,7 +171,7 @@ fn decode_payload(signed: &SignedCommand, table: &mut LookupTable) -> Result<Pay
     match signed.decode_command() {
         Ok(Command::SubmitTrades(group)) => decode_group(&group, table).map(Payload::Trades),
         Ok(command) => Ok(Payload::Other(command)),
-        Err(_) => Err("the payload is not an encoded command".to_owned()),
+        Err(_) => Err(UNDECODABLE_PAYLOAD.to_owned()),
     }
 }
 

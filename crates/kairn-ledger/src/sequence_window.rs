@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct SequenceWindow<T> {
     /// In ascending order of sequence.
     entries: VecDeque<(u64, T)>,
-    /// The highest evicted sequence. Whether one at or below it was applied is no longer known.
+    /// The highest evicted or fenced sequence. No new one is at or below it.
     floor: u64,
 }
 
@@ -41,8 +41,12 @@ impl<T> SequenceWindow<T> {
         if self.entries.len() > SEQUENCE_WINDOW
             && let Some((evicted_sequence, _)) = self.entries.pop_front()
         {
-            self.floor = evicted_sequence;
+            self.raise_floor(evicted_sequence);
         }
+    }
+
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
     }
 
     /// Returns the index of the first entry at or above `sequence`.

@@ -5,12 +5,14 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
+use bytes::Bytes;
 use kairn_client::Client;
 use kairn_protocol::{
-    BatchId, Command, LogIndex, MemberId, Receipt, Rejection, RequestKey, SignedCommand,
+    BatchId, Command, Identity, LogIndex, MemberId, Receipt, Rejection, RequestKey, SignedCommand,
     limits::MAX_COMMAND_BYTES,
 };
-use tokio::sync::{Mutex, Notify, RwLock, mpsc, oneshot, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
 
 use crate::{
     Books, MemberError, Observer,
@@ -18,13 +20,15 @@ use crate::{
     disk::Disk,
     funding::HoldOwners,
     metrics::Metrics,
-    outbox::{CommandRequest, Message, OutboxLog},
+    outbox::{CommandRequest, Fence, Message, OutboxLog},
 };
 
 /// How far the books have come.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Progress {
     pub cursor: LogIndex,
+    /// The end of the log when the node started, or when the books last went back.
+    pub current_index: LogIndex,
     pub checkpoint_cursor: LogIndex,
     pub settled_batch: BatchId,
     /// The newest certificate, which is ahead of `settled_batch` while a restarted node catches up.
@@ -34,18 +38,24 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn new(books: &Books, held: Option<HeldCertificate>) -> Self {
+    pub fn new(books: &Books, held: Option<HeldCertificate>, current_index: LogIndex) -> Self {
         let checkpoint = books.checkpoint();
         let settled_batch = checkpoint.settled_batch;
         let held = held.filter(|held| held.batch_id > settled_batch);
         let digest = checkpoint.settled_digest;
         Self {
             cursor: books.cursor(),
+            current_index,
             checkpoint_cursor: checkpoint.cursor,
             settled_batch,
             held: held.unwrap_or(HeldCertificate { batch_id: settled_batch, digest }),
             is_funding_enabled: books.is_funding_enabled(),
         }
+    }
+
+    /// Returns whether the books have caught up, so that they show no outdated state.
+    pub fn is_current(&self) -> bool {
+        self.cursor >= self.current_index
     }
 }
 
@@ -60,11 +70,12 @@ pub(crate) struct Context {
     pub progress: watch::Sender<Progress>,
     /// The last batch whose statement is on disk.
     pub archived_batch: watch::Sender<BatchId>,
-    /// The end of the log when the node started. The books are current once they have read it.
-    pub start_index: LogIndex,
+    /// The newest answer of [`crate::continuity::check_continuity`].
+    pub identity: Mutex<Identity>,
+    pub fence: Fence,
     /// Notified when a batch freezes or closes, or funding is switched on.
     pub funding_changed: Notify,
-    pub hold_owners: Arc<Mutex<HoldOwners>>,
+    pub hold_owners: Arc<HoldOwners>,
     pub messages: mpsc::UnboundedSender<Message>,
     /// The highest sequence that the network has confirmed.
     pub applied_sequence: AtomicU64,
@@ -85,7 +96,7 @@ impl Context {
         command: Command,
         key: Option<RequestKey>,
     ) -> Result<Receipt, MemberError> {
-        HoldOwners::record_command(self, &command).await?;
+        self.hold_owners.note_request(&command).await;
         self.execute_command(command, key, true).await
     }
 
@@ -96,14 +107,23 @@ impl Context {
         key: Option<RequestKey>,
         is_durable: bool,
     ) -> Result<Receipt, MemberError> {
+        self.execute_payload(SignedCommand::encode_payload(&command, key), key, is_durable).await
+    }
+
+    pub async fn execute_payload(
+        &self,
+        payload: Bytes,
+        key: Option<RequestKey>,
+        is_durable: bool,
+    ) -> Result<Receipt, MemberError> {
         // The client cannot send such a command, so it would stay in the outbox for ever.
-        if SignedCommand::encode_payload(&command, key).len() > MAX_COMMAND_BYTES {
+        if payload.len() > MAX_COMMAND_BYTES {
             return Err(
                 Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")).into()
             );
         }
         let (reply, receiver) = oneshot::channel();
-        let request = CommandRequest { command, key, is_durable, reply };
+        let request = CommandRequest { payload, key, is_durable, reply };
         self.send_message(Message::Command(Box::new(request)))?;
         receiver.await.map_err(|_| MemberError::Stopped)?
     }

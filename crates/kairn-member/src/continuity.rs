@@ -55,6 +55,7 @@ pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberErro
     let applied_sequence = context.applied_sequence.load(Ordering::Relaxed);
     let identity = wait_for_identity(&context.client).await?;
     check_identity(&identity, &progress, applied_sequence)?;
+    *context.identity.lock() = identity;
     let held = progress.held;
     if held.batch_id == BatchId(0)
         || (identity.settled_batch, identity.settled_digest) == (held.batch_id, held.digest)
@@ -69,6 +70,14 @@ pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberErro
         Ok(digest) if digest != held.digest => Err(Rollback::Certificate(held.batch_id).into()),
         _ => Ok(()),
     }
+}
+
+/// Checks continuity after the books went back, and sets the index at which they are current again.
+pub(crate) async fn find_current_index(context: &Context) -> Result<(), MemberError> {
+    check_continuity(context).await?;
+    let log_index = context.identity.lock().log_index;
+    context.progress.send_modify(|progress| progress.current_index = log_index);
+    Ok(())
 }
 
 /// A cluster that was restored from a backup may send nothing at all for the member's cursor, so

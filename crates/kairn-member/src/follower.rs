@@ -3,15 +3,16 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kairn_client::EventPage;
-use kairn_protocol::{BatchId, CertificateError, ReplicaId};
-use tokio::sync::mpsc;
+use kairn_protocol::{BatchId, CertificateError, Genesis, Identity, LogIndex, ReplicaId};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    BooksError, MemberError, Rollback,
+    Books, BooksError, MemberError, Rollback,
     books::{BooksUpdate, Checkpoint, DayOpening, StatementRecord},
     context::{Context, Progress},
-    continuity::{check_continuity, find_signer_change},
+    continuity::{find_current_index, find_signer_change},
     outbox::Message,
+    rebuild::Rebuilder,
 };
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
@@ -31,56 +32,85 @@ pub(crate) struct ArchiveJob {
 
 pub(crate) async fn follow_stream(
     context: &Arc<Context>,
+    genesis: &Genesis,
     archive_jobs: mpsc::Sender<ArchiveJob>,
 ) -> Result<(), MemberError> {
-    let cursor = context.progress.borrow().cursor;
-    let mut stream = context.client.subscribe(context.member.into(), cursor);
+    let subscribe = || {
+        let cursor = context.progress.borrow().cursor;
+        context.client.subscribe(context.member.into(), cursor)
+    };
+    let mut stream = subscribe();
     let mut stream_bytes = 0;
     let mut failed_replicas = BTreeSet::<ReplicaId>::new();
+    let mut rebuilder = Rebuilder::new(context, genesis);
     loop {
         let page = stream.next_page().await?;
         let replica = page.replica;
         stream_bytes += page.frames.len() as u64;
         let AppliedPage { result, update, progress, checkpoint } = apply_page(context, page).await;
-        let BooksUpdate { recorded, statements, days, has_funding_changed } = update;
+        let BooksUpdate { recorded, statements, days, holds, has_funding_changed } = update;
         check_held_certificate(context, &statements)?;
         let Progress { cursor, settled_batch, .. } = progress;
-        context.send_message(Message::Stream { recorded, cursor, settled_batch })?;
+        context.hold_owners.apply_changes(holds);
+        context.send_message(Message::Stream { recorded, cursor })?;
         context.progress.send_replace(progress);
         if has_funding_changed {
             context.funding_changed.notify_one();
         }
         if let Some(checkpoint) = checkpoint {
             failed_replicas.clear();
+            rebuilder.forget_sources();
+            while let Some(sequence) = find_missing_group(context, settled_batch).await? {
+                tracing::error!(member = %context.member, sequence, "the stream lacks a group");
+                if !rebuilder.rebuild_books().await? {
+                    return Err(Rollback::Acknowledgement(sequence).into());
+                }
+                stream = subscribe();
+            }
             let stream_bytes = std::mem::take(&mut stream_bytes);
             let job = ArchiveJob { days, statements, checkpoint, stream_bytes };
             archive_jobs.send(job).await.map_err(|_| MemberError::Stopped)?;
         }
         let Err(error) = result else { continue };
-        match error {
+        let is_signer_change = match error {
             BooksError::Forked(batch_id) => return Err(Rollback::Certificate(batch_id).into()),
-            BooksError::Certificate(CertificateError::NoMajority(batch_id))
-                if settled_batch == BatchId(0) && learn_signers(context, batch_id).await =>
-            {
-                stream = context.client.subscribe(context.member.into(), cursor);
-                continue;
+            BooksError::Certificate(CertificateError::NoMajority(batch_id)) => {
+                settled_batch == BatchId(0) && learn_signers(context, batch_id).await
             }
-            _ => {}
+            _ => false,
+        };
+        if !is_signer_change {
+            tracing::error!(member = %context.member, %replica, %error, "refusing a replica's events");
+            context.metrics.refused_pages.inc();
+            context.client.shun_replica(replica);
+            failed_replicas.insert(replica);
         }
-        tracing::error!(member = %context.member, %replica, %error, "refusing a replica's events");
-        context.metrics.refused_pages.inc();
-        stream.reject_page(replica, cursor);
-        check_continuity(context).await?;
-        failed_replicas.insert(replica);
+        find_current_index(context).await?;
         let replicas = context.client.list_replicas();
-        let has_every_replica_failed =
-            replicas.iter().all(|item| failed_replicas.contains(&item.id));
-        // Before the first statement, the cause may be certificates that no replica can serve yet.
-        if has_every_replica_failed && settled_batch != BatchId(0) {
-            return Err(MemberError::Unverifiable(error));
+        let failed_count = replicas.iter().filter(|it| failed_replicas.contains(&it.id)).count();
+        // A majority is right, so the checkpoint is wrong. Before the first statement there is none,
+        // and the cause may be certificates that no replica can serve yet.
+        if failed_count > replicas.len() / 2 && settled_batch != BatchId(0) {
+            if rebuilder.rebuild_books().await? {
+                failed_replicas.clear();
+            } else if failed_count == replicas.len() {
+                return Err(MemberError::Unverifiable(error));
+            }
         }
         tokio::time::sleep(REREAD_DELAY).await;
+        stream = subscribe();
     }
+}
+
+/// Returns the sequence of a group that was acknowledged for `settled_batch` or an earlier batch,
+/// and that the stream has not shown.
+async fn find_missing_group(
+    context: &Context,
+    settled_batch: BatchId,
+) -> Result<Option<u64>, MemberError> {
+    let (reply, receiver) = oneshot::channel();
+    context.send_message(Message::Settled(settled_batch, reply))?;
+    receiver.await.map_err(|_| MemberError::Stopped)
 }
 
 struct AppliedPage {
@@ -95,18 +125,32 @@ struct AppliedPage {
 async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
     let mut books = context.books.clone().write_owned().await;
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
-    let (observer, held) = (context.observer.clone(), context.progress.borrow().held);
+    let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
+    let identity = *context.identity.lock();
     let mut apply = move || {
         let mut update = BooksUpdate::default();
-        let result =
-            books.apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update);
+        let result = books
+            .apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update)
+            .and_then(|()| check_statements_complete(&books, &identity));
+        let mut current_index = previous.current_index;
         if result.is_err() {
             books.rewind();
+            current_index = LogIndex::MAX;
         }
         let checkpoint = (!update.statements.is_empty()).then(|| books.checkpoint().clone());
-        AppliedPage { result, update, progress: Progress::new(&books, Some(held)), checkpoint }
+        let progress = Progress::new(&books, Some(previous.held), current_index);
+        AppliedPage { result, update, progress, checkpoint }
     };
     if is_quick { apply() } else { context.disk.environment.run_blocking(apply).await }
+}
+
+/// A replica that sends only heartbeats fails no other check.
+fn check_statements_complete(books: &Books, identity: &Identity) -> Result<(), BooksError> {
+    let next_batch = books.get_first_unsettled_batch();
+    if books.cursor() >= identity.log_index && next_batch <= identity.settled_batch {
+        return Err(BooksError::MissingStatement(next_batch));
+    }
+    Ok(())
 }
 
 /// After a restart, the books pass the batch of the newest stored certificate again.
@@ -162,8 +206,12 @@ pub(crate) async fn archive_batches(
             // A restart does not read the stream before the checkpoint, so the outbox must already
             // know the outcome of every command recorded there.
             context.flush_outbox().await?;
-            checkpoint_bytes =
-                context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
+            let hold_owners = context.hold_owners.clone();
+            let stored = context.disk.run(move |disk| {
+                hold_owners.store_changes(disk)?;
+                disk.write_checkpoint(&checkpoint)
+            });
+            checkpoint_bytes = stored.await?;
             (unsaved_bytes, unsaved_batches) = (0, 0);
         }
     }

@@ -25,6 +25,7 @@ mod node;
 mod observer;
 mod outbox;
 mod process;
+mod rebuild;
 mod signers;
 mod statement;
 

@@ -13,8 +13,9 @@ use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
 use kairn_platform::Environment;
 use kairn_protocol::{
-    BatchId, Command, MemberId, NetworkId, Principal, Receipt, RequestKey, SecretKey,
+    BatchId, Command, Genesis, MemberId, NetworkId, Principal, Receipt, RequestKey, SecretKey,
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, RwLock, Semaphore, mpsc, watch},
     task::JoinSet,
@@ -30,7 +31,7 @@ use crate::{
     follower::{archive_batches, follow_stream},
     funding::{Funder, FundingSwitch, HoldOwners},
     metrics::Metrics,
-    outbox::{Message, OutboxLog, QueuedTrades, Sender},
+    outbox::{Fence, Message, OutboxLog, QueuedTrades, Sender, place_fence},
 };
 
 /// The longest time for which a record that nobody waits for stays off the disk.
@@ -80,13 +81,13 @@ impl MemberNode {
         let network_id = client.network_id();
         let recovery = disk.run(move |disk| {
             claim_directory(disk, network_id, member)?;
-            Ok((disk.open_archive()?, FundingSwitch::load(disk)?, HoldOwners::load(disk)?))
+            Ok((disk.open_archive()?, FundingSwitch::load(disk)?, HoldOwners::read_stored(disk)?))
         });
-        let ((checkpoint, held), funding_switch, hold_owners) = recovery.await?;
+        let ((checkpoint, held), funding_switch, policy_holds) = recovery.await?;
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
         let (outbox, recovered) = OutboxLog::open(&disk, books.settled_batch()).await?;
-        let progress = Progress::new(&books, held);
+        let progress = Progress::new(&books, held, identity.log_index);
         let (messages, message_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             member,
@@ -98,9 +99,10 @@ impl MemberNode {
             books: Arc::new(RwLock::new(books)),
             progress: watch::Sender::new(progress),
             archived_batch: watch::Sender::new(progress.settled_batch),
-            start_index: identity.log_index,
+            identity: Mutex::new(identity),
+            fence: Fence::new(identity.next_sequence, config.network.genesis.rules_version),
             funding_changed: Notify::new(),
-            hold_owners,
+            hold_owners: HoldOwners::new(policy_holds, recovered.list_requested_holds()),
             messages,
             applied_sequence: AtomicU64::new(0),
         });
@@ -117,7 +119,8 @@ impl MemberNode {
         let mut tasks = JoinSet::new();
         tasks.spawn(sender.run(message_receiver));
         tasks.spawn(funder.run());
-        tasks.spawn(maintain_books(context.clone()));
+        tasks.spawn(funding_switch.clone().report_settings(context.clone()));
+        tasks.spawn(maintain_books(context.clone(), config.network.genesis));
         let queue_permits = Arc::new(Semaphore::new(MAX_QUEUED_TRADES));
         let stop_request = CancellationToken::new();
         let (failure_sender, failure) = watch::channel(None);
@@ -178,10 +181,14 @@ impl MemberNode {
 
     /// Stops or resumes answering funding calls. Authorisations already given stay.
     ///
-    /// A stop applies at once, also without a network. A resumption applies once the member's
-    /// stream records it.
+    /// It returns once the network has recorded the setting, which then survives a lost disk. A stop
+    /// applies on this node at once, also without a network.
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), MemberError> {
-        self.0.funding_switch.set_enabled(&self.0.context, is_enabled).await
+        tokio::select! {
+            biased;
+            result = self.0.funding_switch.set_enabled(&self.0.context, is_enabled) => result,
+            _ = self.wait_for_failure() => Err(MemberError::Stopped),
+        }
     }
 
     /// Runs `read` on the books, which do not advance meanwhile.
@@ -192,10 +199,9 @@ impl MemberNode {
         self.0.context.read_books(read).await
     }
 
-    /// Returns whether the node runs, and its books have caught up since it started.
+    /// Returns whether the node runs, and its books have caught up.
     pub fn is_ready(&self) -> bool {
-        let context = &self.0.context;
-        self.0.failure.borrow().is_none() && context.progress.borrow().cursor >= context.start_index
+        self.0.failure.borrow().is_none() && self.0.context.progress.borrow().is_current()
     }
 
     /// Waits until the statement of `batch_id` is verified and booked.
@@ -242,12 +248,13 @@ fn claim_directory(
     }
 }
 
-async fn maintain_books(context: Arc<Context>) -> Result<(), MemberError> {
+async fn maintain_books(context: Arc<Context>, genesis: Genesis) -> Result<(), MemberError> {
     let (job_sender, job_receiver) = mpsc::channel(MAX_ARCHIVE_JOBS);
     let result = tokio::try_join!(
-        follow_stream(&context, job_sender),
+        follow_stream(&context, &genesis, job_sender),
         archive_batches(&context, job_receiver),
         monitor_continuity(&context),
+        place_fence(&context),
         flush_outbox_periodically(&context),
     );
     result.map(drop)

@@ -67,6 +67,9 @@ pub enum Command {
     /// Member: records whether its node answers funding calls, so that a rebuilt node knows. It
     /// changes nothing in the ledger.
     ReportFundingEnabled { is_enabled: bool },
+    /// Member, from rules 2: makes its unused sequences below this command's invalid, so that no
+    /// command of a failed process can apply later.
+    Fence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,5 @@ pub(super) async fn erase_disk(fault: Fault<'_>) -> Verdict {
     fault.trace_start(member.id);
     member.kill_process(MemoryFileSystem::cut_power);
     member.disk.replace(MemoryFileSystem::new(fault.world.random.draw_seed()));
-    member.disk_generation.update(|generation| generation + 1);
     Ok(())
 }

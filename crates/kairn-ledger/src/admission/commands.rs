@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit,
-    Instruction, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt, Rejection,
+    FIRST_RULES_VERSION, Instruction, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt,
+    Rejection,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
@@ -12,6 +13,7 @@ use super::Admission;
 use crate::{
     Directory,
     admitted::{Action, Effect, Request},
+    prepare::UNDECODABLE_PAYLOAD,
 };
 
 fn decide_done(effect: Effect) -> Action {
@@ -26,9 +28,19 @@ impl Admission {
     pub(super) fn execute_command(
         &mut self,
         signer: Principal,
+        sequence: u64,
         command: Command,
     ) -> Result<Action, Rejection> {
+        let rules_version = self.directory.get_rules_version(self.pipeline.state.last_frozen);
         match (signer, command) {
+            // This is the outcome on a replica that does not know the variant.
+            (_, Command::Fence) if rules_version == FIRST_RULES_VERSION => {
+                Err(Rejection::Invalid(UNDECODABLE_PAYLOAD.to_owned()))
+            }
+            (Principal::Member(_), Command::Fence) => {
+                self.signers.fence_sequences(signer, sequence);
+                Ok(decide_done(Effect::None))
+            }
             (Principal::Replica(replica), Command::ReportRules { version }) => {
                 self.get_directory_mut().report_rules(replica, version)?;
                 Ok(decide_done(Effect::None))

@@ -128,7 +128,7 @@ impl Admission {
                 Ok(self.admit_group(submitter, group, index))
             }
             (Payload::Trades(_), _) => Err(Rejection::NotPermitted),
-            (Payload::Other(command), _) => self.execute_command(signer, command),
+            (Payload::Other(command), _) => self.execute_command(signer, sequence, command),
         });
         let action = action.unwrap_or_else(|rejection| {
             Action::Decided(Outcome::Rejected(rejection), Effect::None)

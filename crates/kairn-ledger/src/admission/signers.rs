@@ -79,6 +79,10 @@ impl Signers {
         self.get_signer_mut(principal).results.insert(sequence, (digest, result));
     }
 
+    pub fn fence_sequences(&mut self, principal: Principal, sequence: u64) {
+        self.get_signer_mut(principal).results.raise_floor(sequence);
+    }
+
     pub fn set_previous_key(&mut self, principal: Principal, key: Option<PublicKey>) {
         self.get_signer_mut(principal).previous_key = key;
     }

@@ -106,6 +106,21 @@ fn replay_from_before_the_window_is_rejected() {
 }
 
 #[test]
+fn fence_invalidates_the_unused_sequences_below_it_from_rules_2() {
+    for (mut network, is_fenced) in
+        [(Network::new(2, 1), true), (Network::with_first_rules(2, 1), false)]
+    {
+        let mut submit = |sequence, command| {
+            network.submit(&network.sign_at(SIGNER, sequence, &command)) == DONE
+        };
+        assert!(submit(10, Command::ReportReady));
+        assert_eq!(submit(20, Command::Fence), is_fenced);
+        let results = [10, 19, 21].map(|sequence| submit(sequence, Command::ReportReady));
+        assert_eq!(results, [true, !is_fenced, true]);
+    }
+}
+
+#[test]
 fn each_role_may_send_only_its_own_commands() {
     let mut network = Network::new(2, 1);
     network.operate(Command::AdmitAuditor { key: derive_key("auditor").public_key() });

@@ -23,6 +23,8 @@ use super::{
 use crate::{Books, MemberError, MemberNode, context::Progress, outbox::Message};
 
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
+/// Short, so that whoever stops funding during an outage learns soon that the stop applies.
+const FUNDING_SETTING_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Signs and sends one command, and waits for its outcome.
@@ -156,7 +158,8 @@ fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, A
     Ok(Agreement { submitter: names.find_member(&view.submitter).ok_or_else(unknown)?, limit })
 }
 
-/// Stops or resumes the automatic answers to funding calls. The setting survives a lost disk.
+/// Stops or resumes the automatic answers to funding calls. Once confirmed, the setting survives a
+/// lost disk. A stop applies on this node even if the outcome is unknown.
 #[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting,
     responses((status = OK, body = FundingSetting)))]
 pub(super) async fn set_funding(
@@ -164,7 +167,15 @@ pub(super) async fn set_funding(
     JsonBody(setting): JsonBody<FundingSetting>,
 ) -> ApiResult<FundingSetting> {
     let node = state.get_node()?;
-    node.set_funding_enabled(setting.is_enabled).await?;
+    let recorded = timeout(FUNDING_SETTING_TIMEOUT, node.set_funding_enabled(setting.is_enabled));
+    recorded.await.map_err(|_| {
+        ApiError::outcome_unknown(if setting.is_enabled {
+            "the network has not recorded the resumption yet; repeat the request"
+        } else {
+            "this node has stopped funding, but the network has not recorded that yet, so a node \
+             with another disk would fund; repeat the request until it succeeds"
+        })
+    })??;
     // Lets the books catch up, so that the caller's next read shows that funding has resumed.
     let is_applied = |progress: &Progress| progress.is_funding_enabled || !setting.is_enabled;
     drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_progress(is_applied)).await);

@@ -17,6 +17,8 @@ pub enum BooksError {
     Forked(BatchId),
     #[error("unexpected event: {0}")]
     UnexpectedEvent(&'static str),
+    #[error("the stream lacks the statement of batch {0}")]
+    MissingStatement(BatchId),
     #[error("an event of batch {0} is out of order")]
     UnexpectedBatch(BatchId),
     #[error("the recorded command with sequence {0} lacks the member's signature")]

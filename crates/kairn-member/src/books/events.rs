@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BatchId, Command, Event, FundingCall, LogIndex, Outcome, Principal, Receipt, RecordedCommand,
-    RequestKey, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId, compute_call_digest,
-    decode_events,
+    RequestKey, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+    compute_call_digest, decode_events,
 };
 
 use super::{
     AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FrozenBatch, Movement,
-    RecordedOutcome,
+    POLICY_HOLD_KEY, RecordedOutcome,
 };
 use crate::Observer;
 
@@ -58,13 +58,18 @@ impl Books {
             }
             Event::CommandRecorded(recorded) => {
                 let was_funding_enabled = self.account.is_funding_enabled;
-                let request_key = self.apply_recorded_command(&recorded)?;
+                let request_key = self.apply_recorded_command(&recorded, update)?;
                 update.has_funding_changed |=
                     self.account.is_funding_enabled != was_funding_enabled;
                 observer.inspect(|observer| observer.on_command_recorded(log_index, &recorded));
                 let RecordedCommand { command, outcome, .. } = *recorded;
-                let SignedCommand { sequence, signature, .. } = command;
-                update.recorded.push(RecordedOutcome { sequence, signature, request_key, outcome });
+                let SignedCommand { signer, sequence, signature, .. } = command;
+                // The recovery key has its own sequences.
+                if signer == Principal::Member(self.checkpoint.member) {
+                    let request_key = request_key.filter(|key| *key != POLICY_HOLD_KEY);
+                    let recorded = RecordedOutcome { sequence, signature, request_key, outcome };
+                    update.recorded.push(recorded);
+                }
             }
             Event::Deposited(amounts) => {
                 observer.inspect(|observer| observer.on_deposited(log_index, &amounts));
@@ -128,6 +133,7 @@ impl Books {
     fn apply_recorded_command(
         &mut self,
         recorded: &RecordedCommand,
+        update: &mut BooksUpdate,
     ) -> Result<Option<RequestKey>, BooksError> {
         let payload = recorded.command.decode_payload();
         let Outcome::Applied(receipt) = &recorded.outcome else {
@@ -135,8 +141,31 @@ impl Books {
             return Ok(payload.ok().and_then(|(_, request_key)| request_key));
         };
         let (command, request_key) = payload?;
+        let hold = self.find_hold_change(&command, request_key);
         self.apply_command(&recorded.command, command, receipt)?;
+        update.has_funding_changed |= hold.is_some();
+        update.holds.extend(hold);
         Ok(request_key)
+    }
+
+    /// See [`BooksUpdate::holds`].
+    fn find_hold_change(
+        &self,
+        command: &Command,
+        request_key: Option<RequestKey>,
+    ) -> Option<(TradeNumber, bool)> {
+        match *command {
+            Command::Release { trade } => Some((trade, false)),
+            Command::Hold { trade } => {
+                match (request_key, self.get_instructions(trade).own.is_held) {
+                    (Some(POLICY_HOLD_KEY), is_held) => (!is_held).then_some((trade, true)),
+                    // The policy of release 0.1.0 did not mark its holds; only its file lists them.
+                    (None, false) => None,
+                    _ => Some((trade, false)),
+                }
+            }
+            _ => None,
+        }
     }
 
     fn apply_command(

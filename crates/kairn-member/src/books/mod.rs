@@ -112,8 +112,14 @@ pub struct BooksUpdate {
     pub(crate) recorded: Vec<RecordedOutcome>,
     pub(crate) statements: Vec<StatementRecord>,
     pub(crate) days: Vec<DayOpening>,
+    /// For each hold or release that decides it, whether only the funding policy holds the trade.
+    pub(crate) holds: Vec<(TradeNumber, bool)>,
     pub(crate) has_funding_changed: bool,
 }
+
+/// Follows the funding policy's `Hold` commands in their payload. No idempotency key has this digest.
+pub(crate) const POLICY_HOLD_KEY: RequestKey =
+    RequestKey { key: Digest::ZERO, request: Digest::ZERO };
 
 #[derive(Debug)]
 pub(crate) struct RecordedOutcome {

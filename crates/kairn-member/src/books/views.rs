@@ -33,6 +33,11 @@ impl Books {
         self.checkpoint.settled_batch
     }
 
+    /// Returns the batch of the next statement.
+    pub(crate) fn get_first_unsettled_batch(&self) -> BatchId {
+        self.frozen.front().map_or(self.collecting_batch, |batch| batch.call.batch_id)
+    }
+
     /// Returns whether a batch's funding has closed, so that the next page may hold its statement.
     pub fn is_statement_due(&self) -> bool {
         self.frozen.front().is_some_and(|batch| !batch.is_open)

@@ -1,72 +1,21 @@
 //! The task that applies the funding policy to each verified funding call.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt};
-use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, Rejection, TradeNumber};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, Rejection, SignedCommand};
 
-use super::{FundingDecision, FundingPolicy, FundingRule, HoldOwners};
+use super::{FundingDecision, FundingPolicy, FundingRule, FundingSwitch};
 use crate::{
     CallState, MemberError,
-    context::Context,
-    disk::{Disk, ValueFile},
-    outbox::{CommandRequest, Message},
+    books::POLICY_HOLD_KEY,
+    context::{Context, Progress},
 };
 
 /// The most trades without an own record that the node holds for one batch. With more, it does not
 /// authorise the batch, since the holds would not finish before the funding timeout.
 pub const MAX_POLICY_HOLDS: usize = 2048;
 const CONCURRENT_INSTRUCTIONS: usize = 64;
-
-fn get_switch_file() -> ValueFile {
-    ValueFile::new("funding-switch", b"KAIRNMFS")
-}
-
-/// Whether the node answers funding calls. A file keeps the setting across a restart, and the
-/// member's stream across a lost or old disk. The node answers only while both allow it.
-pub(crate) struct FundingSwitch {
-    is_enabled: AtomicBool,
-    write_lock: Mutex<()>,
-}
-
-impl FundingSwitch {
-    pub fn load(disk: &Disk) -> Result<Arc<Self>, MemberError> {
-        let is_enabled = AtomicBool::new(disk.read(&get_switch_file())?.unwrap_or(true));
-        Ok(Arc::new(Self { is_enabled, write_lock: Mutex::new(()) }))
-    }
-
-    pub fn is_enabled(&self) -> bool {
-        self.is_enabled.load(Ordering::Relaxed)
-    }
-
-    pub async fn set_enabled(
-        self: &Arc<Self>,
-        context: &Context,
-        is_enabled: bool,
-    ) -> Result<(), MemberError> {
-        self.is_enabled.store(is_enabled, Ordering::Relaxed);
-        context.funding_changed.notify_one();
-        let switch = self.clone();
-        let save = move |disk: &Disk| {
-            let _guard = switch.write_lock.lock();
-            disk.write(&get_switch_file(), &switch.is_enabled())
-        };
-        context.disk.run(save).await?;
-        let command = Command::ReportFundingEnabled { is_enabled: self.is_enabled() };
-        let (reply, _) = oneshot::channel();
-        let request = CommandRequest { command, key: None, is_durable: true, reply };
-        context.send_message(Message::Command(Box::new(request)))?;
-        context.flush_outbox().await
-    }
-}
 
 struct Answer {
     call_digest: Digest,
@@ -100,7 +49,7 @@ impl Funder {
         let mut progress = context.progress.subscribe();
         loop {
             // Calls from before the start have mostly closed, and may have been answered.
-            context.wait_for_progress(|progress| progress.cursor >= context.start_index).await;
+            context.wait_for_progress(Progress::is_current).await;
             self.release_matched().await?;
             if self.switch.is_enabled()
                 && context.progress.borrow().is_funding_enabled
@@ -108,7 +57,7 @@ impl Funder {
             {
                 self.answer_calls().await?;
             }
-            let has_holds = !HoldOwners::lock(&context).await.policy.is_empty();
+            let has_holds = context.hold_owners.has_policy_holds();
             tokio::select! {
                 () = context.funding_changed.notified() => {}
                 _ = progress.changed(), if has_holds => {}
@@ -178,7 +127,9 @@ impl Funder {
 
     /// Returns the rejection, if there is one.
     async fn execute_command(&self, command: Command) -> Result<Option<Rejection>, MemberError> {
-        match self.context.execute_command(command, None, false).await {
+        let marker = matches!(command, Command::Hold { .. }).then_some(POLICY_HOLD_KEY);
+        let payload = SignedCommand::encode_payload(&command, marker);
+        match self.context.execute_payload(payload, None, false).await {
             Ok(_) => Ok(None),
             Err(MemberError::Rejected(rejection)) => Ok(Some(rejection)),
             Err(error) => Err(error),
@@ -210,37 +161,23 @@ impl Funder {
             tracing::warn!(%batch_id, "not authorising: too many trades lack an own record");
             return Ok(false);
         }
-        if !unmatched.is_empty() {
-            let mut owners = HoldOwners::lock(&self.context).await;
-            let HoldOwners { policy, back_office } = &mut *owners;
-            policy.extend(unmatched.iter().filter(|trade| !back_office.contains(trade)));
-            HoldOwners::save(owners, &self.context).await?;
-        }
         self.execute_commands(unmatched.into_iter().map(|trade| Command::Hold { trade }).collect())
             .await
     }
 
     /// Releases the policy's holds on trades that now have an own record.
     async fn release_matched(&self) -> Result<(), MemberError> {
-        // The lock delays a hold by the back office until these releases have applied.
-        let mut owners = HoldOwners::lock(&self.context).await;
-        let books = self.context.books.read().await;
-        let may_be_pending = |trade: &TradeNumber| {
-            trade.batch_id() > books.settled_batch() || books.find_pending(*trade).is_some()
-        };
-        let has_own_record = |trade: &TradeNumber| {
-            books.find_pending(*trade).is_some_and(|pending| pending.has_own_record)
-        };
-        let hold_count = owners.policy.len();
-        let matched = owners.policy.extract_if(.., has_own_record);
-        let releases = matched.map(|trade| Command::Release { trade }).collect();
-        owners.policy.retain(may_be_pending);
-        owners.back_office.retain(may_be_pending);
-        drop(books);
-        if owners.policy.len() < hold_count {
-            self.execute_commands(releases).await?;
-            HoldOwners::save(owners, &self.context).await?;
+        let Context { hold_owners, books, fence, .. } = &*self.context;
+        if hold_owners.list_releasable(&*books.read().await).is_empty() {
+            return Ok(());
         }
+        // An earlier process may have had a hold by the back office in flight.
+        fence.wait_until_placed().await;
+        let _guard = hold_owners.release_lock.lock().await;
+        let trades = hold_owners.list_releasable(&*books.read().await);
+        self.execute_commands(trades.iter().map(|&trade| Command::Release { trade }).collect())
+            .await?;
+        hold_owners.apply_changes(trades.into_iter().map(|trade| (trade, false)));
         Ok(())
     }
 }

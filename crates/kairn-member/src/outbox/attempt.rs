@@ -23,6 +23,9 @@ pub(super) enum Attempt {
     /// The sequence was rejected. Once the books have read this log index without finding the
     /// command, it is known not to have applied.
     AwaitingStream(LogIndex),
+    /// The command has an idempotency key, which an earlier process may also have sent. It is signed
+    /// again after the fence, unless the stream shows that key by then.
+    AwaitingFence,
 }
 
 pub(super) struct AbortGuard(AbortHandle);

@@ -1,8 +1,11 @@
 //! The outbox on disk: a log of signed commands and their completions, with group commit.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use kairn_protocol::{BatchId, RequestKey, SignedCommand, decode, encode};
+use kairn_protocol::{BatchId, Command, RequestKey, SignedCommand, TradeNumber, decode, encode};
 use kairn_storage::{Log, LogOptions, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -51,6 +54,16 @@ pub(crate) struct RecoveredOutbox {
 }
 
 impl RecoveredOutbox {
+    /// Returns the trades of the `Hold` commands that have no outcome.
+    pub fn list_requested_holds(&self) -> BTreeSet<TradeNumber> {
+        let commands = self.commands.values().map(|recovered| &recovered.stored.command);
+        let holds = commands.filter_map(|command| match command.decode_command() {
+            Ok(Command::Hold { trade }) => Some(trade),
+            _ => None,
+        });
+        holds.collect()
+    }
+
     fn apply_record(&mut self, record_index: u64, record: Record, settled_batch: BatchId) {
         match record {
             Record::Signed(stored) => {

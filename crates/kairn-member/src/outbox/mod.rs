@@ -5,7 +5,8 @@
 //! stream, read up to a later log index, does not record it.
 //!
 //! An idempotency key is part of the signed payload, so the stream restores the keys that a lost or
-//! old disk lacks. A request with a key therefore waits until the books have caught up.
+//! old disk lacks. A command with a key is therefore stored at once, but sent only after the
+//! [`fence`].
 //!
 //! A trade group is sent while it is being stored. The acknowledgement already means that a
 //! majority of replicas has it on disk, and trade ids make a second submission harmless, so waiting
@@ -13,12 +14,14 @@
 //! stored first: a withdrawal has no identity but its sequence.
 
 mod attempt;
+mod fence;
 mod log;
 mod pacing;
 mod queue;
 mod requests;
 mod sender;
 
+pub(crate) use fence::{Fence, place_fence};
 pub(crate) use log::{OutboxLog, RecoveredOutbox};
 pub(crate) use queue::QueuedTrades;
 pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use kairn_protocol::{Digest, Receipt, Rejection, RequestKey};
 use serde::{Deserialize, Serialize};
 
+use crate::MemberError;
+
 /// The number of most recent idempotency keys that a node remembers.
 pub const MAX_IDEMPOTENCY_KEYS: usize = 100_000;
 
@@ -23,6 +25,16 @@ pub(crate) struct RequestTable {
 impl RequestTable {
     pub fn get(&self, key: &Digest) -> Option<&FinishedRequest> {
         self.by_key.get(key)
+    }
+
+    /// Returns the answer to a request whose key has an outcome.
+    pub fn find_result(&self, key: RequestKey) -> Option<Result<Receipt, MemberError>> {
+        let finished = self.get(&key.key)?;
+        if finished.key == key {
+            Some(finished.result.clone().map_err(MemberError::from))
+        } else {
+            Some(Err(MemberError::IdempotencyKeyReused))
+        }
     }
 
     pub fn insert(&mut self, request: FinishedRequest) {

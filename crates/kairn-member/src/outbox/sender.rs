@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
     BatchId, Command, LogIndex, Outcome, Principal, Receipt, Rejection, RequestKey, SignedCommand,
@@ -23,13 +24,14 @@ use super::{
     queue::TradeQueue,
     requests::{FinishedRequest, RequestTable},
 };
-use crate::{MemberError, Rollback, books::RecordedOutcome, context::Context};
+use crate::{MemberError, books::RecordedOutcome, context::Context};
 
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
 
 pub(crate) struct CommandRequest {
-    pub command: Command,
+    /// See [`SignedCommand::payload`].
+    pub payload: Bytes,
     pub key: Option<RequestKey>,
     /// False for the node's own commands, which it derives from its books again after a restart.
     pub is_durable: bool,
@@ -43,8 +45,13 @@ pub(crate) enum Message {
     Stream {
         recorded: Vec<RecordedOutcome>,
         cursor: LogIndex,
-        settled_batch: BatchId,
     },
+    /// The books have verified this batch. The reply is the sequence of a group that was
+    /// acknowledged for it or an earlier one, and that the stream has not shown.
+    Settled(BatchId, oneshot::Sender<Option<u64>>),
+    SkipToSequence(u64),
+    /// The stream has shown every command of an earlier process that will ever apply.
+    Fenced,
     /// Answered once all earlier messages are handled.
     Barrier(oneshot::Sender<()>),
     /// Dropped once the books hold every command with an idempotency key that has an outcome now.
@@ -72,12 +79,10 @@ pub(crate) struct Sender {
     open: BTreeMap<u64, OpenCommand>,
     acknowledged: BTreeMap<u64, AcknowledgedGroup>,
     requests: RequestTable,
-    /// The requests that wait until the stream has shown every key from before the start.
-    deferred_requests: Vec<CommandRequest>,
+    is_fenced: bool,
     /// The answered commands with an idempotency key that the stream has not shown yet.
     unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     attempts: FuturesUnordered<Abortable<AttemptFuture>>,
-    settled_batch: BatchId,
 }
 
 impl Sender {
@@ -92,10 +97,9 @@ impl Sender {
             open: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             requests: recovered.requests,
-            deferred_requests: Vec::new(),
+            is_fenced: false,
             unbooked: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
-            settled_batch: BatchId(0),
         };
         for command in recovered.commands.into_values() {
             let sequence = command.stored.command.sequence;
@@ -110,7 +114,9 @@ impl Sender {
                 sender.acknowledged.insert(sequence, group);
                 sender.context.note_applied_sequence(sequence);
             } else {
-                sender.open.insert(sequence, OpenCommand::new(command.stored, record_index));
+                let mut open = OpenCommand::new(command.stored, record_index);
+                sender.defer_until_fenced(&mut open);
+                sender.open.insert(sequence, open);
             }
         }
         sender
@@ -133,7 +139,7 @@ impl Sender {
                     }
                 }
                 message = messages.recv() => match message {
-                    Some(message) => self.handle_message(message)?,
+                    Some(message) => self.handle_message(message),
                     None => return Ok(()),
                 },
                 () = sleep_until(group_deadline.unwrap_or_else(Instant::now)), if group_deadline.is_some() => {}
@@ -141,7 +147,7 @@ impl Sender {
         }
     }
 
-    fn handle_message(&mut self, message: Message) -> Result<(), MemberError> {
+    fn handle_message(&mut self, message: Message) {
         match message {
             Message::Trades(trades) => {
                 self.queue.push(trades);
@@ -150,21 +156,24 @@ impl Sender {
                 }
             }
             Message::Command(request) => self.handle_request(*request),
-            Message::Stream { recorded, cursor, settled_batch } => {
+            Message::Stream { recorded, cursor } => {
                 recorded.into_iter().for_each(|recorded| self.handle_recorded(recorded));
                 self.cursor = cursor;
                 self.sign_rejected_again();
-                for request in std::mem::take(&mut self.deferred_requests) {
-                    self.handle_request(request);
-                }
-                self.release_settled(settled_batch)?;
+            }
+            Message::Settled(batch_id, reply) => _ = reply.send(self.release_settled(batch_id)),
+            Message::SkipToSequence(sequence) => {
+                self.next_sequence = self.next_sequence.max(sequence);
+            }
+            Message::Fenced => {
+                self.is_fenced = true;
+                self.sign_rejected_again();
             }
             Message::Barrier(reply) => drop(reply.send(())),
             Message::BooksBarrier(barrier) => {
                 self.unbooked.values_mut().for_each(|barriers| barriers.push(barrier.clone()));
             }
         }
-        Ok(())
     }
 
     fn has_room_for_group(&self) -> bool {
@@ -181,36 +190,45 @@ impl Sender {
         let now = Instant::now();
         while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
             let Some((group, group_waiters)) = self.queue.take_group() else { return };
-            let open = self.open_command(&Command::SubmitTrades(group), None, true);
+            let payload = SignedCommand::encode_payload(&Command::SubmitTrades(group), None);
+            let open = self.open_command(payload, None, true);
             (open.group_waiters, open.signed_at) = (group_waiters, Some(now));
             self.pacer.note_group_signed(self.queue.trade_count(), now);
         }
     }
 
     fn handle_request(&mut self, request: CommandRequest) {
-        if request.key.is_some() && self.cursor < self.context.start_index {
-            return self.deferred_requests.push(request);
-        }
-        let CommandRequest { command, key, is_durable, reply } = request;
+        let CommandRequest { payload, key, is_durable, reply } = request;
         if let Some(key) = key {
-            let finished = self.requests.get(&key.key);
-            let open = (self.open.values_mut())
-                .find(|open| open.stored.request_key.is_some_and(|other| other.key == key.key));
-            let first_use = finished.map(|finished| finished.key);
-            let first_use = first_use.or(open.as_ref().and_then(|open| open.stored.request_key));
-            if first_use.is_some_and(|first_use| first_use.request != key.request) {
-                return drop(reply.send(Err(MemberError::IdempotencyKeyReused)));
-            } else if let Some(finished) = finished {
-                return drop(reply.send(finished.result.clone().map_err(MemberError::from)));
-            } else if let Some(open) = open {
-                open.replies.retain(|reply| !reply.is_closed());
-                return open.replies.push(reply);
+            if let Some(result) = self.requests.find_result(key) {
+                return drop(reply.send(result));
+            }
+            let has_key = |open: &&mut OpenCommand| {
+                open.stored.request_key.is_some_and(|other| other.key == key.key)
+            };
+            match self.open.values_mut().find(has_key) {
+                Some(open) if open.stored.request_key == Some(key) => {
+                    open.replies.retain(|reply| !reply.is_closed());
+                    return open.replies.push(reply);
+                }
+                Some(_) => return drop(reply.send(Err(MemberError::IdempotencyKeyReused))),
+                None => {}
             }
         }
-        self.open_command(&command, key, is_durable).replies.push(reply);
+        self.open_command(payload, key, is_durable).replies.push(reply);
     }
 
-    fn sign_next(&mut self, command: &Command, request_key: Option<RequestKey>) -> SignedCommand {
+    /// Returns whether `open` has to wait for the fence, and if so requests that.
+    fn defer_until_fenced(&self, open: &mut OpenCommand) -> bool {
+        let is_deferred = open.stored.request_key.is_some() && !self.is_fenced;
+        if is_deferred {
+            open.attempt = Attempt::AwaitingFence;
+            self.context.fence.request_placement();
+        }
+        is_deferred
+    }
+
+    fn sign_next(&mut self, payload: Bytes) -> SignedCommand {
         // A process that lost its disk may have had the same command in flight under this sequence.
         // Signing it again would return that outcome, whose event the stream has already passed.
         while self.recorded_sequences.contains(&self.next_sequence) {
@@ -220,17 +238,16 @@ impl Sender {
         self.next_sequence += 1;
         let Context { client, member, .. } = &*self.context;
         let signer = Principal::Member(*member);
-        let payload = SignedCommand::encode_payload(command, request_key);
         SignedCommand::sign_payload(client.network_id(), signer, sequence, payload, client.key())
     }
 
     fn open_command(
         &mut self,
-        command: &Command,
+        payload: Bytes,
         request_key: Option<RequestKey>,
         is_durable: bool,
     ) -> &mut OpenCommand {
-        let command = self.sign_next(command, request_key);
+        let command = self.sign_next(payload);
         let stored = StoredCommand { id: command.sequence, request_key, command };
         self.store_and_send(OpenCommand::new(stored, None), is_durable)
     }
@@ -251,7 +268,9 @@ impl Sender {
                 older.attempt = Attempt::Displaced;
             }
         }
-        open.send(&self.context, &self.attempts);
+        if !self.defer_until_fenced(&mut open) {
+            open.send(&self.context, &self.attempts);
+        }
         self.open.entry(sequence).insert_entry(open).into_mut()
     }
 
@@ -323,23 +342,21 @@ impl Sender {
                 open.stored.command.is_trade_group()
                     && window_start.is_some_and(|start| *sequence < start)
             }
+            Attempt::AwaitingFence => self.is_fenced,
             Attempt::Sending(_) => false,
         };
         let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
         for (_, mut open) in unapplied {
-            // An old disk does not know that the request was signed again, and then applied.
-            if let Some(finished) =
-                open.stored.request_key.and_then(|key| self.requests.get(&key.key))
+            // An earlier process may have applied the request under another sequence.
+            if let Some(result) =
+                open.stored.request_key.and_then(|key| self.requests.find_result(key))
             {
                 let id = open.stored.id;
                 self.context.outbox.append(Record::Completed { id, batch_id: None, request: None });
-                for reply in open.replies {
-                    drop(reply.send(finished.result.clone().map_err(MemberError::from)));
-                }
+                open.replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
                 continue;
             }
-            let command = open.stored.command.decode_command().expect("the node encoded it");
-            open.stored.command = self.sign_next(&command, open.stored.request_key);
+            open.stored.command = self.sign_next(open.stored.command.payload.clone());
             let is_durable = open.record_index.is_some();
             self.store_and_send(open, is_durable);
         }
@@ -387,22 +404,15 @@ impl Sender {
         }
     }
 
-    /// Drops the groups that a certified statement covers. A group that was acknowledged for such
-    /// a batch and is not in the verified stream has been lost.
-    fn release_settled(&mut self, settled_batch: BatchId) -> Result<(), MemberError> {
-        if std::mem::replace(&mut self.settled_batch, settled_batch) == settled_batch {
-            return Ok(());
-        }
-        let mut settled =
-            self.acknowledged.extract_if(.., |_, group| group.batch_id <= settled_batch);
-        if let Some((sequence, _)) = settled.find(|(_, group)| !group.is_in_stream) {
-            return Err(Rollback::Acknowledgement(sequence).into());
-        }
-        drop(settled);
+    /// Drops the groups that a certified statement covers, unless the stream lacks one of them,
+    /// whose sequence it then returns.
+    fn release_settled(&mut self, settled_batch: BatchId) -> Option<u64> {
+        self.acknowledged.retain(|_, group| group.batch_id > settled_batch || !group.is_in_stream);
+        let missing = self.acknowledged.iter().find(|(_, group)| group.batch_id <= settled_batch);
         let open = self.open.values().map(|open| open.record_index);
         let acknowledged = self.acknowledged.values().map(|group| group.record_index);
         self.context.outbox.purge(open.chain(acknowledged).flatten().min(), &self.requests);
-        Ok(())
+        missing.map(|(sequence, _)| *sequence)
     }
 }
 

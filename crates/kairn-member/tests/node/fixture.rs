@@ -70,7 +70,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(seed: u64, parameters: Parameters) -> Self {
+        Self::start_with_rules(seed, parameters, RULES_VERSION).await
+    }
+
+    pub async fn start_with_rules(seed: u64, parameters: Parameters, rules_version: u32) -> Self {
         let mut cluster = MemoryCluster::new(seed, 3, parameters);
+        cluster.config.genesis.rules_version = rules_version;
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(3));
         cluster.start_all();
         let disks = (0..3).map(|index| MemoryFileSystem::new(seed + index)).collect();

@@ -1,6 +1,7 @@
 //! The funding policy on a running cluster.
 
 use kairn_member::{FundingPolicy, MemberNode};
+use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 
 use crate::fixture::*;
@@ -78,6 +79,29 @@ async fn the_policy_keeps_a_hold_that_the_back_office_placed_after_its_own() {
     submit_trades(&buyer, 0..2).await;
     wait_for_batches(&buyer, 4).await;
     assert_buyer_books(&buyer, 10, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_only_the_holds_of_the_policy_after_a_lost_or_old_disk() {
+    for is_disk_lost in [true, false] {
+        let mut fixture = Fixture::start(5, create_parameters()).await;
+        let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
+        let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
+        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..3).await[0] else { panic!() };
+        wait_for_batches(&buyer, 4).await;
+        let old_disk = fixture.disks[0].clone_image();
+        buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+        fixture.cut_power(buyer);
+        fixture.disks[0] = if is_disk_lost { MemoryFileSystem::new(9) } else { old_disk };
+        // The second start reads the stream from a checkpoint after the holds.
+        let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
+        wait_for_batches(&buyer, 4).await;
+        fixture.cut_power(buyer);
+        let buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
+        submit_trades(&buyer, 0..3).await;
+        wait_for_batches(&buyer, 4).await;
+        assert_buyer_books(&buyer, 20, 1).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,21 +24,31 @@ struct Proxy {
     /// The first `max_wrong_count` replicas to serve a stream.
     wrong_replicas: Arc<Mutex<BTreeSet<ReplicaId>>>,
     max_wrong_count: usize,
+    falsify: Falsifier,
     subscribe_delay: Duration,
 }
 
+/// Returns what a wrong replica sends in place of an event.
+pub type Falsifier = fn(Event) -> Option<Event>;
+
 /// Raises the amount of each received trade, and the cash debit of each call to match.
-fn falsify_page(page: EventPage) -> EventPage {
-    let mut frames = Vec::new();
-    for (log_index, mut event) in decode_events(&page.frames).map(Result::unwrap) {
-        match &mut event {
-            Event::TradeReceived { terms, .. } => terms.amount *= 2,
-            Event::FundingCalled(call) => {
-                call.positions.iter_mut().take(1).for_each(|cash| cash.net *= 2)
-            }
-            _ => {}
+pub fn double_amounts(mut event: Event) -> Option<Event> {
+    match &mut event {
+        Event::TradeReceived { terms, .. } => terms.amount *= 2,
+        Event::FundingCalled(call) => {
+            call.positions.iter_mut().take(1).for_each(|cash| cash.net *= 2)
         }
-        encode_into(&EventFrame { log_index, event: &encode(&event) }, &mut frames);
+        _ => {}
+    }
+    Some(event)
+}
+
+fn falsify_page(page: EventPage, falsify: Falsifier) -> EventPage {
+    let mut frames = Vec::new();
+    for (log_index, event) in decode_events(&page.frames).map(Result::unwrap) {
+        if let Some(event) = falsify(event) {
+            encode_into(&EventFrame { log_index, event: &encode(&event) }, &mut frames);
+        }
     }
     EventPage { frames: frames.into(), ..page }
 }
@@ -65,8 +75,8 @@ impl Settlement for Proxy {
         if wrong_replicas.len() < self.max_wrong_count {
             wrong_replicas.insert(self.replica);
         }
-        let convert =
-            if wrong_replicas.contains(&self.replica) { falsify_page } else { |page| page };
+        let falsify = if wrong_replicas.contains(&self.replica) { self.falsify } else { Some };
+        let convert = move |page| falsify_page(page, falsify);
         Ok(Response::new(pages.into_inner().map_ok(convert).boxed()))
     }
 
@@ -82,11 +92,20 @@ impl Settlement for Proxy {
     }
 }
 
+pub fn delay_streams(fixture: &mut Fixture, member: MemberId, delay: Duration) {
+    insert_proxies(fixture, member, 0, Some, delay);
+}
+
+pub fn falsify_streams(fixture: &mut Fixture, member: MemberId, count: usize, falsify: Falsifier) {
+    insert_proxies(fixture, member, count, falsify, Duration::ZERO);
+}
+
 /// Makes the nodes that start from now on, which must be `member`'s, connect through proxies.
-pub fn insert_proxies(
+fn insert_proxies(
     fixture: &mut Fixture,
     member: MemberId,
     max_wrong_count: usize,
+    falsify: Falsifier,
     subscribe_delay: Duration,
 ) {
     let cluster = &fixture.cluster;
@@ -99,6 +118,7 @@ pub fn insert_proxies(
             channel,
             wrong_replicas: wrong_replicas.clone(),
             max_wrong_count,
+            falsify,
             subscribe_delay,
         };
         replica.address = format!("proxy-{}:7400", replica.id);
@@ -107,6 +127,7 @@ pub fn insert_proxies(
             cluster.config.compute_network_id(),
             derive_key(&get_replica_host(replica.id)),
             Routes::new(create_settlement_server(proxy)),
+            |_| true,
             CancellationToken::new(),
         ));
     }

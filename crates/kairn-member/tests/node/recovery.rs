@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use crate::{fixture::*, proxy::insert_proxies};
+use crate::{fixture::*, proxy::delay_streams};
 
 #[derive(Default)]
 struct Recorder {
@@ -120,7 +120,7 @@ async fn old_disk_does_not_repeat_a_withdrawal_from_outside_the_sequence_window(
     fixture.cut_power(buyer);
     fixture.disks[0] = old_disk;
     // The rejection of the old sequence arrives before the stream shows that it applied.
-    insert_proxies(&mut fixture, BUYER, 0, BATCH_INTERVAL);
+    delay_streams(&mut fixture, BUYER, BATCH_INTERVAL);
     let buyer = fixture.start_node(BUYER).await;
     await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
     wait_for_batches(&buyer, 2).await;
@@ -258,7 +258,7 @@ async fn retried_withdrawal_applies_once_after_a_lost_or_old_disk() {
         fixture.cut_power(buyer);
         fixture.disks[0] = if is_disk_lost { MemoryFileSystem::new(9) } else { old_disk };
         // The retry arrives before the stream shows the first attempt.
-        insert_proxies(&mut fixture, BUYER, 0, BATCH_INTERVAL);
+        delay_streams(&mut fixture, BUYER, BATCH_INTERVAL);
         // The second start reads the stream from a checkpoint after the withdrawal.
         for _ in 0..2 {
             let buyer = fixture.start_node(BUYER).await;
@@ -271,6 +271,49 @@ async fn retried_withdrawal_applies_once_after_a_lost_or_old_disk() {
             fixture.cut_power(buyer);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_in_flight_from_a_lost_disk_does_not_apply_beside_its_retry() {
+    for rules_version in FIRST_RULES_VERSION..=RULES_VERSION {
+        let mut fixture = Fixture::start_with_rules(11, create_parameters(), rules_version).await;
+        let earlier_process = fixture.connect(&get_bic(BUYER));
+        let withdrawal = create_withdrawal(7);
+        let in_flight = SignedCommand::sign_payload(
+            earlier_process.network_id(),
+            Principal::Member(BUYER),
+            earlier_process.get_identity().await.unwrap().next_sequence + 200,
+            SignedCommand::encode_payload(
+                &withdrawal,
+                Some(RequestKey::new(b"first", &withdrawal)),
+            ),
+            earlier_process.key(),
+        );
+        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        wait_for_batches(&buyer, 1).await;
+        // These trades are in flight when the fence passes their sequence.
+        let trades = buyer.submit_trades(create_trades(BUYER, 0..3)).await.unwrap();
+        await_bounded(buyer.execute_command(withdrawal, Some("first"))).await.unwrap();
+        await_bounded(trades.wait_for_acks()).await.unwrap();
+        earlier_process.submit(in_flight).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        assert_buyer_books(&buyer, 37, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_without_a_network_applies_at_once_and_is_confirmed_only_once_recorded() {
+    let mut fixture = Fixture::start(12, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.set_isolated(BUYER, true);
+    let stop = tokio::time::timeout(BATCH_INTERVAL * 5, buyer.set_funding_enabled(false));
+    assert!(stop.await.is_err() && !buyer.is_funding_enabled());
+    fixture.cut_power(buyer);
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 8).await;
+    assert!(!buyer.read_books(|books| books.is_funding_enabled()).await);
 }
 
 #[tokio::test(start_paused = true)]

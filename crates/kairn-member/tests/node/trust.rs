@@ -8,13 +8,16 @@ use kairn_protocol::*;
 use kairn_replica::testing::describe_replica;
 use tokio::time::sleep;
 
-use crate::{fixture::*, proxy::insert_proxies};
+use crate::{
+    fixture::*,
+    proxy::{double_amounts, falsify_streams},
+};
 
 #[tokio::test(start_paused = true)]
 async fn books_nothing_from_a_wrong_replica_and_reads_another() {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let seller = fixture.start_node(SELLER).await;
-    insert_proxies(&mut fixture, BUYER, 2, Duration::ZERO);
+    falsify_streams(&mut fixture, BUYER, 2, double_amounts);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
     submit_trades(&seller, 0..4).await;
@@ -26,7 +29,7 @@ async fn books_nothing_from_a_wrong_replica_and_reads_another() {
 async fn stops_if_every_replica_is_wrong() {
     let mut fixture = Fixture::start(2, create_parameters()).await;
     let seller = fixture.start_node(SELLER).await;
-    insert_proxies(&mut fixture, BUYER, 3, Duration::ZERO);
+    falsify_streams(&mut fixture, BUYER, 3, double_amounts);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
     submit_trades(&seller, 0..4).await;
@@ -35,6 +38,56 @@ async fn stops_if_every_replica_is_wrong() {
         matches!(error, MemberError::Unverifiable(BooksError::PositionsMismatch(_))),
         "{error}"
     );
+    assert_buyer_books(&buyer, 0, 0).await;
+}
+
+fn omit_command(event: Event, is_omitted: fn(Command) -> bool) -> Option<Event> {
+    match &event {
+        Event::CommandRecorded(it) if is_omitted(it.command.decode_command().unwrap()) => None,
+        _ => Some(event),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn continues_after_a_replica_omits_a_group_that_nets_to_zero() {
+    let mut fixture = Fixture::start(6, create_parameters()).await;
+    let _seller = fixture.start_node(SELLER).await;
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        omit_command(event, |command| matches!(command, Command::SubmitTrades(_)))
+    });
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    let mut trades = create_trades(BUYER, 0..2);
+    trades[1].terms.side = Side::Sell;
+    buyer.submit_trades(trades).await.unwrap().wait_for_acks().await.unwrap();
+    wait_for_batches(&buyer, 4).await;
+    assert!(buyer.is_ready());
+    assert_buyer_books(&buyer, 0, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down() {
+    let mut fixture = Fixture::start(7, create_parameters()).await;
+    let seller = fixture.start_node(SELLER).await;
+    fixture.cluster.kill_replica(ReplicaId(1));
+    let cap = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount: 100 }]);
+    fixture.connect(&get_bic(BUYER)).execute(&cap).await.unwrap();
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        omit_command(event, |command| matches!(command, Command::Authorise(_)))
+    });
+    let buyer = fixture.try_start_node(BUYER, Default::default(), None).await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    submit_trades(&seller, 0..4).await;
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 40, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_replica_that_sends_only_heartbeats() {
+    let mut fixture = Fixture::start(8, create_parameters()).await;
+    falsify_streams(&mut fixture, BUYER, 1, |_| None);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 0, 0).await;
 }
 
