@@ -2,13 +2,15 @@
 
 use kairn_protocol::{
     Attestation, Certificate, Command, Entry, EventBuffer, Genesis, LogIndex, Outcome, Principal,
-    SecretKey, SettleEntry, Signature, SignedCommand, encode,
+    SecretKey, SettleEntry, Signature, SignedCommand, TradeDate, TradeKey, TradeRecord, encode,
 };
 
 use crate::{
     Admission, Diverged, InvalidGenesis, PreparedEntry, Settlement, SettlementOptions,
     SettlementOutput, SignatureCheck, Step, memory_index::MemoryIndex, prepare_entry,
 };
+
+type NewRecords = Vec<(TradeDate, TradeKey, TradeRecord)>;
 
 /// Both stages, a trade-id index in memory, and the keys that certify each batch.
 #[derive(Clone, Debug)]
@@ -30,7 +32,7 @@ impl Ledger {
     ) -> Result<Self, InvalidGenesis> {
         Ok(Self {
             admission: Admission::new(genesis)?,
-            index: MemoryIndex::new(options.is_parallel),
+            index: MemoryIndex::default(),
             settlement: Settlement::new(genesis, options),
             replica_keys,
             events: EventBuffer::default(),
@@ -51,17 +53,28 @@ impl Ledger {
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<SettlementOutput, Diverged> {
         let matches = self.index.find_records(prepared.lookups());
-        let admission_output = self.admission.apply(prepared, &matches);
-        self.index.insert_records(&admission_output.new_records);
+        let (output, new_records) = self.apply_with_matches(prepared, &matches, on_step)?;
+        self.index.insert_records(&new_records);
         self.index.drop_dates_before(self.admission.retention_floor());
+        Ok(output)
+    }
 
+    /// Like [`Self::apply_prepared`], for a caller that keeps the trade-id index itself. `matches`
+    /// answers [`PreparedEntry::lookups`], and the returned records must enter that index.
+    pub fn apply_with_matches(
+        &mut self,
+        prepared: PreparedEntry,
+        matches: &[Option<TradeRecord>],
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Result<(SettlementOutput, NewRecords), Diverged> {
+        let admission_output = self.admission.apply(prepared, matches);
         self.log_index += 1;
         self.events.clear();
         let mut output =
             self.settlement.apply(admission_output.admitted, &mut self.events, on_step)?;
         output.replies.extend(admission_output.replies);
         output.replies.sort_by_key(|reply| reply.index_in_entry);
-        Ok(output)
+        Ok((output, admission_output.new_records))
     }
 
     /// Applies `command` as its own entry, under the next sequence of `signer` and unsigned.

@@ -1,7 +1,6 @@
-//! Sets up a ledger for a scenario, and applies the planned steps to it.
+//! Applies the planned steps to a ledger.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         mpsc::{Receiver, SyncSender},
@@ -9,58 +8,30 @@ use std::{
     time::Instant,
 };
 
-use kairn_ledger::{
-    Admission, Ledger, PreparedEntry, Reply, SettlementOptions, SignatureCheck, prepare_entry,
-};
+use kairn_ledger::{Admission, Ledger, Reply, SettlementOptions, SignatureCheck, prepare_entry};
 use kairn_protocol::{
-    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, EventBuffer, Genesis,
-    MemberAdmission, MemberId, Outcome, Parameters, Principal, Receipt, ReplicaId, ReplicaKey,
-    SecretKey, TradeAck, compute_call_digest, decode, encode,
-    limits::{MAX_BATCH_TRADES, MAX_GROUP_TRADES},
+    BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, EventBuffer,
+    MemberId, Outcome, Principal, Receipt, TradeAck, compute_call_digest, decode, encode,
 };
-
 use rayon::prelude::*;
 
 use super::{
     ReplayError, ReplayProgress,
     output::{AnsweredWindow, DecodedEvents, ResultMessage},
-    planner::{FundingAnswer, Step, TRADE_DATE, build_unsigned},
+    planner::{FundingAnswer, Step, build_unsigned},
     send_to_stage,
+    set_up::{build_genesis, compute_close_time_ms, derive_key},
+    trade_index::{IndexedEntry, TradeRecords},
     windows::Window,
 };
-use crate::{
-    Scenario,
-    jobs::{Job, map_ahead},
-};
+use crate::{Scenario, jobs::Job};
 
 pub(super) struct Executor<'a> {
     scenario: &'a Scenario,
     ledger: Ledger,
+    records: TradeRecords,
     ack_sender: SyncSender<Arc<AnsweredWindow>>,
     result_sender: SyncSender<ResultMessage>,
-}
-
-/// Keys are fixed, so that every replay of a scenario computes the same digests.
-fn derive_key(role: &str, name: &str) -> SecretKey {
-    SecretKey::from_seed(Digest::hash_value("kairn replay key", &(role, name)).0)
-}
-
-fn build_genesis(scenario: &Scenario, is_readmission_enabled: bool, key: &SecretKey) -> Genesis {
-    Genesis {
-        currency: scenario.settings.currency.clone(),
-        rules_version: kairn_protocol::RULES_VERSION,
-        time_ms: TRADE_DATE.to_time_ms(),
-        operator_key: derive_key("operator", "").public_key(),
-        central_bank_key: derive_key("central bank", "").public_key(),
-        replicas: vec![ReplicaKey { id: ReplicaId(1), key: key.public_key() }],
-        // A row's time fixes its batch, so no quota may defer it.
-        parameters: Parameters {
-            max_batch_trades: MAX_BATCH_TRADES - MAX_GROUP_TRADES as u32,
-            max_pending_trades: u64::MAX,
-            retention_days: crate::scenario::MAX_SCENARIO_DAYS + 1,
-            ..scenario.build_parameters(is_readmission_enabled)
-        },
-    }
 }
 
 fn expect_applied(operation: &'static str, outcome: Outcome) -> Result<(), ReplayError> {
@@ -82,9 +53,7 @@ impl<'a> Executor<'a> {
         let options =
             SettlementOptions { is_parallel: true, skips_trade_events: true, ..Default::default() };
         let ledger = Ledger::new(&genesis, vec![replica_key], options)?;
-        let mut executor = Self { scenario, ledger, ack_sender, result_sender };
-        executor.provision_ledger()?;
-        Ok(executor)
+        Ok(Self { scenario, ledger, records: TradeRecords::default(), ack_sender, result_sender })
     }
 
     pub(super) fn get_admission(&self) -> &Admission {
@@ -93,21 +62,22 @@ impl<'a> Executor<'a> {
 
     pub(super) fn run(
         mut self,
-        steps: Receiver<Step>,
+        steps: Receiver<Step<IndexedEntry>>,
         on_progress: &mut dyn FnMut(ReplayProgress),
     ) -> Result<(), ReplayError> {
         let mut progress = ReplayProgress::default();
         for step in steps {
             match step {
+                Step::SetUp(entry) => expect_applied(
+                    "a set-up command",
+                    self.apply_indexed(entry)?.remove(0).outcome,
+                )?,
                 // The ledger may refuse a withdrawal or a deposit, and the run goes on.
-                Step::Events(entry) => {
-                    drop(self.apply_prepared(entry.wait_for_result(), &mut |_| {})?)
-                }
+                Step::Events(entry) => drop(self.apply_indexed(entry)?),
                 Step::Trades { entry, window } => {
                     progress.byte_offset = window.end_byte_offset;
                     progress.row_count += window.rows.len() as u64;
-                    progress.rejected_count +=
-                        self.apply_trades(entry.wait_for_result(), window)?;
+                    progress.rejected_count += self.apply_trades(entry, window)?;
                 }
                 Step::Close { batch_id, answers } => {
                     self.settle_batch(batch_id, &answers)?;
@@ -119,44 +89,9 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    fn provision_ledger(&mut self) -> Result<(), ReplayError> {
-        let scenario = self.scenario;
-        let admissions = scenario.members.iter().map(|member| MemberAdmission {
-            bic: member.bic.clone(),
-            key: derive_key("member", &member.bic).public_key(),
-            recovery_key: derive_key("recovery", &member.bic).public_key(),
-        });
-        let operator_commands = [
-            Command::AdmitIssuer { key: derive_key("depository", "").public_key() },
-            Command::AdmitMembers(admissions.collect()),
-            Command::SetSchedule { first_close_ms: self.compute_close_time_ms(BatchId::FIRST) },
-        ];
-        let agreements = scenario
-            .iter_member_ids()
-            .map(|member| (Principal::Member(member), scenario.build_agreements(member)));
-        let commands = (operator_commands.into_iter().chain(scenario.build_listing_commands()))
-            .map(|command| (Principal::Operator, command))
-            .chain(agreements)
-            .chain(scenario.build_opening_deposits());
-        let mut sequences = BTreeMap::new();
-        let commands = commands.map(|(signer, command)| {
-            (signer, *sequences.entry(signer).and_modify(|last| *last += 1).or_insert(1), command)
-        });
-        let directory = Arc::clone(self.get_admission().directory());
-        let entries = map_ahead(commands, move |(signer, sequence, command)| {
-            let entry = Entry::Commands(vec![build_unsigned(signer, sequence, encode(&command))]);
-            prepare_entry(entry, &directory, SignatureCheck::Skip)
-        });
-        for entry in entries {
-            let mut replies = self.apply_prepared(entry, &mut |_| {})?;
-            expect_applied("a set-up command", replies.remove(0).outcome)?;
-        }
-        Ok(())
-    }
-
     /// Returns the number of rejected rows.
-    fn apply_trades(&mut self, entry: PreparedEntry, window: Window) -> Result<u64, ReplayError> {
-        let replies = self.apply_prepared(entry, &mut |_| {})?;
+    fn apply_trades(&mut self, entry: IndexedEntry, window: Window) -> Result<u64, ReplayError> {
+        let replies = self.apply_indexed(entry)?;
         let group_acks = replies.into_iter().map(|reply| match reply.outcome {
             Outcome::Applied(Receipt::Trades(acks)) => Ok(acks),
             outcome => Err(ReplayError::NotApplied { operation: "a trade group", outcome }),
@@ -213,7 +148,7 @@ impl<'a> Executor<'a> {
 
     /// Returns each member's call digest.
     fn freeze_batch(&mut self, batch_id: BatchId) -> Result<Vec<Digest>, ReplayError> {
-        let time_ms = self.compute_close_time_ms(batch_id);
+        let time_ms = compute_close_time_ms(self.scenario, batch_id);
         self.ledger.apply(Entry::Freeze { batch_id, time_ms })?;
         self.publish_events()?;
         let events: Vec<_> = self.ledger.events().iter().collect();
@@ -224,25 +159,22 @@ impl<'a> Executor<'a> {
         Ok(digests.collect())
     }
 
-    fn compute_close_time_ms(&self, batch_id: BatchId) -> u64 {
-        TRADE_DATE.to_time_ms() + batch_id.0 * self.scenario.settings.batch_interval_ms
-    }
-
     fn apply_entry(
         &mut self,
         entry: Entry,
         on_step: &mut dyn FnMut(Option<kairn_ledger::Step>),
     ) -> Result<Vec<Reply>, ReplayError> {
         let entry = prepare_entry(entry, self.get_admission().directory(), SignatureCheck::Skip);
-        self.apply_prepared(entry, on_step)
+        let output = self.ledger.apply_prepared(entry, on_step)?;
+        self.publish_events()?;
+        Ok(output.replies)
     }
 
-    fn apply_prepared(
-        &mut self,
-        entry: PreparedEntry,
-        on_step: &mut dyn FnMut(Option<kairn_ledger::Step>),
-    ) -> Result<Vec<Reply>, ReplayError> {
-        let output = self.ledger.apply_prepared(entry, on_step)?;
+    fn apply_indexed(&mut self, indexed: IndexedEntry) -> Result<Vec<Reply>, ReplayError> {
+        let IndexedEntry { entry, slots } = indexed;
+        let (keys, matches) = (entry.lookups().to_vec(), self.records.find_records(&slots));
+        let (output, new_records) = self.ledger.apply_with_matches(entry, &matches, &mut |_| {})?;
+        self.records.insert_records(&keys, &slots, &new_records);
         self.publish_events()?;
         Ok(output.replies)
     }

@@ -1,16 +1,18 @@
 //! Runs a scenario through the real ledger, in one process and on a virtual clock.
 //!
-//! Five threads form a pipeline with bounded queues. They hand parsing, packing and hashing to the
+//! Six threads form a pipeline with bounded queues. They hand parsing, packing and hashing to the
 //! thread pool, but keep the order of their input, so the result files do not depend on scheduling:
 //!
 //! ```text
-//! read trades.csv -> plan log entries -> apply them -+-> write acks.csv
-//!                                                    +-> write the other result files
+//! read trades.csv -> plan log entries -> index trade ids -> apply -+-> write acks.csv
+//!                                                                  +-> write the other files
 //! ```
 
 mod executor;
 mod output;
 mod planner;
+mod set_up;
+mod trade_index;
 mod windows;
 
 use std::{
@@ -29,8 +31,10 @@ use crate::{
     TradeTotals, write_report,
 };
 
-/// The capacity of each queue: enough windows to keep reading while a peak batch settles.
-const QUEUE_LENGTH: usize = 24;
+/// The capacity of a queue of jobs, which is the most that run at once for one stage.
+const JOB_QUEUE_LENGTH: usize = 6;
+/// The capacity of the other queues: enough windows to keep reading while a peak batch settles.
+const QUEUE_LENGTH: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -73,18 +77,20 @@ pub fn replay_scenario(
     let ack_writer = AckWriter::create(output_directory, scenario)?;
 
     let totals = thread::scope(|scope| {
-        let (window_sender, windows) = sync_channel(QUEUE_LENGTH);
+        let (window_sender, windows) = sync_channel(JOB_QUEUE_LENGTH);
+        let (plan_sender, planned_steps) = sync_channel(JOB_QUEUE_LENGTH);
         let (step_sender, steps) = sync_channel(QUEUE_LENGTH);
         let (ack_sender, acks) = sync_channel(QUEUE_LENGTH);
         let (result_sender, results) = sync_channel(2 * QUEUE_LENGTH);
         scope.spawn(move || windows::read_windows(reader, scenario, &window_sender));
+        scope.spawn(move || trade_index::assign_slots(planned_steps, step_sender));
         let ack_thread = scope.spawn(move || output::write_acks(ack_writer, acks));
         let result_thread = scope.spawn(move || output::write_results(collector, results));
 
         let execution =
             Executor::start(scenario, is_readmission_enabled, ack_sender, result_sender).and_then(
                 |executor| {
-                    let planner = Planner::new(scenario, executor.get_admission(), step_sender);
+                    let planner = Planner::new(scenario, executor.get_admission(), plan_sender);
                     let planner_thread = scope.spawn(move || planner.run(windows));
                     let execution = executor.run(steps, on_progress);
                     let planning = join_thread(planner_thread);

@@ -18,10 +18,16 @@ pub(super) struct AnsweredWindow {
 }
 
 impl AnsweredWindow {
-    /// Returns each valid row's index and answer, in log order.
-    fn iter_acks(&self) -> impl Iterator<Item = (usize, TradeAck)> {
-        let row_indexes = self.window.log_order.iter().map(|row_index| *row_index as usize);
-        row_indexes.zip(self.group_acks.iter().flat_map(TradeAcks::iter))
+    /// Returns each row with the ledger's answer, which only a valid row has.
+    fn iter_rows(&self) -> impl Iterator<Item = (&TradeRecordRow, Option<TradeAck>)> {
+        let Window { rows, log_order, .. } = &self.window;
+        let mut acks = vec![None; rows.len()];
+        for (row_index, ack) in
+            log_order.iter().zip(self.group_acks.iter().flat_map(TradeAcks::iter))
+        {
+            acks[*row_index as usize] = Some(ack);
+        }
+        rows.iter().zip(acks)
     }
 }
 
@@ -38,9 +44,7 @@ pub(super) fn write_acks(
     messages: Receiver<Arc<AnsweredWindow>>,
 ) -> Result<(), OutputError> {
     for answered in messages {
-        let mut acks = vec![None; answered.window.rows.len()];
-        answered.iter_acks().for_each(|(row_index, ack)| acks[row_index] = Some(ack));
-        for (row, ack) in answered.window.rows.iter().zip(acks) {
+        for (row, ack) in answered.iter_rows() {
             match row {
                 TradeRecordRow::Valid(trade) => {
                     writer.write_ack(trade, ack.expect("the ledger answers every row"))?;
@@ -59,10 +63,8 @@ pub(super) fn write_results(
     for message in messages {
         match message {
             ResultMessage::Trades(answered) => {
-                for (row_index, ack) in answered.iter_acks() {
-                    if let (TradeRecordRow::Valid(trade), TradeAck::Accepted(number)) =
-                        (&answered.window.rows[row_index], ack)
-                    {
+                for row in answered.iter_rows() {
+                    if let (TradeRecordRow::Valid(trade), Some(TradeAck::Accepted(number))) = row {
                         collector.record_accepted_trade(number, trade.trade_id);
                     }
                 }

@@ -14,24 +14,41 @@ use std::{
 };
 
 use kairn_ledger::{Admission, Directory, PreparedEntry, SignatureCheck, prepare_entry};
-use kairn_protocol::{
-    BatchId, Entry, IssuerId, MemberId, Principal, Signature, SignedCommand, TradeDate, encode,
-};
+use kairn_protocol::{BatchId, Entry, MemberId, Principal, Signature, SignedCommand, encode};
 
 use super::{
     ReplayError, send_to_stage,
+    set_up::iter_set_up_commands,
     windows::{PackedWindow, Window, WindowMessage},
 };
-use crate::{Action, DEPOSITORY, Scenario, ScenarioEvent, jobs::Job};
+use crate::{Action, Scenario, ScenarioEvent, jobs::Job};
 
-/// The date of every trade, on which the virtual clock starts.
-pub(super) const TRADE_DATE: TradeDate = TradeDate(20_000);
 const MAX_ENTRY_EVENTS: usize = 4096;
 
-pub(super) enum Step {
-    Events(Job<PreparedEntry>),
-    Trades { entry: Job<PreparedEntry>, window: Window },
-    Close { batch_id: BatchId, answers: Vec<FundingAnswer> },
+/// `E` is a log entry, in the form that it has at one stage of the pipeline.
+pub(super) enum Step<E> {
+    /// One command that must apply.
+    SetUp(E),
+    Events(E),
+    Trades {
+        entry: E,
+        window: Window,
+    },
+    Close {
+        batch_id: BatchId,
+        answers: Vec<FundingAnswer>,
+    },
+}
+
+impl<E> Step<E> {
+    pub(super) fn map_entry<F>(self, convert: impl FnOnce(E) -> F) -> Step<F> {
+        match self {
+            Self::SetUp(entry) => Step::SetUp(convert(entry)),
+            Self::Events(entry) => Step::Events(convert(entry)),
+            Self::Trades { entry, window } => Step::Trades { entry: convert(entry), window },
+            Self::Close { batch_id, answers } => Step::Close { batch_id, answers },
+        }
+    }
 }
 
 /// A batch authorisation, but for the call digest, which is known only after the freeze.
@@ -48,7 +65,7 @@ pub(super) struct Planner<'a> {
     events: Peekable<slice::Iter<'a, ScenarioEvent>>,
     has_stopped_funding: Vec<bool>,
     collecting_batch: BatchId,
-    sender: SyncSender<Step>,
+    sender: SyncSender<Step<Job<PreparedEntry>>>,
 }
 
 /// Replay's commands never leave the process, so they are neither signed nor verified.
@@ -60,14 +77,12 @@ impl<'a> Planner<'a> {
     pub(super) fn new(
         scenario: &'a Scenario,
         admission: &Admission,
-        sender: SyncSender<Step>,
+        sender: SyncSender<Step<Job<PreparedEntry>>>,
     ) -> Self {
-        let issuers = [IssuerId::CENTRAL_BANK, DEPOSITORY].map(Principal::Issuer);
-        let signers = scenario.iter_member_ids().map(Principal::Member).chain(issuers);
         Self {
             scenario,
             directory: Arc::clone(admission.directory()),
-            next_sequences: signers.map(|it| (it, admission.get_next_sequence(it))).collect(),
+            next_sequences: BTreeMap::new(),
             events: scenario.events.iter().peekable(),
             has_stopped_funding: vec![false; scenario.members.len()],
             collecting_batch: BatchId::FIRST,
@@ -76,6 +91,10 @@ impl<'a> Planner<'a> {
     }
 
     pub(super) fn run(mut self, windows: Receiver<WindowMessage>) -> Result<(), ReplayError> {
+        for (signer, command) in iter_set_up_commands(self.scenario) {
+            let command = build_unsigned(signer, self.take_sequence(signer), encode(&command));
+            send_to_stage(&self.sender, Step::SetUp(self.start_preparing(vec![command])))?;
+        }
         let mut last_trade_time_ms = None;
         for window in windows {
             let packed = window?.wait_for_result();
@@ -117,7 +136,7 @@ impl<'a> Planner<'a> {
             }
         }
         commands.chunks(MAX_ENTRY_EVENTS).try_for_each(|commands| {
-            send_to_stage(&self.sender, Step::Events(self.start_preparing(commands)))
+            send_to_stage(&self.sender, Step::Events(self.start_preparing(commands.to_vec())))
         })
     }
 
@@ -141,19 +160,19 @@ impl<'a> Planner<'a> {
             let signer = Principal::Member(submitter);
             build_unsigned(signer, self.take_sequence(signer), payload)
         });
-        let groups: Vec<_> = groups.collect();
-        let entry = self.start_preparing(&groups);
+        let groups = groups.collect();
+        let entry = self.start_preparing(groups);
         send_to_stage(&self.sender, Step::Trades { entry, window })
     }
 
     fn take_sequence(&mut self, signer: Principal) -> u64 {
-        let next = self.next_sequences.get_mut(&signer).expect("a member or an issuer signs");
+        let next = self.next_sequences.entry(signer).or_insert(1);
         std::mem::replace(next, *next + 1)
     }
 
     /// Prepares an entry on the thread pool, where the trade ids of several entries hash at once.
-    fn start_preparing(&self, commands: &[SignedCommand]) -> Job<PreparedEntry> {
-        let (entry, directory) = (Entry::Commands(commands.to_vec()), Arc::clone(&self.directory));
+    fn start_preparing(&self, commands: Vec<SignedCommand>) -> Job<PreparedEntry> {
+        let (entry, directory) = (Entry::Commands(commands), Arc::clone(&self.directory));
         Job::spawn(move || prepare_entry(entry, &directory, SignatureCheck::Skip))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc::SyncSender;
 use hashbrown::HashSet;
 use kairn_protocol::{BatchId, Command, MemberId, TradeGroup, encode, limits::MAX_GROUP_TRADES};
 
-use super::{ReplayError, planner::TRADE_DATE, send_to_stage};
+use super::{ReplayError, send_to_stage, set_up::TRADE_DATE};
 use crate::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow, jobs::Job};
 
 /// The most rows in one log entry. Larger windows make larger groups, but leave the L2 cache.
