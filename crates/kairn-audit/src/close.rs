@@ -82,7 +82,11 @@ impl Auditor {
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
         find_mismatch(&[
             ("positions_digest", certificate.result.positions_digest == positions_digest),
-            ("next_signers", certificate.result.next_signers == self.directory.list_replica_keys()),
+            (
+                "next_signers",
+                certificate.result.next_signers
+                    == self.directory.list_next_signers(certificate.result.rules_version),
+            ),
         ])
         .map_err(ViolationKind::WrongReport)?;
 

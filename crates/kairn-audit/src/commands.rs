@@ -41,7 +41,10 @@ impl Auditor {
             (Principal::Member(member), Command::SubmitTrades(group), Receipt::Trades(acks)) => {
                 return self.replay_trades(member, group, acks, decoded, streams);
             }
-            (Principal::Replica(_), Command::ReportRules { .. }, _) => Receipt::Done,
+            (Principal::Replica(id), Command::ReportRules { .. }, _) => {
+                self.directory.unreported_replicas.remove(&id);
+                Receipt::Done
+            }
             (Principal::Replica(_), ..) => return require_valid(false, signer, WRONG_ROLE),
             (_, Command::RotateKey { new_key }, _) => {
                 self.directory.keys.insert(signer, *new_key);
@@ -150,7 +153,9 @@ impl Auditor {
             }
             Command::SetParameters(parameters) => directory.parameters = parameters.clone(),
             Command::AddReplica(replica) => {
-                directory.keys.insert(Principal::Replica(replica.id), replica.key);
+                if directory.keys.insert(Principal::Replica(replica.id), replica.key).is_none() {
+                    directory.unreported_replicas.insert(replica.id);
+                }
             }
             Command::RemoveReplica { replica } => {
                 directory.keys.remove(&Principal::Replica(*replica));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::{
-    AssetId, Genesis, IssuerId, MemberId, Parameters, Principal, PublicKey, ReplicaKey,
+    AssetId, Genesis, IssuerId, MemberId, Parameters, Principal, PublicKey, ReplicaId, ReplicaKey,
     limits::SEQUENCE_WINDOW,
 };
 
@@ -17,6 +17,8 @@ pub(crate) struct Directory {
     pub(crate) issuer_count: u16,
     pub(crate) auditor_count: u16,
     pub(crate) suspended_members: BTreeSet<MemberId>,
+    /// The added replicas that have not reported their rules yet.
+    pub(crate) unreported_replicas: BTreeSet<ReplicaId>,
     sequences: BTreeMap<Principal, UsedSequences>,
 }
 
@@ -42,6 +44,7 @@ impl Directory {
             issuer_count: 1,
             auditor_count: 0,
             suspended_members: BTreeSet::new(),
+            unreported_replicas: BTreeSet::new(),
             sequences: BTreeMap::new(),
         }
     }
@@ -61,12 +64,16 @@ impl Directory {
         members.iter().any(|member| self.suspended_members.contains(member))
     }
 
-    pub(crate) fn list_replica_keys(&self) -> Vec<ReplicaKey> {
+    /// Returns every replica, or since rules 2 the only one that has reported.
+    pub(crate) fn list_next_signers(&self, rules_version: u32) -> Vec<ReplicaKey> {
         let to_replica_key = |(principal, key): (&Principal, &PublicKey)| match principal {
             Principal::Replica(id) => Some(ReplicaKey { id: *id, key: *key }),
             _ => None,
         };
-        self.keys.iter().filter_map(to_replica_key).collect()
+        let replicas: Vec<_> = self.keys.iter().filter_map(to_replica_key).collect();
+        let mut reported = replicas.clone();
+        reported.retain(|replica| !self.unreported_replicas.contains(&replica.id));
+        if rules_version >= 2 && reported.len() == 1 { reported } else { replicas }
     }
 
     /// Returns whether `sequence` was still free.

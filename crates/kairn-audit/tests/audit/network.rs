@@ -35,6 +35,15 @@ pub struct Network {
 impl Network {
     /// Each member opens with `balance` of every asset, and takes trades from every other.
     pub fn new(member_count: u16, balance: u64, parameters: Parameters) -> Self {
+        Self::with_replicas(3, member_count, balance, parameters)
+    }
+
+    pub fn with_replicas(
+        replica_count: usize,
+        member_count: u16,
+        balance: u64,
+        parameters: Parameters,
+    ) -> Self {
         let to_replica_key = |(id, key): (_, SecretKey)| ReplicaKey { id, key: key.public_key() };
         let genesis = Genesis {
             currency: "EUR".to_owned(),
@@ -42,7 +51,11 @@ impl Network {
             time_ms: TRADE_DATE.to_time_ms(),
             operator_key: derive_key(Principal::Operator).public_key(),
             central_bank_key: derive_key(BANK).public_key(),
-            replicas: list_replica_keys().into_iter().map(to_replica_key).collect(),
+            replicas: list_replica_keys()
+                .into_iter()
+                .take(replica_count)
+                .map(to_replica_key)
+                .collect(),
             parameters,
         };
         let replica_keys = list_replica_keys().into_iter().map(|(_, key)| key).collect();

@@ -159,3 +159,25 @@ fn every_history_of_the_ledger_passes() {
     }
     assert!(settled > 1000 && cancelled > 50 && pending > 1000, "{settled} {cancelled} {pending}");
 }
+
+#[test]
+fn growth_from_a_single_replica_passes() {
+    let mut network = Network::with_replicas(1, 2, 80, Parameters::default());
+    let signer = Principal::Replica(ReplicaId(2));
+    let (key, address) = (derive_key(signer).public_key(), "replica-2:7400".to_owned());
+    for (signer, command, expected_count) in [
+        (
+            Principal::Operator,
+            Command::AddReplica(ReplicaInfo { id: ReplicaId(2), key, address }),
+            1,
+        ),
+        (signer, Command::ReportRules { version: RULES_VERSION }, 2),
+    ] {
+        network.execute(signer, &command);
+        network.freeze_batch();
+        network.close_funding();
+        network.settle_batch();
+        assert_eq!(network.ledger.settlement().chain().signers.len(), expected_count);
+    }
+    audit_chunks(Auditor::new(&network.genesis), network.get_settled_chunks()).unwrap();
+}

@@ -98,7 +98,7 @@ impl Admission {
             return None;
         }
         state.last_closed = batch_id;
-        self.pipeline.next_signers = self.directory.list_replica_keys();
+        self.pipeline.next_signers = self.directory.list_next_signers(batch_id);
         Some(AdmittedBody::CloseFunding(AdmittedClose {
             batch_id,
             is_readmission_enabled: self.directory.parameters().is_readmission_enabled,

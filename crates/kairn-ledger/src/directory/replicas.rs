@@ -42,6 +42,20 @@ impl Directory {
         ids.map(|&id| ReplicaKey { id, key: self.keys[&Principal::Replica(id)] }).collect()
     }
 
+    /// Returns the signers of the batch after `batch_id`.
+    ///
+    /// A single replica may add a second that has yet to prove its key. Since rules 2 it signs alone
+    /// until then, because a mistyped key would be needed for every certificate.
+    pub(crate) fn list_next_signers(&self, batch_id: BatchId) -> Vec<ReplicaKey> {
+        let mut signers = self.list_replica_keys();
+        if self.get_rules_version(batch_id) > FIRST_RULES_VERSION
+            && self.count_reported_replicas() == 1
+        {
+            signers.retain(|signer| self.replicas[&signer.id].reported_rules > 0);
+        }
+        signers
+    }
+
     /// Returns whether `replica` was in the set once, and is no longer.
     pub fn is_replica_removed(&self, replica: ReplicaId) -> bool {
         self.removed_replicas.contains(&replica)

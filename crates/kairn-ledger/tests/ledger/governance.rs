@@ -76,6 +76,26 @@ fn replicas_that_never_joined_cannot_become_a_majority() {
 }
 
 #[test]
+fn single_replica_keeps_settling_until_a_second_proves_its_key() {
+    let add_second_replica = |rules_version| {
+        let mut genesis = Genesis { rules_version, ..build_genesis() };
+        genesis.replicas.truncate(1);
+        let mut network = Network::from_genesis(genesis, 0, 0, Default::default());
+        network.operate(Command::AddReplica(build_replica(2)));
+        network.run_batch();
+        network
+    };
+    assert_eq!(list_signers(&add_second_replica(FIRST_RULES_VERSION)), [1, 2]);
+    let mut network = add_second_replica(RULES_VERSION);
+    assert_eq!(list_signers(&network), [1]);
+    assert_eq!(remove_replica(&mut network, 2), DONE);
+    network.operate(Command::AddReplica(build_replica(3)));
+    report_rules(&mut network, 3, RULES_VERSION);
+    network.run_batch();
+    assert_eq!(list_signers(&network), [1, 3]);
+}
+
+#[test]
 fn rules_activate_at_a_future_batch_once_every_replica_supports_them() {
     let mut network = Network::with_first_rules(0, 0);
     network.run_batch();

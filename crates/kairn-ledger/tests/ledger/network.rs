@@ -110,7 +110,7 @@ impl Network {
         Self::from_genesis(genesis, member_count, instrument_count, SettlementOptions::default())
     }
 
-    fn from_genesis(
+    pub fn from_genesis(
         genesis: Genesis,
         member_count: u16,
         instrument_count: usize,
