@@ -8,7 +8,10 @@ use kairn_platform::Environment;
 use kairn_protocol::ReplicaId;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
@@ -94,6 +97,7 @@ pub(crate) struct Node {
     pub closed_streams: watch::Sender<BTreeSet<ReplicaId>>,
     /// The replicas that should lead only if no other can.
     pub lagging_replicas: Mutex<BTreeSet<ReplicaId>>,
+    pub last_proposal_time: Mutex<Option<Instant>>,
     pub proposals: mpsc::UnboundedSender<PendingProposal>,
     pub reads: mpsc::UnboundedSender<PendingRead>,
     raft_config: Arc<openraft::Config>,
@@ -150,6 +154,7 @@ impl Node {
             status: watch::Sender::default(),
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),
+            last_proposal_time: Mutex::default(),
             proposals,
             reads,
             raft_config,

@@ -108,6 +108,7 @@ async fn submit_group(
     proposals: &[PendingProposal],
 ) -> Result<Vec<Shared<Proposal>>, ConsensusError> {
     let raft = node.get_rejoined_raft()?;
+    *node.last_proposal_time.lock() = Some(tokio::time::Instant::now());
     let leader_id =
         to_raft_vote(Ballot { term, candidate: node.config.replica_id }, true).leader_id;
     loop {

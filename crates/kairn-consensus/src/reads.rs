@@ -1,16 +1,20 @@
 //! Linearizable read indexes. All reads that arrive during one confirmation share the next one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kairn_protocol::LogIndex;
-use openraft::ReadPolicy;
+use openraft::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     ConsensusError, Status,
     node::Node,
+    raft_types::Raft,
     transport::{CALL_TIMEOUT, ControlMethod},
 };
+
+/// A leader that proposed an entry this recently is expected to propose another as soon.
+const BUSY_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(crate) type PendingRead = oneshot::Sender<Result<LogIndex, ConsensusError>>;
 
@@ -56,10 +60,8 @@ async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
     let Status { leader, term, .. } = *node.status.borrow();
     match leader.ok_or_else(|| ConsensusError::from_cause("no leader is known"))? {
         leader if leader == node.config.replica_id => {
-            let result =
-                tokio::time::timeout(CALL_TIMEOUT, raft.get_read_log_id(ReadPolicy::ReadIndex));
-            let result = result.await.map_err(ConsensusError::from_cause)?;
-            result.map(|(log_id, _)| log_id.index()).map_err(ConsensusError::from_cause)
+            let result = tokio::time::timeout(CALL_TIMEOUT, confirm_leadership(node, &raft));
+            result.await.map_err(ConsensusError::from_cause)?
         }
         leader => {
             let result =
@@ -74,4 +76,19 @@ async fn confirm_read_index(node: &Node) -> Result<LogIndex, ConsensusError> {
             Ok(index)
         }
     }
+}
+
+/// Returns the read index once a majority has answered a message that was sent after this call.
+async fn confirm_leadership(node: &Node, raft: &Raft) -> Result<LogIndex, ConsensusError> {
+    let confirm = async |option: LinearizerOption| {
+        let linearizer = raft.get_read_linearizer(option).await;
+        linearizer.map(|it| it.read_log_id().index()).map_err(ConsensusError::from_cause)
+    };
+    // Under load the next entry confirms the read, which saves four packets per follower.
+    let is_busy = node.last_proposal_time.lock().is_some_and(|time| time.elapsed() < BUSY_INTERVAL);
+    let passive = LinearizerOption::new(Some(Duration::ZERO), false);
+    if is_busy && let Ok(index) = confirm(passive.with_wait_timeout(2 * BUSY_INTERVAL)).await {
+        return Ok(index);
+    }
+    confirm(LinearizerOption::new(Some(Duration::ZERO), true)).await
 }

@@ -29,10 +29,13 @@ fn create_log_id(term: u64, index: u64) -> LogId {
     LogId { ballot: Ballot { term, candidate: ReplicaId(SENDER) }, index }
 }
 
-fn create_client(cluster: &Cluster, id: u64) -> Client {
+fn create_transport(cluster: &Cluster, id: u64) -> Transport {
     let connector = cluster.network.create_connector(&get_host(id), NETWORK_ID, &get_key(id));
-    let transport = Transport::new(connector, Arc::new(TestPeers::default()), [].into());
-    transport.get_client(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap()
+    Transport::new(connector, Arc::new(TestPeers::default()), [].into())
+}
+
+fn create_client(cluster: &Cluster, id: u64) -> Client {
+    create_transport(cluster, id).get_client(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap()
 }
 
 /// Returns a cluster in which only the follower runs, and that follower's last entry.
@@ -277,6 +280,24 @@ async fn backs_off_when_a_reply_stream_ends_early() {
     sleep_ms(5000).await;
     // 100 heartbeats and about 25 streams make two checks each; a busy loop makes thousands.
     assert!((100..500).contains(&peers.check_count.load(SeqCst)), "{:?}", peers.check_count);
+}
+
+/// openraft 0.10.2 does not back off after every early end, but does after every such error.
+#[tokio::test(start_paused = true)]
+async fn reports_an_early_end_of_the_replies_as_unreachable() {
+    use openraft::{RaftNetworkFactory, RaftNetworkV2, errors::RPCError, network::RPCOption};
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    let mut network = crate::network::Network {
+        transport: Arc::new(create_transport(&cluster, SENDER)),
+        detector: Arc::new(crate::detector::FailureDetector::new(&Default::default())),
+        campaign_limit: Arc::default(),
+    };
+    let mut link = network.new_client(FOLLOWER, &openraft::EmptyNode {}).await;
+    // The gap makes the follower end the stream without a reply or an error.
+    let requests =
+        futures::stream::iter([create_request(9, last, &[create_log_id(9, last.index + 2)])]);
+    let replies = link.stream_append(requests, RPCOption::new(Default::default())).await;
+    assert!(matches!(replies.unwrap().next().await, Some(Err(RPCError::Unreachable(_)))));
 }
 
 #[tokio::test(start_paused = true)]

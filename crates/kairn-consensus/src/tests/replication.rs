@@ -140,3 +140,17 @@ async fn leaves_no_task_after_the_last_handle_is_dropped() {
     let metrics = tokio::runtime::Handle::current().metrics();
     wait_until("all tasks have ended", || metrics.num_alive_tasks() == 0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn busy_leader_confirms_a_read_only_with_a_message_sent_after_it() {
+    let cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let consensus = cluster.get_consensus(leader);
+    // No entry follows this one, so the read falls back to heartbeats.
+    let index = consensus.propose(bytes::Bytes::new()).await.unwrap();
+    sleep_ms(3).await;
+    assert_eq!(consensus.get_read_index().await.unwrap(), index);
+    consensus.propose(bytes::Bytes::new()).await.unwrap();
+    cluster.set_isolated(leader, true);
+    assert!(consensus.get_read_index().await.is_err());
+}
