@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
-use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest, VoteResponse};
 use rand::{RngExt, SeedableRng};
 use tonic::{Code, Status};
 
@@ -127,6 +127,22 @@ async fn deposed_leaders_message_is_no_evidence_of_a_majority() {
         assert_eq!(send_append(&cluster, append).await.unwrap().is_ok(), expected);
         sleep_ms(100).await;
         assert_eq!(cluster.get_status(FOLLOWER).has_majority, expected, "term {term}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn grants_a_pre_vote_only_once_the_leader_is_suspected() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    let append = encode_append(create_request(9, last, &[]), true);
+    send_append(&cluster, append).await.unwrap().unwrap();
+    let vote = to_raft_vote(Ballot { term: 10, candidate: ReplicaId(3) }, false);
+    let request =
+        Envelope::from_header(&VoteRequest::<Types>::new(vote, Some(to_raft_log_id(last))));
+    for (wait_ms, expected) in [(350, false), (100, true)] {
+        sleep_ms(wait_ms).await;
+        let reply = create_client(&cluster, 3).pre_vote(request.clone()).await.unwrap();
+        let response: VoteResponse<Types> = reply.get_ref().decode_header().unwrap();
+        assert_eq!(response.vote_granted, expected);
     }
 }
 
