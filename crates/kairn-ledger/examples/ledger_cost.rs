@@ -39,6 +39,9 @@ struct Arguments {
     /// With 1, no thread pool is used.
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// Does no work ahead of `Freeze` and `CloseFunding`, as in a replay.
+    #[arg(long)]
+    no_preparation: bool,
 }
 
 fn measure<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -58,6 +61,9 @@ struct StageTimes {
     admission: Duration,
     settlement: Duration,
     readiness: Duration,
+    freeze_preparation: Duration,
+    /// The time after the events are complete.
+    deferred: Duration,
 }
 
 struct Stages {
@@ -66,6 +72,8 @@ struct Stages {
     events: EventBuffer,
     times: StageTimes,
     last_sequence: u64,
+    /// Chains the events of the control entries, to compare runs.
+    events_digest: Digest,
 }
 
 impl Stages {
@@ -78,9 +86,10 @@ impl Stages {
         let matches = vec![None; prepared.lookups().len()];
         let output = measure(&mut times.admission, || admission.apply(prepared, &matches));
         events.clear();
-        let applied = measure(&mut times.settlement, || {
-            settlement.apply(output.admitted, events, &mut |_| {}).unwrap()
+        let (applied, deferred_work) = measure(&mut times.settlement, || {
+            settlement.begin_apply(output.admitted, events, &mut |_| {}).unwrap()
         });
+        measure(&mut times.deferred, || drop(deferred_work));
         measure(&mut times.readiness, || settlement.is_funding_ready());
         for reply in output.replies.iter().chain(&applied.replies) {
             assert!(matches!(reply.outcome, Outcome::Applied(_)), "{reply:?}");
@@ -100,10 +109,15 @@ impl Stages {
         }
     }
 
-    /// Returns the milliseconds that a control entry takes in both stages.
+    /// Returns the milliseconds that a control entry takes in both stages, until its events are
+    /// complete.
     fn time_entry(&mut self, entry: Entry) -> (f64, Progress) {
         let mut duration = Duration::ZERO;
         let progress = measure(&mut duration, || self.apply(entry));
+        duration -= std::mem::take(&mut self.times.deferred).min(duration);
+        for (_, event) in self.events.iter() {
+            self.events_digest = Digest::hash_parts("events", &[&self.events_digest.0, event]);
+        }
         (duration.as_secs_f64() * 1e3, progress.expect("the entry is in phase"))
     }
 
@@ -163,6 +177,7 @@ fn provision_stages(workload: &Workload, options: SettlementOptions) -> Stages {
         events: EventBuffer::default(),
         times: StageTimes::default(),
         last_sequence: 0,
+        events_digest: Digest::ZERO,
     };
     stages.execute(&commands.collect::<Vec<_>>());
     stages
@@ -199,12 +214,17 @@ fn build_authorisations(workload: &Workload, events: &EventBuffer) -> Vec<(Princ
     authorisations.collect()
 }
 
-fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId) {
+fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_prepared: bool) {
     let trade_count = f64::from(stages.admission.collecting_trade_count().max(1));
-    let StageTimes { prepare, admission, settlement, .. } = std::mem::take(&mut stages.times);
+    let StageTimes { prepare, admission, settlement, freeze_preparation, .. } =
+        std::mem::take(&mut stages.times);
     let [prepare, admission, collect] =
         [prepare, admission, settlement].map(|time| time.as_secs_f64() * 1e9 / trade_count);
     let (freeze_ms, _) = stages.time_entry(Entry::Freeze { batch_id, time_ms: 0 });
+    let mut close_preparation = Duration::ZERO;
+    while is_prepared && measure(&mut close_preparation, || stages.settlement.prepare_close()) {}
+    let [ahead_ms, funding_ms] =
+        [freeze_preparation, close_preparation].map(|time| time.as_secs_f64() * 1e3);
     stages.execute(&build_authorisations(workload, &stages.events));
     let readiness_ms = stages.times.readiness.as_secs_f64() * 1e3;
     let (close_ms, _) = stages.time_entry(Entry::CloseFunding { batch_id });
@@ -216,7 +236,7 @@ fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId) {
     let BatchCounts { trade_count, settled_count, backlog_count, .. } = report.counts;
     println!(
         "{batch_id:>5} {trade_count:>9} {settled_count:>9} {backlog_count:>9} | {prepare:>7.0} {admission:>6.0} \
-         {collect:>7.0} | {freeze_ms:>7.1} {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1}"
+         {collect:>7.0} | {ahead_ms:>7.1} {freeze_ms:>7.1} {funding_ms:>7.1} {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1}"
     );
     stages.times = StageTimes::default();
 }
@@ -267,7 +287,7 @@ fn run_benchmark(arguments: &Arguments) {
 
     println!("{:35} | ns a trade{:12} | ms a batch", "", "");
     println!(
-        "batch    trades   settled   backlog | prepare  admit collect |  freeze  ready   close  settle"
+        "batch    trades   settled   backlog | prepare  admit collect |   ahead  freeze funding  ready   close  settle"
     );
     for time_us in (1..=arguments.batches * interval_us / GROUP_INTERVAL_US)
         .map(|tick| tick * GROUP_INTERVAL_US)
@@ -285,10 +305,16 @@ fn run_benchmark(arguments: &Arguments) {
             }));
         }
         stages.execute(&groups);
+        let is_prepared = !arguments.no_preparation;
         if time_us.is_multiple_of(interval_us) {
-            finish_batch(&mut stages, &workload, BatchId(time_us / interval_us));
+            finish_batch(&mut stages, &workload, BatchId(time_us / interval_us), is_prepared);
+        } else if is_prepared {
+            let Stages { admission, settlement, times, .. } = &mut stages;
+            let max_retry_trades = admission.directory().parameters().max_retry_trades as usize;
+            measure(&mut times.freeze_preparation, || settlement.prepare_freeze(max_retry_trades));
         }
     }
+    println!("digest of the control entries' events: {}", stages.events_digest);
     time_snapshot(&stages);
 }
 

@@ -34,6 +34,6 @@ pub use ledger::Ledger;
 pub use parameters::validate_parameters;
 pub use prepare::{PreparedEntry, SignatureCheck, prepare_entries, prepare_entry};
 pub use settlement::{
-    Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
+    DeferredWork, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
     SettlementSnapshot, Step,
 };

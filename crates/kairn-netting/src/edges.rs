@@ -37,6 +37,7 @@ pub(crate) fn get_pair_index(first: MemberId, second: MemberId) -> usize {
 }
 
 /// The cash of a part of a batch.
+#[derive(Debug)]
 struct CashMatrix {
     /// The net that the lower member receives, by pair index.
     cash: Vec<i128>,
@@ -46,11 +47,17 @@ struct CashMatrix {
 }
 
 impl CashMatrix {
-    fn new(trades: &[Trade], member_count: usize) -> Self {
+    fn new(member_count: usize) -> Self {
         let pair_count = count_pairs(member_count);
-        let mut cash = vec![0i128; pair_count];
-        let mut traded_bits = vec![0u64; pair_count.div_ceil(64)];
-        let mut gross_purchases = vec![0u128; member_count];
+        Self {
+            cash: vec![0; pair_count],
+            traded_bits: vec![0; pair_count.div_ceil(64)],
+            gross_purchases: vec![0; member_count],
+        }
+    }
+
+    fn add_trades(&mut self, trades: &[Trade]) {
+        let Self { cash, traded_bits, gross_purchases } = self;
         for trade in trades {
             let pair = get_pair_index(trade.buyer, trade.seller);
             let amount = trade.amount as i64;
@@ -59,20 +66,27 @@ impl CashMatrix {
             traded_bits[pair / 64] |= 1 << (pair % 64);
             gross_purchases[trade.buyer.to_index()] += u128::from(trade.amount);
         }
-        Self { cash, traded_bits, gross_purchases }
+    }
+}
+
+/// The cash of a batch, as the sum of one matrix per thread.
+#[derive(Debug, Default)]
+pub(crate) struct CashMatrices(Vec<CashMatrix>);
+
+impl CashMatrices {
+    pub fn add_trades(&mut self, trades: &[Trade], member_count: usize, parallelism: Parallelism) {
+        let chunks = trades.chunks(trades.len().div_ceil(parallelism.get_thread_count()).max(1));
+        let missing = self.0.len()..chunks.len();
+        self.0.extend(parallelism.map(missing, |_| CashMatrix::new(member_count)));
+        parallelism.map(self.0.iter_mut().zip(chunks), |(matrix, chunk)| matrix.add_trades(chunk));
     }
 }
 
 /// Returns the edges in ascending order of pair index, and each member's totals.
 pub(crate) fn compute_edges(
-    trades: &[Trade],
+    CashMatrices(matrices): &CashMatrices,
     member_count: usize,
-    parallelism: Parallelism,
 ) -> (Vec<Edge>, Vec<CashTotals>) {
-    let chunk_length = trades.len().div_ceil(parallelism.get_thread_count()).max(1);
-    let matrices =
-        parallelism.map(trades.chunks(chunk_length), |chunk| CashMatrix::new(chunk, member_count));
-
     let mut edges = Vec::new();
     let mut totals = vec![CashTotals::default(); member_count];
     let mut high = 0;

@@ -12,7 +12,6 @@ use kairn_protocol::{Exclusion, MemberId};
 
 use crate::{
     FrozenBatch,
-    legs::Leg,
     liquidity::{Exposure, Liquidity},
     slots::find_asset,
     trade_graph::TradeGraph,
@@ -124,9 +123,8 @@ impl Cascade<'_> {
             for &(edge_index, survivor, is_low) in &edges_with_legs {
                 let legs = shard_legs.get(edge_index);
                 self.result.leg_visits += legs.len() as u64;
-                for &Leg { quantity, low_slot, high_slot } in legs {
-                    let (slot, receipt) =
-                        if is_low { (low_slot, quantity) } else { (high_slot, -quantity) };
+                for leg in legs {
+                    let (slot, receipt) = leg.get_receipt(is_low);
                     let slack = &mut self.liquidity.slacks[slot as usize];
                     *slack -= receipt;
                     if *slack < 0 {

@@ -1,24 +1,19 @@
 //! A frozen batch: its trades and their net positions, which never change.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
-use kairn_protocol::{
-    AssetId, MemberId, Position, Trade, TradeNumber,
-    limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
-};
+use kairn_protocol::{MemberId, Position, Trade, TradeNumber};
 
 use crate::{
     Cover, Parallelism,
-    edges::{CashTotals, Edge, compute_edges},
+    deliveries::Deliveries,
+    edges::{CashTotals, Edge},
     funding::get_capped_cover,
-    grouping::group_by_member,
-    slots::{Deliveries, Shard, compute_shards},
-    transfers::{Transfers, build_transfers},
+    grouping::{Grouped, group_by_member},
+    legs::count_legs,
+    slots::Shard,
+    trade_graph::TradeGraph,
 };
-
-/// Keeps trade indexes, and slot numbers (at most two per trade), within 32 bits.
-const MAX_FROZEN_TRADES: usize = 1 << 30;
-const VALIDATION_CHUNK_TRADES: usize = 1 << 16;
 
 /// The trades of one batch, netted. It is a function of its trades and its member count alone.
 #[derive(Debug)]
@@ -29,56 +24,36 @@ pub struct FrozenBatch {
     pub(crate) edges: Vec<Edge>,
     pub(crate) deliveries: Deliveries,
     pub(crate) shards: Vec<Shard>,
-    /// Set by `prepare_transfers`, and taken by the resolution.
-    prepared_transfers: Mutex<Option<Transfers>>,
-}
-
-/// Nets `trades`, which are in ascending order of number, among members `0..member_count`.
-///
-/// # Panics
-///
-/// If `trades` is out of order, or holds a trade that admission must reject: one with an unknown
-/// or repeated party, with cash as its instrument, or with a size outside `1..=MAX_AMOUNT`.
-pub fn compute_positions(
-    trades: Vec<Trade>,
-    member_count: usize,
-    parallelism: Parallelism,
-) -> FrozenBatch {
-    let parallelism = parallelism.limit_to(trades.len());
-    let max_asset = validate_trades(&trades, member_count, parallelism);
-    let (edges, cash_totals) = compute_edges(&trades, member_count, parallelism);
-    let deliveries = Deliveries::new(&trades, max_asset.to_index() + 1, parallelism);
-    let shards = compute_shards(&deliveries, &cash_totals, parallelism);
-    let positions = group_by_member(&shards, member_count, parallelism);
-    let prepared_transfers = Mutex::new(None);
-    FrozenBatch { trades, positions, cash_totals, edges, deliveries, shards, prepared_transfers }
-}
-
-/// Asserts the preconditions of [`compute_positions`], and returns the highest asset traded.
-fn validate_trades(trades: &[Trade], member_count: usize, parallelism: Parallelism) -> AssetId {
-    assert!(member_count <= MAX_MEMBERS, "member_count {member_count} exceeds {MAX_MEMBERS}");
-    assert!(trades.len() <= MAX_FROZEN_TRADES, "{} trades exceed the limit", trades.len());
-    let starts = (0..trades.len()).step_by(VALIDATION_CHUNK_TRADES);
-    let max_assets = parallelism.map(starts, |start| {
-        let mut previous_number = start.checked_sub(1).map(|index| trades[index].number);
-        let mut max_asset = AssetId::CASH;
-        for trade in trades[start..].iter().take(VALIDATION_CHUNK_TRADES) {
-            let is_valid = previous_number < Some(trade.number)
-                && trade.buyer != trade.seller
-                && usize::from(trade.buyer.0.max(trade.seller.0)) < member_count
-                && (1..=MAX_INSTRUMENTS).contains(&trade.instrument.to_index())
-                && (1..=MAX_AMOUNT).contains(&trade.quantity)
-                && (1..=MAX_AMOUNT).contains(&trade.amount);
-            assert!(is_valid, "{trade:?} is invalid or out of order; member_count {member_count}");
-            previous_number = Some(trade.number);
-            max_asset = AssetId(max_asset.0.max(trade.instrument.0));
-        }
-        max_asset
-    });
-    max_assets.into_iter().max().unwrap_or(AssetId::CASH)
+    /// Only the report needs it, so it does not delay the funding calls.
+    leg_count: OnceLock<usize>,
+    /// Set by `prepare_exclusion`, and taken by the resolution.
+    prepared_graph: Mutex<Option<TradeGraph>>,
 }
 
 impl FrozenBatch {
+    pub(crate) fn new(
+        trades: Vec<Trade>,
+        edges: Vec<Edge>,
+        cash_totals: Vec<CashTotals>,
+        deliveries: Deliveries,
+        shards: Vec<Shard>,
+        parallelism: Parallelism,
+    ) -> Self {
+        let positions =
+            group_by_member(&shards, cash_totals.len(), parallelism.limit_to(trades.len()));
+        let (leg_count, prepared_graph) = Default::default();
+        Self {
+            trades,
+            positions,
+            cash_totals,
+            edges,
+            deliveries,
+            shards,
+            leg_count,
+            prepared_graph,
+        }
+    }
+
     pub fn trades(&self) -> &[Trade] {
         &self.trades
     }
@@ -109,8 +84,11 @@ impl FrozenBatch {
     }
 
     /// Returns the number of distinct (edge, instrument) pairs.
-    pub fn leg_count(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.leg_count as u64).sum()
+    pub fn count_legs(&self, parallelism: Parallelism) -> u64 {
+        *self.leg_count.get_or_init(|| {
+            let parallelism = parallelism.limit_to(self.trades.len());
+            parallelism.map(&self.shards[1..], |shard| count_legs(self, shard)).iter().sum()
+        }) as u64
     }
 
     /// Returns the sum of the cash amounts of all trades.
@@ -151,22 +129,18 @@ impl FrozenBatch {
         }
     }
 
-    /// Builds the transfers that settle every trade ahead of [`crate::resolve_batch`]. Call it while
-    /// waiting for authorisations, if it is likely that nobody will be short.
-    pub fn prepare_transfers(&self, parallelism: Parallelism) {
-        // No cover reaches a larger net, so such a batch never settles whole.
-        let mut nets = self.shards.iter().flat_map(|shard| &shard.nets);
-        if nets.all(|net| net.unsigned_abs() <= u128::from(MAX_AMOUNT)) {
-            let transfers = self.take_transfers(parallelism.limit_to(self.trades.len()));
-            *self.prepared_transfers.lock().expect("no holder panics") = Some(transfers);
-        }
+    /// Builds the indexes of exclusion and readmission ahead of [`crate::resolve_batch`]. Call it
+    /// while waiting for authorisations, if it is likely that somebody will be short.
+    pub fn prepare_exclusion(&self, parallelism: Parallelism) {
+        let graph = self.take_graph(parallelism.limit_to(self.trades.len()));
+        *self.prepared_graph.lock().expect("no holder panics") = Some(graph);
     }
 
-    /// Returns the transfers that settle every trade. Each debit must be at most `MAX_AMOUNT`.
-    pub(crate) fn take_transfers(&self, parallelism: Parallelism) -> Transfers {
-        let prepared = self.prepared_transfers.lock().expect("no holder panics").take();
-        let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
-        prepared.unwrap_or_else(|| build_transfers(self, get_net, parallelism))
+    pub(crate) fn take_graph(&self, parallelism: Parallelism) -> TradeGraph {
+        let prepared = self.prepared_graph.lock().expect("no holder panics").take();
+        let graph = prepared.unwrap_or_else(|| TradeGraph::new(self, parallelism));
+        self.leg_count.get_or_init(|| graph.legs.iter().map(Grouped::count_values).sum());
+        graph
     }
 
     pub(crate) fn count_slots(&self) -> usize {

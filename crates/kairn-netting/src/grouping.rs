@@ -25,14 +25,34 @@ impl<T: Copy + Default> Grouped<T> {
         Self { offsets, values }
     }
 
+    /// Returns the values of both, with those of `self` first within each key.
+    pub fn merge(&self, newer: &Self) -> Self {
+        let key_count = self.offsets.len().max(newer.offsets.len()) - 1;
+        let mut values = Vec::with_capacity(self.count_values() + newer.count_values());
+        let ends = (0..key_count).map(|key| {
+            values.extend_from_slice(self.get(key));
+            values.extend_from_slice(newer.get(key));
+            values.len() as u32
+        });
+        Self { offsets: [0].into_iter().chain(ends).collect(), values }
+    }
+
+    /// A key at or above the key count has no values.
     #[inline]
     pub fn get(&self, key: usize) -> &[T] {
-        &self.values[self.offsets[key] as usize..self.offsets[key + 1] as usize]
+        match self.offsets.get(key..key + 2) {
+            Some(&[start, end]) => &self.values[start as usize..end as usize],
+            _ => &[],
+        }
     }
 
     /// Returns the number of values whose key is less than `key`.
     pub fn count_before(&self, key: usize) -> usize {
-        self.offsets[key] as usize
+        self.offsets.get(key).map_or(self.count_values(), |offset| *offset as usize)
+    }
+
+    pub fn count_values(&self) -> usize {
+        self.values.len()
     }
 }
 

@@ -5,8 +5,10 @@ use std::hint::select_unpredictable;
 use kairn_protocol::MemberId;
 
 use crate::{
+    FrozenBatch,
     edges::{Edge, count_pairs, get_pair_index},
     grouping::Grouped,
+    slots::Shard,
     trade_graph::GraphTrade,
 };
 
@@ -18,6 +20,14 @@ pub(crate) struct Leg {
     pub quantity: i128,
     pub low_slot: u32,
     pub high_slot: u32,
+}
+
+impl Leg {
+    /// Returns the slot of the edge's lower or higher member, and the quantity that it receives.
+    #[inline]
+    pub fn get_receipt(self, is_low: bool) -> (u32, i128) {
+        if is_low { (self.low_slot, self.quantity) } else { (self.high_slot, -self.quantity) }
+    }
 }
 
 /// Finds edges by their members.
@@ -46,35 +56,54 @@ impl EdgeIndex {
     }
 }
 
-/// Nets `trades`, which are in order of instrument, into `leg_count` legs, grouped by edge.
+/// Returns the number of legs in the instruments of `shard`.
+pub(crate) fn count_legs(batch: &FrozenBatch, shard: &Shard) -> usize {
+    let mut last_asset_by_pair = vec![0u32; count_pairs(batch.member_count())];
+    let mut leg_count = 0;
+    for (asset, _) in shard.iter_assets() {
+        batch.deliveries.visit(asset, |delivery| {
+            let last_asset =
+                &mut last_asset_by_pair[get_pair_index(delivery.buyer, delivery.seller)];
+            leg_count += usize::from(std::mem::replace(last_asset, asset.0) != asset.0);
+        });
+    }
+    leg_count
+}
+
+/// Nets `trades`, which are in order of instrument, into legs, grouped by edge.
 /// Calls `record_debit` with the delivering slot and the quantity of each leg.
 pub(crate) fn build_legs(
     trades: &[GraphTrade],
-    leg_count: usize,
     edge_index: &EdgeIndex,
     mut record_debit: impl FnMut(u32, u128),
 ) -> Grouped<Leg> {
-    let mut legs: Vec<(u32, Leg)> = Vec::with_capacity(leg_count);
+    const BLOCK_TRADES: usize = 512;
+    let mut legs: Vec<(u32, Leg)> = Vec::with_capacity(trades.len());
     // For each edge: the `high_slot` and index of its latest leg. A slot identifies the instrument,
     // and slot 0 is cash, so the initial value matches no trade.
     let mut latest_legs = vec![(0u32, 0u32); edge_index.edge_count];
-    for trade in trades {
-        let edge = edge_index.edge_by_pair[get_pair_index(trade.buyer, trade.seller)];
-        let quantity = trade.quantity as i64;
-        let (quantity, low_slot, high_slot) = select_unpredictable(
-            trade.buyer < trade.seller,
-            (quantity, trade.buyer_slot, trade.seller_slot),
-            (-quantity, trade.seller_slot, trade.buyer_slot),
-        );
-        let latest_leg = &mut latest_legs[edge as usize];
-        if latest_leg.0 == high_slot {
-            legs[latest_leg.1 as usize].1.quantity += i128::from(quantity);
-        } else {
-            *latest_leg = (high_slot, legs.len() as u32);
-            legs.push((edge, Leg { quantity: quantity.into(), low_slot, high_slot }));
+    for block in trades.chunks(BLOCK_TRADES) {
+        // Adding to a spare zero leg avoids a branch on whether the leg is new.
+        let mut leg_count = legs.len() as u32;
+        legs.resize(legs.len() + block.len(), Default::default());
+        for trade in block {
+            let edge = edge_index.edge_by_pair[get_pair_index(trade.buyer, trade.seller)];
+            let quantity = trade.quantity as i64;
+            let (quantity, low_slot, high_slot) = select_unpredictable(
+                trade.buyer < trade.seller,
+                (quantity, trade.buyer_slot, trade.seller_slot),
+                (-quantity, trade.seller_slot, trade.buyer_slot),
+            );
+            let latest_leg = &mut latest_legs[edge as usize];
+            let is_new = latest_leg.0 != high_slot;
+            *latest_leg = (high_slot, select_unpredictable(is_new, leg_count, latest_leg.1));
+            leg_count += u32::from(is_new);
+            let leg = &mut legs[latest_leg.1 as usize];
+            let quantity = leg.1.quantity + i128::from(quantity);
+            *leg = (edge, Leg { quantity, low_slot, high_slot });
         }
+        legs.truncate(leg_count as usize);
     }
-    assert_eq!(legs.len(), leg_count, "the leg count differs from the one at freeze");
     for &(_, Leg { quantity, low_slot, high_slot }) in &legs {
         record_debit(
             select_unpredictable(quantity < 0, low_slot, high_slot),

@@ -1,7 +1,8 @@
 //! Deterministic multilateral netting. This crate has no I/O, clock, float or unordered iteration,
 //! and gives the same result on any thread count.
 //!
-//! [`compute_positions`] freezes a batch. When funding closes, [`resolve_batch`] decides which of
+//! [`compute_positions`] freezes a batch, and a [`Netter`] does the same in steps. When
+//! funding closes, [`resolve_batch`] decides which of
 //! its trades settle, in these steps:
 //!
 //! 1. If every frozen debit is covered, all trades settle, and only step 4 runs.
@@ -15,6 +16,7 @@
 //!
 //! All sums are `i128`: fewer than 2^32 trades of less than 2^63 each cannot overflow one.
 
+mod deliveries;
 mod edges;
 mod exclusion;
 mod frozen_batch;
@@ -22,6 +24,7 @@ mod funding;
 mod grouping;
 mod legs;
 mod liquidity;
+mod netter;
 mod parallelism;
 mod readmission;
 mod resolution;
@@ -31,9 +34,9 @@ mod trade_graph;
 mod transfers;
 
 pub use exclusion::MAX_EXCLUSION_ROUNDS;
-pub use frozen_batch::{FrozenBatch, compute_positions};
+pub use frozen_batch::FrozenBatch;
 pub use funding::{Cover, Funding, MemberStatus, Readmission};
+pub use netter::{Netter, compute_positions};
 pub use parallelism::Parallelism;
-pub use resolution::{Resolution, Step, resolve_batch};
+pub use resolution::{Resolution, Step, resolve_batch, resolve_funded_batch};
 pub use rolled::{RollCause, RolledTrade};
-pub use transfers::iter_nets;

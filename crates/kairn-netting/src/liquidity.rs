@@ -1,11 +1,11 @@
 //! Each slot's cover and slack: the state that exclusion and readmission change.
 
-use kairn_protocol::MemberId;
+use kairn_protocol::{AssetId, MemberId};
 
 use crate::{
     Cover, FrozenBatch, Parallelism,
     funding::get_capped_cover,
-    grouping::take_prefix,
+    grouping::{MemberValues, group_by_member, take_prefix},
     slots::Shard,
     trade_graph::{GraphTrade, TradeGraph},
 };
@@ -125,10 +125,37 @@ impl Liquidity {
 }
 
 fn read_covers(shard: &Shard, graph: &TradeGraph, cover: &impl Cover, covers: &mut [u64]) {
-    for (asset, offsets) in shard.iter_assets() {
-        for offset in offsets {
-            if graph.count_debits(shard.first_slot + offset) > 0 {
-                covers[offset] = get_capped_cover(cover, shard.members[offset], asset);
+    let mut assets = vec![AssetId::CASH; covers.len()];
+    shard.iter_assets().for_each(|(asset, offsets)| assets[offsets].fill(asset));
+    let debited_slots = DebitedSlots { shard, graph, assets };
+    // Each member's cover is stored together, so reading by member misses the cache less often.
+    let by_member =
+        group_by_member(&[debited_slots], graph.purchases.len(), Parallelism::Sequential);
+    for (slots, member) in by_member.iter().zip(0..) {
+        for &(asset, offset) in slots {
+            covers[offset as usize] = get_capped_cover(cover, MemberId(member), asset);
+        }
+    }
+}
+
+/// The asset and the offset of each slot of a shard that a trade debits.
+struct DebitedSlots<'a> {
+    shard: &'a Shard,
+    graph: &'a TradeGraph,
+    /// By offset.
+    assets: Vec<AssetId>,
+}
+
+impl MemberValues for DebitedSlots<'_> {
+    type Value = (AssetId, u32);
+
+    const PLACEHOLDER: Self::Value = (AssetId::CASH, 0);
+
+    #[inline]
+    fn visit_values(&self, mut visit: impl FnMut(usize, Self::Value)) {
+        for (offset, (member, asset)) in self.shard.members.iter().zip(&self.assets).enumerate() {
+            if self.graph.count_debits(self.shard.first_slot + offset) > 0 {
+                visit(member.to_index(), (*asset, offset as u32));
             }
         }
     }

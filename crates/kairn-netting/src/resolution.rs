@@ -1,6 +1,6 @@
 //! Decides which trades of a frozen batch settle, and by which transfers.
 
-use kairn_protocol::{AssetId, BatchCounts, Exclusion, StatementTransfer};
+use kairn_protocol::{AssetId, BatchCounts, Exclusion, StatementTransfer, limits::MAX_AMOUNT};
 
 use crate::{
     Cover, FrozenBatch, Funding, MemberStatus, Parallelism, RollCause, RolledTrade,
@@ -8,9 +8,8 @@ use crate::{
     exclusion::exclude_members,
     liquidity::Liquidity,
     readmission::readmit_trades,
-    rolled::{Explainer, list_rolled_trades},
+    rolled::{explain_rolled_trades, list_rolled_trades},
     slots::Shard,
-    trade_graph::TradeGraph,
     transfers::{Transfers, build_transfers},
 };
 
@@ -59,7 +58,7 @@ pub fn resolve_batch(
     assert_eq!(funding.statuses.len(), batch.member_count(), "expected one status per member");
     let trades = batch.trades();
     let parallelism = parallelism.limit_to(trades.len());
-    let mut resolution = match find_withheld_causes(batch, funding) {
+    let resolution = match find_withheld_causes(batch, funding) {
         None => resolve_all_trades(batch, funding, parallelism, &mut on_step),
         Some(mut causes) => {
             // A withheld trade changes edges, legs and worst cases, so the rest is netted again.
@@ -74,20 +73,24 @@ pub fn resolve_batch(
             Resolution { rolled: list_rolled_trades(&causes), ..resolution }
         }
     };
-    let rolled_amounts =
-        resolution.rolled.iter().map(|rolled| trades[rolled.trade_index as usize].amount);
-    resolution.counts = BatchCounts {
-        trade_count: trades.len() as u64,
-        edge_count: batch.edge_count(),
-        leg_count: batch.leg_count(),
-        settled_count: (trades.len() - resolution.rolled.len()) as u64,
-        rolled_count: resolution.rolled.len() as u64,
-        value: batch.value(),
-        settled_value: batch.value() - rolled_amounts.map(u128::from).sum::<u128>(),
-        ..resolution.counts
-    };
+    let resolution = resolution.add_batch_counts(batch, parallelism);
     on_step(Step::Transfers);
     resolution
+}
+
+/// Returns what [`resolve_batch`] does if nobody is short or suspended and no trade is withheld, so
+/// that a caller can compute it while it waits for authorisations. Returns `None` if a debit
+/// exceeds every possible cover.
+pub fn resolve_funded_batch(batch: &FrozenBatch, parallelism: Parallelism) -> Option<Resolution> {
+    let parallelism = parallelism.limit_to(batch.trades().len());
+    let mut nets = batch.shards.iter().flat_map(|shard| &shard.nets);
+    nets.all(|net| *net >= -i128::from(MAX_AMOUNT))
+        .then(|| settle_all_trades(batch, parallelism).add_batch_counts(batch, parallelism))
+}
+
+fn settle_all_trades(batch: &FrozenBatch, parallelism: Parallelism) -> Resolution {
+    let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
+    Resolution::from_transfers(build_transfers(batch, get_net, parallelism))
 }
 
 /// Returns, by trade index, the causes that do not depend on cover, or `None` if there are none.
@@ -126,10 +129,10 @@ fn resolve_all_trades(
     let is_anybody_short = batch.is_anybody_short(funding.cover, parallelism);
     on_step(Step::Cover);
     if !is_anybody_short {
-        return Resolution::from_transfers(batch.take_transfers(parallelism));
+        return settle_all_trades(batch, parallelism);
     }
 
-    let graph = &TradeGraph::new(batch, parallelism);
+    let graph = &batch.take_graph(parallelism);
     let (mut liquidity, exposure) = Liquidity::new(batch, graph, funding.cover, parallelism);
     on_step(Step::Legs);
 
@@ -145,9 +148,6 @@ fn resolve_all_trades(
     let get_net =
         |shard: &Shard, offset| selection.liquidity.get_covered_net(shard.first_slot + offset);
     let resolution = Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
-    let explainer =
-        Explainer { batch, selection: &selection, exclusions: &exclusion.by_member, statuses };
-    let (rolled, shortfalls) = explainer.explain_rolled_trades(parallelism);
     let counts = BatchCounts {
         excluded_count: exclusion.exclusions.len() as u64,
         exclusion_rounds: exclusion.exclusions.last().map_or(0, |last| last.round.into()),
@@ -156,10 +156,29 @@ fn resolve_all_trades(
         readmission_trade_visits: selection.trade_visits,
         ..resolution.counts
     };
+    let (rolled, shortfalls) =
+        explain_rolled_trades(batch, selection, &exclusion.by_member, statuses);
     Resolution { rolled, shortfalls, exclusions: exclusion.exclusions, counts, ..resolution }
 }
 
 impl Resolution {
+    fn add_batch_counts(mut self, batch: &FrozenBatch, parallelism: Parallelism) -> Self {
+        let trades = batch.trades();
+        let rolled_amounts =
+            self.rolled.iter().map(|rolled| trades[rolled.trade_index as usize].amount);
+        self.counts = BatchCounts {
+            trade_count: trades.len() as u64,
+            edge_count: batch.edge_count(),
+            leg_count: batch.count_legs(parallelism),
+            settled_count: (trades.len() - self.rolled.len()) as u64,
+            rolled_count: self.rolled.len() as u64,
+            value: batch.value(),
+            settled_value: batch.value() - rolled_amounts.map(u128::from).sum::<u128>(),
+            ..self.counts
+        };
+        self
+    }
+
     fn from_transfers(transfers: Transfers) -> Self {
         Self {
             rolled: Vec::new(),

@@ -1,13 +1,14 @@
 //! Why each trade rolled, and how much more cover each member needed.
 
-use kairn_protocol::{AssetId, Exclusion, MemberId, RollReason, Side};
+use std::hint::select_unpredictable;
+
+use kairn_protocol::{AssetId, Exclusion, RollReason, Side};
 
 use crate::{
-    FrozenBatch, MemberStatus, Parallelism,
-    grouping::{MemberValues, group_by_member},
+    FrozenBatch, MemberStatus,
+    liquidity::Liquidity,
     readmission::{Role, Selection, TradeState},
-    slots::Shard,
-    trade_graph::GraphTrade,
+    trade_graph::{GraphTrade, TradeGraph},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,16 @@ pub enum RollCause {
 }
 
 impl RollCause {
+    /// Every cause, in the order of the discriminants.
+    pub const ALL: [Self; 6] = [
+        Self::BuyerCash,
+        Self::BuyerSecurities,
+        Self::SellerCash,
+        Self::SellerSecurities,
+        Self::Withheld,
+        Self::Suspended,
+    ];
+
     /// Returns the cause as the party on `side` sees it, or `None` for a withheld trade, for which
     /// only the caller knows the reason.
     pub fn to_reason(self, side: Side) -> Option<RollReason> {
@@ -56,155 +67,133 @@ impl RollCause {
     }
 }
 
-/// The final selection, with what explains it.
-pub(crate) struct Explainer<'a> {
-    pub batch: &'a FrozenBatch,
-    pub selection: &'a Selection<'a>,
-    /// By member.
-    pub exclusions: &'a [Option<Exclusion>],
-    pub statuses: &'a [MemberStatus],
+/// Why the trades of a member that stays out roll.
+#[derive(Clone, Copy)]
+struct Absence {
+    /// The round of its exclusion, or `u32::MAX` if it does not stay out. The party with the lower
+    /// round is responsible for a trade, and both are if the rounds are equal.
+    round: u32,
+    purchase_cause: Option<RollCause>,
+    sale_cause: Option<RollCause>,
 }
 
-/// The explanation of one shard's trades.
-struct ShardExplanation {
-    rolled: Vec<RolledTrade>,
-    /// By member: its net cash in the trades that rolled for its own cover.
-    own_cash: Vec<i128>,
-    shortfalls: Vec<(MemberId, (AssetId, u128))>,
+impl Absence {
+    fn new(role: Role, exclusion: Option<Exclusion>, status: MemberStatus) -> Self {
+        let Some(exclusion) = exclusion.filter(|_| role == Role::StaysOut) else {
+            return Self { round: u32::MAX, purchase_cause: None, sale_cause: None };
+        };
+        let (purchase_cause, sale_cause) = match (status, exclusion.asset) {
+            // A member that authorised nothing lacks whichever asset it owes in the trade.
+            (MemberStatus::Unauthorised, _) => (RollCause::BuyerCash, RollCause::SellerSecurities),
+            (_, AssetId::CASH) => (RollCause::BuyerCash, RollCause::SellerCash),
+            _ => (RollCause::BuyerSecurities, RollCause::SellerSecurities),
+        };
+        Self {
+            round: exclusion.round,
+            purchase_cause: Some(purchase_cause),
+            sale_cause: Some(sale_cause),
+        }
+    }
 }
 
-impl MemberValues for ShardExplanation {
-    type Value = (AssetId, u128);
+/// Returns the rolled trades, and each member's shortfalls: the deficits that it would have if the
+/// trades that rolled for its own cover settled too. `exclusions` and `statuses` are by member.
+pub(crate) fn explain_rolled_trades(
+    batch: &FrozenBatch,
+    selection: Selection,
+    exclusions: &[Option<Exclusion>],
+    statuses: &[MemberStatus],
+) -> (Vec<RolledTrade>, Vec<Vec<(AssetId, u128)>>) {
+    let Selection { graph, liquidity, states, roles, .. } = selection;
+    let members = roles.iter().zip(exclusions).zip(statuses);
+    let absences: Vec<_> = members
+        .map(|((role, exclusion), status)| Absence::new(*role, *exclusion, *status))
+        .collect();
+    let causes = batch.trades().iter().map(|trade| {
+        let (buyer, seller) = (absences[trade.buyer.to_index()], absences[trade.seller.to_index()]);
+        select_unpredictable(buyer.round <= seller.round, buyer.purchase_cause, seller.sale_cause)
+    });
+    let mut causes: Vec<_> = causes.collect();
 
-    const PLACEHOLDER: Self::Value = (AssetId::CASH, 0);
+    let dropped = graph.trades.iter().zip(states).filter(|(_, state)| !state.is_included());
+    let dropped: Vec<_> =
+        dropped.map(|(trade, state)| (trade, find_drop_cause(trade, state, &liquidity))).collect();
+    let mut slacks = liquidity.slacks;
+    for (trade, cause) in dropped {
+        causes[trade.trade_index as usize] = Some(cause);
+        let (member, slot, sign) = match cause {
+            RollCause::BuyerCash => (trade.buyer, trade.buyer_slot, 1),
+            _ => (trade.seller, trade.seller_slot, -1),
+        };
+        slacks[slot as usize] += sign * i128::from(trade.quantity);
+        slacks[member.to_index()] -= sign * i128::from(trade.amount);
+    }
+    add_absent_edges(batch, graph, &absences, &mut slacks);
+    (list_rolled_trades(&causes), list_shortfalls(batch, &slacks))
+}
 
-    fn visit_values(&self, mut visit: impl FnMut(usize, Self::Value)) {
-        self.shortfalls.iter().for_each(|&(member, shortfall)| visit(member.to_index(), shortfall));
+/// Later drops may have repaired the slot for which the trade was dropped.
+fn find_drop_cause(trade: &GraphTrade, state: TradeState, liquidity: &Liquidity) -> RollCause {
+    let (can_pay, can_deliver) = (liquidity.can_pay(trade), liquidity.can_deliver(trade));
+    let is_cash = match state {
+        TradeState::DroppedForCash => !can_pay || can_deliver,
+        _ => can_deliver && !can_pay,
+    };
+    if is_cash { RollCause::BuyerCash } else { RollCause::SellerSecurities }
+}
+
+/// Adds each edge that rolled whole to the slacks of the parties that are responsible for it.
+fn add_absent_edges(
+    batch: &FrozenBatch,
+    graph: &TradeGraph,
+    absences: &[Absence],
+    slacks: &mut [i128],
+) {
+    let mut responsible_ends = Vec::new();
+    for (edge_index, edge) in batch.edges.iter().enumerate() {
+        for (member, other, is_low) in [(edge.low, edge.high, true), (edge.high, edge.low, false)] {
+            let round = absences[member.to_index()].round;
+            if round != u32::MAX && round <= absences[other.to_index()].round {
+                slacks[member.to_index()] += if is_low { edge.cash } else { -edge.cash };
+                responsible_ends.push((edge_index, is_low));
+            }
+        }
+    }
+    for shard_legs in &graph.legs {
+        for &(edge_index, is_low) in &responsible_ends {
+            for leg in shard_legs.get(edge_index) {
+                let (slot, receipt) = leg.get_receipt(is_low);
+                slacks[slot as usize] += receipt;
+            }
+        }
     }
 }
 
-impl Explainer<'_> {
-    /// Returns the rolled trades, and each member's shortfalls: the deficits that it would have if
-    /// the trades that rolled for its own cover settled too.
-    pub fn explain_rolled_trades(
-        &self,
-        parallelism: Parallelism,
-    ) -> (Vec<RolledTrade>, Vec<Vec<(AssetId, u128)>>) {
-        let mut next_index = 0;
-        let shards = self.batch.shards.iter().map(|shard| {
-            next_index += shard.trade_count;
-            (shard, next_index - shard.trade_count)
-        });
-        let mut explanations =
-            parallelism.map(shards, |(shard, first_index)| self.explain_shard(shard, first_index));
-
-        let member_count = self.batch.member_count();
-        let cash_shortfalls = (0..member_count).filter_map(|member| {
-            let own_cash: i128 = explanations.iter().map(|part| part.own_cash[member]).sum();
-            let slack = self.selection.liquidity.slacks[member] + own_cash;
-            (slack < 0).then(|| (MemberId(member as u16), (AssetId::CASH, slack.unsigned_abs())))
-        });
-        explanations[0].shortfalls = cash_shortfalls.collect();
-
-        let mut causes = vec![None; self.batch.trades().len()];
-        for rolled in explanations.iter().flat_map(|part| &part.rolled) {
-            causes[rolled.trade_index as usize] = Some(rolled.cause);
+fn list_shortfalls(batch: &FrozenBatch, slacks: &[i128]) -> Vec<Vec<(AssetId, u128)>> {
+    let mut shortfalls = vec![Vec::new(); batch.member_count()];
+    for shard in &batch.shards {
+        let mut assets = shard.iter_assets().peekable();
+        let slacks = slacks[shard.get_slot_range()].iter().enumerate();
+        for (offset, slack) in slacks.filter(|(_, slack)| **slack < 0) {
+            while assets.next_if(|(_, offsets)| offsets.end <= offset).is_some() {}
+            let (asset, _) = assets.peek().expect("every slot has an asset");
+            shortfalls[shard.members[offset].to_index()].push((*asset, slack.unsigned_abs()));
         }
-        (list_rolled_trades(&causes), group_by_member(&explanations, member_count, parallelism))
     }
-
-    fn explain_shard(&self, shard: &Shard, first_index: usize) -> ShardExplanation {
-        let Selection { graph, liquidity, states, .. } = self.selection;
-        let mut explanation = ShardExplanation {
-            rolled: Vec::new(),
-            own_cash: vec![0; self.batch.member_count()],
-            shortfalls: Vec::new(),
-        };
-        let mut own_securities = vec![0i128; self.batch.member_count()];
-        let mut graph_index = first_index;
-        let end_index = first_index + shard.trade_count;
-        for (asset, offsets) in shard.iter_assets() {
-            let end_slot = (shard.first_slot + offsets.end) as u32;
-            let old_rolled_count = explanation.rolled.len();
-            while graph_index < end_index && graph.trades[graph_index].seller_slot < end_slot {
-                let trade = &graph.trades[graph_index];
-                if let Some((cause, is_shared)) = self.find_cause(trade, states[graph_index]) {
-                    explanation.rolled.push(RolledTrade { trade_index: trade.trade_index, cause });
-                    for (side, member, sign) in
-                        [(Side::Buy, trade.buyer, 1), (Side::Sell, trade.seller, -1)]
-                    {
-                        if is_shared || cause.get_short_side() == Some(side) {
-                            own_securities[member.to_index()] +=
-                                i128::from(sign * trade.quantity as i64);
-                            explanation.own_cash[member.to_index()] -=
-                                i128::from(sign * trade.amount as i64);
-                        }
-                    }
-                }
-                graph_index += 1;
-            }
-            if explanation.rolled.len() > old_rolled_count {
-                for offset in offsets {
-                    let member = shard.members[offset];
-                    let slack = liquidity.slacks[shard.first_slot + offset]
-                        + std::mem::take(&mut own_securities[member.to_index()]);
-                    if slack < 0 {
-                        explanation.shortfalls.push((member, (asset, slack.unsigned_abs())));
-                    }
-                }
-            }
-        }
-        explanation
-    }
-
-    /// Returns `None` if the trade settles. Otherwise returns its cause, and whether the other
-    /// party is equally responsible.
-    #[inline]
-    fn find_cause(&self, trade: &GraphTrade, state: TradeState) -> Option<(RollCause, bool)> {
-        if self.selection.get_role(trade) == Role::StaysOut {
-            return Some(self.find_exclusion_cause(trade));
-        }
-        let liquidity = &self.selection.liquidity;
-        // Later drops may have repaired the slot for which the trade was dropped.
-        let is_cash = match state {
-            TradeState::Included | TradeState::Reconsidered => return None,
-            TradeState::DroppedForCash => !liquidity.can_pay(trade) || liquidity.can_deliver(trade),
-            TradeState::DroppedForSecurities => {
-                liquidity.can_deliver(trade) && !liquidity.can_pay(trade)
-            }
-        };
-        Some((if is_cash { RollCause::BuyerCash } else { RollCause::SellerSecurities }, false))
-    }
-
-    /// Names the party that stays out. If both do, it names the one that was excluded first.
-    #[inline]
-    fn find_exclusion_cause(&self, trade: &GraphTrade) -> (RollCause, bool) {
-        let [buyer_round, seller_round] = [trade.buyer, trade.seller].map(|member| {
-            let stays_out = self.selection.roles[member.to_index()] == Role::StaysOut;
-            let exclusion = self.exclusions[member.to_index()].as_ref().filter(|_| stays_out);
-            exclusion.map_or(u32::MAX, |exclusion| exclusion.round)
-        });
-        let is_buyer = buyer_round <= seller_round;
-        let member = if is_buyer { trade.buyer } else { trade.seller }.to_index();
-        // A member that authorised nothing lacks whichever asset it owes in the trade.
-        let is_cash = match self.statuses[member] {
-            MemberStatus::Unauthorised => is_buyer,
-            _ => self.exclusions[member].is_some_and(|exclusion| exclusion.asset == AssetId::CASH),
-        };
-        let cause = match (is_buyer, is_cash) {
-            (true, true) => RollCause::BuyerCash,
-            (true, false) => RollCause::BuyerSecurities,
-            (false, true) => RollCause::SellerCash,
-            (false, false) => RollCause::SellerSecurities,
-        };
-        (cause, buyer_round == seller_round)
-    }
+    shortfalls
 }
 
 /// Lists the trades that have a cause; `causes` is by trade index.
 pub(crate) fn list_rolled_trades(causes: &[Option<RollCause>]) -> Vec<RolledTrade> {
-    let causes = causes.iter().zip(0..);
-    causes
-        .filter_map(|(cause, trade_index)| Some(RolledTrade { trade_index, cause: (*cause)? }))
-        .collect()
+    // Writing every trade avoids a branch on whether it rolled, which is unpredictable.
+    let mut rolled_count = 0;
+    let placeholder = RolledTrade { trade_index: 0, cause: RollCause::Withheld };
+    let mut rolled = vec![placeholder; causes.iter().filter(|cause| cause.is_some()).count() + 1];
+    for (cause, trade_index) in causes.iter().zip(0..) {
+        rolled[rolled_count] =
+            RolledTrade { trade_index, cause: cause.unwrap_or(placeholder.cause) };
+        rolled_count += usize::from(cause.is_some());
+    }
+    rolled.truncate(rolled_count);
+    rolled
 }

@@ -5,84 +5,17 @@
 
 use std::ops::Range;
 
-use kairn_protocol::{AssetId, MemberId, Position, Trade};
+use kairn_protocol::{AssetId, MemberId, Position};
 
 use crate::{
     Parallelism,
-    edges::{CashTotals, count_pairs, get_pair_index},
-    grouping::{Grouped, MemberValues},
+    deliveries::{Deliveries, Delivery},
+    edges::CashTotals,
+    grouping::MemberValues,
 };
 
-/// The most trades in one counting sort. Its 8 MB output stays within the last-level cache.
-const MAX_CHUNK_TRADES: usize = 1 << 19;
 /// Several shards per thread even out the load: an instrument cannot be split between shards.
 const SHARDS_PER_THREAD: usize = 3;
-
-/// The securities side of a trade.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Delivery {
-    pub quantity: u64,
-    pub trade_index: u32,
-    pub buyer: MemberId,
-    pub seller: MemberId,
-}
-
-/// A batch's deliveries, grouped by instrument within each chunk of consecutive trades.
-#[derive(Debug)]
-pub(crate) struct Deliveries {
-    chunks: Vec<Grouped<Delivery>>,
-    asset_count: usize,
-}
-
-impl Deliveries {
-    /// `asset_count` exceeds the id of every instrument in `trades`.
-    pub fn new(trades: &[Trade], asset_count: usize, parallelism: Parallelism) -> Self {
-        let chunk_length =
-            trades.len().div_ceil(parallelism.get_thread_count()).clamp(1, MAX_CHUNK_TRADES);
-        let chunks = parallelism.map(trades.chunks(chunk_length).enumerate(), |(index, chunk)| {
-            let pairs = chunk.iter().enumerate().map(|(offset, trade)| {
-                let Trade { quantity, buyer, seller, .. } = *trade;
-                let trade_index = (index * chunk_length + offset) as u32;
-                (trade.instrument.to_index(), Delivery { quantity, trade_index, buyer, seller })
-            });
-            Grouped::new(asset_count, pairs)
-        });
-        Self { chunks, asset_count }
-    }
-
-    /// Visits the deliveries of `asset` in ascending order of trade index.
-    #[inline]
-    pub fn visit(&self, asset: AssetId, mut visit: impl FnMut(&Delivery)) {
-        for chunk in &self.chunks {
-            for delivery in chunk.get(asset.to_index()) {
-                visit(delivery);
-            }
-        }
-    }
-
-    fn count_before(&self, asset_index: usize) -> usize {
-        self.chunks.iter().map(|chunk| chunk.count_before(asset_index)).sum()
-    }
-
-    /// Splits the asset ids into `range_count` ranges with similar numbers of trades.
-    fn split_assets(&self, range_count: usize) -> Vec<Range<usize>> {
-        let trade_count = self.count_before(self.asset_count);
-        let mut start = 0;
-        let ranges = (1..=range_count).map(|range_number| {
-            let (mut end, mut upper_bound) = (start, self.asset_count);
-            while end < upper_bound {
-                let middle = end.midpoint(upper_bound);
-                if self.count_before(middle) < trade_count * range_number / range_count {
-                    end = middle + 1;
-                } else {
-                    upper_bound = middle;
-                }
-            }
-            std::mem::replace(&mut start, end)..end
-        });
-        ranges.collect()
-    }
-}
 
 /// The slots of consecutive assets: the unit of parallel work.
 #[derive(Debug, Default)]
@@ -95,7 +28,6 @@ pub(crate) struct Shard {
     /// The frozen nets, including those that are zero.
     pub nets: Vec<i128>,
     pub trade_count: usize,
-    pub leg_count: usize,
 }
 
 impl Shard {
@@ -108,52 +40,95 @@ impl Shard {
         }
     }
 
-    fn from_deliveries(deliveries: &Deliveries, assets: Range<usize>, member_count: usize) -> Self {
-        let trade_count =
-            deliveries.count_before(assets.end) - deliveries.count_before(assets.start);
-        let max_slot_count = (2 * trade_count).min(assets.len() * member_count);
+    /// Returns the slots of `assets` in `older`, with the nets of `deliveries` added.
+    fn merge(
+        older: &[Shard],
+        deliveries: &Deliveries,
+        assets: Range<usize>,
+        member_count: usize,
+    ) -> Self {
+        let older_slot_count: usize = older.iter().map(|shard| shard.count_slots(&assets)).sum();
+        let max_slot_count = (older_slot_count + 2 * deliveries.count_trades(&assets))
+            .min(assets.len() * member_count);
+        let older = older.iter().flat_map(|shard| {
+            let slots = shard.iter_assets_from(shard.count_assets_before(assets.start));
+            slots.map(|(asset, slots)| (asset, &shard.members[slots.clone()], &shard.nets[slots]))
+        });
+        let mut older = older.peekable();
         let mut asset_ends = Vec::new();
         let mut members = Vec::with_capacity(max_slot_count);
         let mut nets = Vec::with_capacity(max_slot_count);
-        let mut leg_count = 0;
-        // Each member and pair records the last asset that it traded, so nothing is cleared between
-        // assets. The counters advance without branches, which would be unpredictable here.
+        // Each member records the last asset that it traded, so nothing is cleared between assets.
+        // The counter advances without branches, which would be unpredictable here.
         let mut last_asset_by_member = vec![0u32; member_count];
-        let mut last_asset_by_pair = vec![0u32; count_pairs(member_count)];
         let mut net_by_member = vec![0i128; member_count];
         let mut parties = vec![MemberId(0); member_count + 1];
-        for asset in assets.map(|index| AssetId(index as u32)) {
-            let mut party_count = 0;
-            deliveries.visit(asset, |&Delivery { quantity, buyer, seller, .. }| {
-                let quantity = i128::from(quantity);
-                for (member, change) in [(buyer, quantity), (seller, -quantity)] {
-                    net_by_member[member.to_index()] += change;
-                    parties[party_count] = member;
-                    let last_asset = &mut last_asset_by_member[member.to_index()];
-                    party_count += usize::from(std::mem::replace(last_asset, asset.0) != asset.0);
+        for asset in assets.clone().map(|index| AssetId(index as u32)) {
+            let (_, older_members, older_nets) =
+                older.next_if(|older| older.0 == asset).unwrap_or((asset, &[], &[]));
+            if deliveries.has_trades(asset) {
+                for (member, net) in older_members.iter().zip(older_nets) {
+                    last_asset_by_member[member.to_index()] = asset.0;
+                    net_by_member[member.to_index()] = *net;
                 }
-                let last_asset = &mut last_asset_by_pair[get_pair_index(buyer, seller)];
-                leg_count += usize::from(std::mem::replace(last_asset, asset.0) != asset.0);
-            });
-            if party_count > 0 {
+                let mut party_count = 0;
+                deliveries.visit(asset, |&Delivery { quantity, buyer, seller, .. }| {
+                    let quantity = i128::from(quantity);
+                    for (member, change) in [(buyer, quantity), (seller, -quantity)] {
+                        net_by_member[member.to_index()] += change;
+                        parties[party_count] = member;
+                        let last_asset = &mut last_asset_by_member[member.to_index()];
+                        party_count +=
+                            usize::from(std::mem::replace(last_asset, asset.0) != asset.0);
+                    }
+                });
                 let mut net_sum = 0;
-                for &member in &parties[..party_count] {
+                for &member in older_members.iter().chain(&parties[..party_count]) {
                     let net = std::mem::take(&mut net_by_member[member.to_index()]);
                     net_sum += net;
                     members.push(member);
                     nets.push(net);
                 }
                 assert_eq!(net_sum, 0, "the frozen positions of asset {asset} do not sum to zero");
-                asset_ends.push((asset, nets.len() as u32));
+            } else if older_members.is_empty() {
+                continue;
+            } else {
+                members.extend_from_slice(older_members);
+                nets.extend_from_slice(older_nets);
             }
+            asset_ends.push((asset, nets.len() as u32));
         }
-        Self { first_slot: 0, asset_ends, members, nets, trade_count, leg_count }
+        Self { asset_ends, members, nets, ..Self::default() }
+    }
+
+    fn count_assets_before(&self, asset_index: usize) -> usize {
+        self.asset_ends.partition_point(|(asset, _)| asset.to_index() < asset_index)
+    }
+
+    /// Returns the number of slots of the first `asset_count` traded assets.
+    fn count_slots_before(&self, asset_count: usize) -> usize {
+        self.asset_ends[..asset_count].last().map_or(0, |(_, end)| *end as usize)
+    }
+
+    fn count_slots(&self, assets: &Range<usize>) -> usize {
+        self.count_slots_before(self.count_assets_before(assets.end))
+            - self.count_slots_before(self.count_assets_before(assets.start))
     }
 
     /// Returns each traded asset, with the range of its slots in `members` and `nets`.
     #[inline]
     pub fn iter_assets(&self) -> impl Iterator<Item = (AssetId, Range<usize>)> + '_ {
-        self.asset_ends.iter().scan(0, |start, &(asset, end)| {
+        self.iter_assets_from(0)
+    }
+
+    /// Like [`Self::iter_assets`], without the first `skipped_count` assets.
+    #[inline]
+    fn iter_assets_from(
+        &self,
+        skipped_count: usize,
+    ) -> impl Iterator<Item = (AssetId, Range<usize>)> + '_ {
+        let first_start = self.count_slots_before(skipped_count);
+        self.asset_ends[skipped_count..].iter().scan(first_start, |start, &(asset, end)| {
             Some((asset, std::mem::replace(start, end as usize)..end as usize))
         })
     }
@@ -181,19 +156,28 @@ impl MemberValues for Shard {
     }
 }
 
-/// Returns the cash shard, followed by the instruments' shards in ascending order of asset.
-pub(crate) fn compute_shards(
-    deliveries: &Deliveries,
-    cash_totals: &[CashTotals],
+/// Adds `newer` to the instruments' `shards`, which net `deliveries`, and then to `deliveries`.
+pub(crate) fn add_deliveries(
+    shards: &mut Vec<Shard>,
+    deliveries: &mut Deliveries,
+    newer: Deliveries,
+    member_count: usize,
     parallelism: Parallelism,
-) -> Vec<Shard> {
+) {
     let shard_count = match parallelism {
         Parallelism::Sequential => 1,
         Parallelism::CurrentPool => parallelism.get_thread_count() * SHARDS_PER_THREAD,
     };
-    let mut shards = parallelism.map(deliveries.split_assets(shard_count), |assets| {
-        Shard::from_deliveries(deliveries, assets, cash_totals.len())
+    let ranges = deliveries.split_assets(&newer, shard_count);
+    *shards = parallelism.map(ranges, |assets| Shard {
+        trade_count: deliveries.count_trades(&assets) + newer.count_trades(&assets),
+        ..Shard::merge(shards, &newer, assets, member_count)
     });
+    deliveries.append(newer);
+}
+
+/// Puts the cash shard before the instruments' `shards`, and numbers all slots.
+pub(crate) fn number_slots(mut shards: Vec<Shard>, cash_totals: &[CashTotals]) -> Vec<Shard> {
     shards.insert(0, Shard::from_cash(cash_totals));
     let mut next_slot = 0;
     for shard in &mut shards {

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use kairn_protocol::{MemberId, Trade};
+use kairn_protocol::MemberId;
 
 use crate::{
     FrozenBatch, Parallelism,
+    deliveries::Delivery,
     grouping::{Grouped, MemberValues, convert_counts_to_starts, group_by_member, take_prefix},
     legs::{EdgeIndex, Leg, build_legs},
-    slots::{Delivery, Shard},
+    slots::Shard,
 };
 
 /// A trade, with the slots of its securities. Its cash slots are the ids of its parties.
@@ -65,7 +66,7 @@ impl TradeGraph {
         });
         let built_parts = parallelism.map(parts, |mut part| {
             part.sort_trades(batch);
-            let legs = build_legs(part.trades, part.shard.leg_count, &edge_index, |slot, debit| {
+            let legs = build_legs(part.trades, &edge_index, |slot, debit| {
                 let worst_case = &mut part.worst_cases[slot as usize - part.shard.first_slot];
                 *worst_case = worst_case.saturating_add(debit.try_into().unwrap_or(u64::MAX));
             });
@@ -126,12 +127,13 @@ impl GraphPart<'_> {
                 self.sale_ends[offset_by_member[delivery.seller.to_index()] as usize] += 1;
             });
             next_index = convert_counts_to_starts(&mut self.sale_ends[offsets], next_index);
-            batch.deliveries.visit(asset, |&Delivery { quantity, trade_index, buyer, seller }| {
+            batch.deliveries.visit(asset, |delivery| {
+                let Delivery { quantity, amount, trade_index, buyer, seller } = *delivery;
                 let seller_offset = offset_by_member[seller.to_index()];
                 let cursor = &mut self.sale_ends[seller_offset as usize];
                 self.trades[(*cursor - self.first_index) as usize] = GraphTrade {
                     quantity,
-                    amount: 0,
+                    amount,
                     trade_index,
                     buyer_slot: first_slot + offset_by_member[buyer.to_index()],
                     seller_slot: first_slot + seller_offset,
@@ -140,11 +142,6 @@ impl GraphPart<'_> {
                 };
                 *cursor += 1;
             });
-        }
-        // In a loop of its own, these random reads overlap.
-        let frozen_trades: &[Trade] = batch.trades();
-        for trade in self.trades.iter_mut() {
-            trade.amount = frozen_trades[trade.trade_index as usize].amount;
         }
     }
 }

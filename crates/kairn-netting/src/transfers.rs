@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use kairn_protocol::{AssetId, MemberId, Position, StatementTransfer};
+use kairn_protocol::{AssetId, MemberId, StatementTransfer};
 
 use crate::{
     FrozenBatch, Parallelism,
@@ -20,14 +20,6 @@ pub(crate) struct Transfers {
     pub count: u64,
     /// The sum, over assets, of the larger of the numbers of debtors and creditors.
     pub lower_bound: u64,
-}
-
-/// Returns one member's final non-zero nets, given its transfers in ascending order of asset.
-pub fn iter_nets(transfers: &[StatementTransfer]) -> impl Iterator<Item = Position> + '_ {
-    transfers.chunk_by(|left, right| left.asset == right.asset).map(|transfers| Position {
-        asset: transfers[0].asset,
-        net: transfers.iter().map(|transfer| i128::from(transfer.amount)).sum(),
-    })
 }
 
 /// Builds the transfers that settle the nets that `get_net` returns for a shard and slot offset.

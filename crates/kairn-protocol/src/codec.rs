@@ -1,5 +1,7 @@
 //! The one binary encoding (postcard).
 
+use std::convert::Infallible;
+
 use serde::{Deserialize, Serialize};
 
 /// Bytes that are not the encoding of the expected type.
@@ -26,7 +28,38 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Appends the encoding of `value` to `buffer`.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_extend(value, buffer).expect("protocol types have a known length");
+    postcard::serialize_with_flavor(value, AppendFlavor(buffer))
+        .expect("protocol types have a known length");
+}
+
+/// Unlike `postcard::to_extend`, it copies byte strings whole.
+struct AppendFlavor<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for AppendFlavor<'_> {
+    type Output = ();
+    type PushError = Infallible;
+    type FinalizeError = Infallible;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> Result<(), Infallible> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        // These are mostly varints, for which a call of `memcpy` costs more than the copy.
+        if bytes.len() <= 4 {
+            bytes.iter().for_each(|byte| self.0.push(*byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> Result<(), Infallible> {
+        Ok(())
+    }
 }
 
 /// Decodes a `T` that fills `bytes` exactly.

@@ -7,9 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, FundingCall,
-    LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId, TradeDate, TradeId,
-    TradeNumber, TradeTerms, decode, decode_sequence, encode_into, trade::serialize_bytes,
+    AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, EncodedPositions,
+    FundingCall, LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId, TradeDate,
+    TradeId, TradeNumber, TradeTerms, decode, decode_sequence, encode_into, trade::serialize_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +137,12 @@ impl EventBuffer {
     #[inline]
     pub fn push_encoded(&mut self, stream: StreamId, event: &[u8]) {
         self.bytes.extend_from_slice(event);
+        self.ends.push((stream, self.bytes.len()));
+    }
+
+    /// Appends an [`Event::FundingCalled`].
+    pub fn push_funding_call(&mut self, stream: StreamId, call: &FundingCall<EncodedPositions>) {
+        call.encode_event(&mut self.bytes);
         self.ends.push((stream, self.bytes.len()));
     }
 

@@ -4,6 +4,7 @@
 //! wire and disk formats: append variants, and never reorder or remove one.
 
 mod batch_verification;
+mod bulk_codec;
 mod certificate;
 mod codec;
 mod command;
@@ -19,8 +20,10 @@ mod outcome;
 mod query;
 mod statement;
 mod trade;
+mod trade_number_set;
 
 pub use batch_verification::verify_signatures;
+pub use bulk_codec::EncodedPositions;
 pub use certificate::*;
 pub use codec::*;
 pub use command::*;
@@ -35,6 +38,7 @@ pub use outcome::*;
 pub use query::*;
 pub use statement::*;
 pub use trade::*;
+pub use trade_number_set::TradeNumberSet;
 
 /// The version of the wire format. A node refuses a peer that sends another.
 pub const WIRE_VERSION: u32 = 1;

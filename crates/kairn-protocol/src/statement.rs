@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Certificate, DecodeError, Digest, MemberId, MerkleProof,
-    TradeNumberSet, decode,
+    AssetAmount, AssetId, BatchId, Certificate, DecodeError, Digest, EncodedPositions, MemberId,
+    MerkleProof, TradeNumberSet, decode, encode,
 };
 
 /// A member's net in one asset. A negative `net` is a debit.
@@ -17,21 +17,28 @@ pub struct Position {
 
 /// Hashes a member's frozen non-zero `positions`, which are in ascending order of asset.
 pub fn compute_call_digest(batch_id: BatchId, member: MemberId, positions: &[Position]) -> Digest {
-    Digest::hash_value("kairn funding call", &(batch_id, member, positions))
+    EncodedPositions::new(positions).compute_call_digest(batch_id, member)
+}
+
+impl EncodedPositions {
+    /// See [`compute_call_digest`].
+    pub fn compute_call_digest(&self, batch_id: BatchId, member: MemberId) -> Digest {
+        Digest::hash_parts("kairn funding call", &[&encode(&(batch_id, member)), &self.0])
+    }
 }
 
 /// Sent at `Freeze` to every member, whether or not it has trades in the batch.
 ///
 /// The member's trades in the batch are those that the batch acknowledged, and `retried`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FundingCall {
+pub struct FundingCall<P = Vec<Position>> {
     pub batch_id: BatchId,
     /// The batch's scheduled close, as a Unix time.
     pub close_time_ms: u64,
     /// The member's rolled trades that rejoined this batch.
     pub retried: TradeNumberSet,
     /// The frozen non-zero positions, in ascending order of asset.
-    pub positions: Vec<Position>,
+    pub positions: P,
     /// The sum of the member's debit cash edges: the most that member exclusion can leave it owing.
     pub worst_case_cash: u128,
     /// The member's cash balance, less the most that earlier batches can still draw.
@@ -62,6 +69,20 @@ pub enum RollReason {
     Suspended,
     /// Both parties cancelled the trade after it froze. A later statement lists it in `cancelled`.
     Cancelling,
+}
+
+impl RollReason {
+    /// Every reason, in ascending order, which is the order of the discriminants.
+    pub const ALL: [Self; 8] = [
+        Self::OwnCash,
+        Self::OwnSecurities,
+        Self::CounterpartyCash,
+        Self::CounterpartySecurities,
+        Self::OwnHold,
+        Self::CounterpartyHold,
+        Self::Suspended,
+        Self::Cancelling,
+    ];
 }
 
 /// A member's outcome of one batch, computed at `CloseFunding`. It is one leaf of the Merkle tree.

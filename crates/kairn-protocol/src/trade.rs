@@ -249,50 +249,6 @@ impl IndexChecksum {
     }
 }
 
-/// Ascending trade numbers, stored as differences: about one or two bytes each.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TradeNumberSet {
-    differences: Vec<u64>,
-    last: u64,
-}
-
-impl TradeNumberSet {
-    /// Appends `number`, which must be greater than all earlier ones.
-    #[inline]
-    pub fn push(&mut self, number: TradeNumber) {
-        assert!(number.0 > self.last, "trade number {number} is not above {}", self.last);
-        self.differences.push(number.0 - self.last);
-        self.last = number.0;
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = TradeNumber> + '_ {
-        self.differences.iter().scan(0u64, |number, difference| {
-            *number = number.saturating_add(*difference);
-            Some(TradeNumber(*number))
-        })
-    }
-
-    pub fn contains(&self, number: TradeNumber) -> bool {
-        self.iter().find(|candidate| *candidate >= number) == Some(number)
-    }
-
-    pub fn len(&self) -> usize {
-        self.differences.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.differences.is_empty()
-    }
-}
-
-impl FromIterator<TradeNumber> for TradeNumberSet {
-    fn from_iter<I: IntoIterator<Item = TradeNumber>>(ascending_numbers: I) -> Self {
-        let mut set = Self::default();
-        ascending_numbers.into_iter().for_each(|number| set.push(number));
-        set
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -139,13 +139,12 @@ impl Backlog {
         })
     }
 
-    /// Does nothing if the backlog does not hold the trade.
-    pub fn set_blocked(&mut self, number: TradeNumber, is_blocked: bool) {
-        if let Some(segment) = self.segments.get_mut(&number.batch_id())
-            && let Some(index) = segment.find_live_index(number)
-        {
-            Arc::make_mut(&mut segment.tags)[index].set_flag(Tag::BLOCKED, is_blocked);
-        }
+    /// Returns whether the backlog holds the trade. If not, it does nothing.
+    pub fn set_blocked(&mut self, number: TradeNumber, is_blocked: bool) -> bool {
+        let Some(segment) = self.segments.get_mut(&number.batch_id()) else { return false };
+        let Some(index) = segment.find_live_index(number) else { return false };
+        Arc::make_mut(&mut segment.tags)[index].set_flag(Tag::BLOCKED, is_blocked);
+        true
     }
 
     /// Evaluates `is_blocked` again for every trade of `member`.

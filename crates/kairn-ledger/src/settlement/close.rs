@@ -6,15 +6,15 @@ use kairn_netting::{
     Funding, MemberStatus, Parallelism, Readmission, Resolution, RolledTrade, resolve_batch,
 };
 use kairn_protocol::{
-    AssetId, BatchCounts, BatchId, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId,
-    MerkleTree, StreamId, TradeNumber, compute_backlog_digest,
+    AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
+    StreamId, TradeNumber, compute_backlog_digest,
 };
 
 use super::{
     Progress, Proposal, Settlement, Step,
     freeze::{Frozen, OpenBatch},
     funding::BatchCover,
-    statements::MemberResult,
+    statements::{MemberResult, get_debit},
 };
 use crate::{admitted::AdmittedClose, member_table::iter_member_ids};
 
@@ -36,8 +36,7 @@ pub(super) struct ClosedBatch {
 impl ClosedBatch {
     pub fn get_debit(&self, member: MemberId, asset: AssetId) -> u64 {
         let nets = self.members.get(member.to_index()).map_or(&[][..], |result| &result.nets);
-        let index = nets.binary_search_by_key(&asset, |(asset, _)| *asset);
-        index.map_or(0, |index| nets[index].1.min(0).unsigned_abs())
+        get_debit(nets, asset)
     }
 
     /// Returns whether the trade stops being pending when this batch settles.
@@ -71,18 +70,6 @@ pub(super) fn iter_newly_rolled(
 }
 
 impl Settlement {
-    /// Does the part of `CloseFunding` that needs no authorisation, for the caller to run while
-    /// members answer the funding call of `batch_id`. It affects speed, never a result.
-    pub fn prepare_close(&self, batch_id: BatchId) {
-        let Some(batch) = self.open_batches.front() else { return };
-        // A member that was short in the last batch is likely to be short again.
-        let is_likely_whole = batch.frozen.retried_count == 0 && !batch.has_withheld_trades;
-        if is_likely_whole && self.get_funding_batch() == Some(batch_id) {
-            let netted = &batch.frozen.netted;
-            netted.prepare_transfers(self.options.choose_parallelism(netted.trades().len()));
-        }
-    }
-
     pub(super) fn close_funding(
         &mut self,
         close: AdmittedClose,
@@ -91,17 +78,28 @@ impl Settlement {
     ) -> Progress {
         let batch_id = close.batch_id;
         assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
-        let batch = self.open_batches.pop_front().expect("a batch is funding");
-        let frozen = &batch.frozen;
-        let parallelism = self.options.choose_parallelism(frozen.netted.trades().len());
+        let mut batch = self.open_batches.pop_front().expect("a batch is funding");
+        let parallelism = self.options.choose_parallelism(batch.frozen.netted.trades().len());
 
-        let mut resolution =
-            self.resolve_funding(&batch, close.is_readmission_enabled, parallelism, on_step);
+        let prepared = self.take_prepared_resolution(&mut batch, parallelism);
+        let (mut resolution, prepared_results) = prepared.unwrap_or_else(|| {
+            (
+                self.resolve_funding(&batch, close.is_readmission_enabled, parallelism, on_step),
+                Vec::new(),
+            )
+        });
+        let frozen = &batch.frozen;
         let cancelled = self.instructions.iter().filter(|(number, instructions)| {
             instructions.is_cancelled() && self.backlog.is_outside_batches(*number)
         });
         let cancelled: Vec<_> = cancelled.map(|(number, _)| number).collect();
-        let members = self.build_statements(&batch, &mut resolution, &cancelled, parallelism);
+        let members = self.build_statements(
+            &batch,
+            &mut resolution,
+            prepared_results,
+            &cancelled,
+            parallelism,
+        );
         let Resolution { rolled, exclusions, mut counts, .. } = resolution;
 
         self.draw_standing_caps(&members);

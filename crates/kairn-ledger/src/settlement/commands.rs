@@ -67,6 +67,7 @@ impl Settlement {
                 }
             }
             Effect::AdmitMembers(keys) => {
+                self.prepared_freeze.0 = None;
                 let first_batch = self.get_collecting_batch();
                 for key in keys {
                     let member = MemberId(self.members.len() as u16);
@@ -76,6 +77,7 @@ impl Settlement {
                 }
             }
             Effect::SetSuspended(member, is_suspended) => {
+                self.prepared_freeze.0 = None;
                 self.members[member.to_index()].is_suspended = is_suspended;
                 self.backlog.update_blocked(member, |trade| {
                     self.instructions.is_blocked(trade, &self.members)

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{FrozenBatch, Parallelism, compute_positions};
+use kairn_netting::{FrozenBatch, Parallelism};
 use kairn_protocol::{
-    AssetId, BatchId, Digest, Event, EventBuffer, FundingCall, MemberId, StreamId, TradeNumberSet,
-    compute_batch_salt, compute_call_digest, compute_positions_digest, encode,
+    AssetId, BatchId, Digest, EncodedPositions, Event, EventBuffer, FundingCall, MemberId,
+    StreamId, TradeNumberSet, compute_batch_salt, compute_positions_digest,
 };
 
 use super::{
     Progress, Settlement,
+    cache::Cache,
+    close_preparation::PreparedClose,
+    freeze_preparation::NettedPrefix,
     funding::{BatchCaps, ShortfallSearch},
     register::Account,
     trade_list::TradeList,
@@ -36,28 +39,29 @@ pub(super) struct Frozen {
 }
 
 impl Frozen {
+    /// `prefix` holds some first trades of `list`. Also returns each member's positions.
     pub fn new(
         batch_id: BatchId,
         close_time_ms: u64,
         list: TradeList,
+        mut prefix: NettedPrefix,
         accounts: &[Account],
         parallelism: Parallelism,
-    ) -> Self {
+    ) -> (Self, Vec<EncodedPositions>) {
         let member_count = accounts.len();
         let batch_salt = compute_batch_salt(accounts.iter().map(|account| account.statement_salt));
         let TradeList { trades, submitters } = list;
         let retried_count = trades.partition_point(|trade| trade.number.batch_id() < batch_id);
-        let mut retried = vec![TradeNumberSet::default(); member_count];
-        for trade in &trades[..retried_count] {
-            retried[trade.buyer.to_index()].push(trade.number);
-            retried[trade.seller.to_index()].push(trade.number);
-        }
-        let netted = compute_positions(trades, member_count, parallelism);
-        let call_digests = map_members(parallelism, 0..member_count, |member, _| {
-            compute_call_digest(batch_id, member, netted.positions(member))
+        prefix.list_retried(&trades[prefix.netter.trade_count().min(retried_count)..retried_count]);
+        let NettedPrefix { netter, retried } = prefix;
+        let netted = netter.freeze(trades, parallelism);
+        let calls = map_members(parallelism, 0..member_count, |member, _| {
+            let positions = EncodedPositions::new(netted.positions(member));
+            (positions.compute_call_digest(batch_id, member), positions)
         });
+        let (call_digests, positions): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
-        Self {
+        let frozen = Self {
             batch_id,
             close_time_ms,
             netted,
@@ -67,7 +71,8 @@ impl Frozen {
             call_digests,
             batch_salt,
             positions_digest,
-        }
+        };
+        (frozen, positions)
     }
 
     /// Returns whether `member`, which got the funding call, is a party to any trade.
@@ -86,6 +91,7 @@ pub(super) struct OpenBatch {
     /// Whether a trade was ever held or cancelled, so that the debits may differ from the frozen ones.
     pub has_withheld_trades: bool,
     pub search: ShortfallSearch,
+    pub prepared: Cache<PreparedClose>,
 }
 
 impl Settlement {
@@ -98,21 +104,29 @@ impl Settlement {
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         let new_count = new_trades.trades.len();
-        let list =
-            self.backlog.begin_retry(batch_id, max_retry_trades, new_count).concatenate(new_trades);
+        let backlog = std::mem::take(&mut self.backlog);
+        let prepared = (self.prepared_freeze.0.take())
+            .filter(|prepared| prepared.max_retry_trades == max_retry_trades)
+            .unwrap_or_else(|| self.begin_freeze(backlog, max_retry_trades, new_count));
+        self.backlog = prepared.backlog;
+        let list = prepared.retried.concatenate(new_trades);
         // The next batch is likely to be as large, and growth would copy it several times.
         self.collecting = Arc::new(TradeList::with_capacity(new_count * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
-        let frozen =
-            Frozen::new(batch_id, close_time_ms, list, &self.register.accounts, parallelism);
+        let (frozen, positions) = Frozen::new(
+            batch_id,
+            close_time_ms,
+            list,
+            prepared.prefix,
+            &self.register.accounts,
+            parallelism,
+        );
 
         events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
-        let calls = map_members(parallelism, 0..member_count, |member, _| {
-            encode(&Event::FundingCalled(Box::new(self.build_funding_call(&frozen, member))))
-        });
-        for (member, call) in iter_member_ids().zip(calls) {
-            events.push_encoded(member.into(), &call);
+        for (member, positions) in iter_member_ids().zip(positions) {
+            let call = self.build_funding_call(&frozen, member, positions);
+            events.push_funding_call(member.into(), &call);
         }
 
         let positions_digest = frozen.positions_digest;
@@ -121,11 +135,17 @@ impl Settlement {
             caps: vec![None; member_count],
             has_withheld_trades: self.instructions.has_withheld_since(batch_id),
             search: ShortfallSearch::default(),
+            prepared: Cache::default(),
         });
         Progress::Frozen { batch_id, close_time_ms, positions_digest }
     }
 
-    fn build_funding_call(&self, frozen: &Frozen, member: MemberId) -> FundingCall {
+    fn build_funding_call(
+        &self,
+        frozen: &Frozen,
+        member: MemberId,
+        positions: EncodedPositions,
+    ) -> FundingCall<EncodedPositions> {
         let account = &self.register.accounts[member.to_index()];
         let mut cash_headroom =
             account.balances.get(AssetId::CASH) - self.get_reserved(member, AssetId::CASH);
@@ -146,7 +166,7 @@ impl Settlement {
             batch_id: frozen.batch_id,
             close_time_ms: frozen.close_time_ms,
             retried: frozen.retried[member.to_index()].clone(),
-            positions: frozen.netted.positions(member).to_vec(),
+            positions,
             worst_case_cash: frozen.netted.worst_case_cash(member),
             cash_headroom,
             standing_cash_headroom,

@@ -6,7 +6,7 @@ use kairn_netting::Cover;
 use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection};
 use serde::{Deserialize, Serialize};
 
-use super::{Settlement, freeze::Frozen, register::Account};
+use super::{Settlement, freeze::Frozen, register::Account, statements::get_debit};
 use crate::member_table::iter_member_ids;
 
 /// The caps of one member's batch authorisation.
@@ -31,6 +31,18 @@ impl BatchCover<'_> {
             // No set of trades debits more than the gross deliveries, so that cap never binds.
             Some(caps) => (caps.delivery_caps.binary_search_by_key(&asset, |cap| cap.asset))
                 .map_or(u64::MAX, |index| caps.delivery_caps[index].amount),
+        }
+    }
+
+    /// Returns whether the batch authorisation alone allows `nets`, in ascending order of asset.
+    pub fn is_within_batch_caps(&self, member: MemberId, nets: &[(AssetId, i64)]) -> bool {
+        let is_allowed = |asset, cap| get_debit(nets, asset) <= cap;
+        match &self.caps[member.to_index()] {
+            None => nets.iter().all(|(_, net)| *net >= 0),
+            Some(caps) => {
+                is_allowed(AssetId::CASH, caps.cash_cap)
+                    && caps.delivery_caps.iter().all(|cap| is_allowed(cap.asset, cap.amount))
+            }
         }
     }
 }

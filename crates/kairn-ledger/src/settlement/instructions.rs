@@ -47,6 +47,10 @@ impl Instructions {
         self.0.get(&number).copied().unwrap_or_default()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
         self.0.iter().map(|(number, instructions)| (*number, *instructions))
     }
@@ -109,7 +113,9 @@ impl Settlement {
             }
         }
         self.instructions.set(number, instructions);
-        self.backlog.set_blocked(number, self.instructions.is_blocked(&trade, &self.members));
+        if self.backlog.set_blocked(number, self.instructions.is_blocked(&trade, &self.members)) {
+            self.prepared_freeze.0 = None;
+        }
         for batch in &mut self.open_batches {
             batch.has_withheld_trades |= instructions.is_withheld()
                 && batch.frozen.netted.find_trade_index(number).is_some();

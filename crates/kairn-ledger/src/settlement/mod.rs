@@ -3,9 +3,12 @@
 mod asset_map;
 mod backlog;
 mod backlog_totals;
+mod cache;
 mod close;
+mod close_preparation;
 mod commands;
 mod freeze;
+mod freeze_preparation;
 mod funding;
 mod instructions;
 mod register;
@@ -28,11 +31,12 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::snapshot::SettlementSnapshot;
 use self::{
-    backlog::Backlog, backlog_totals::BacklogTotals, close::ClosedBatch, freeze::OpenBatch,
-    instructions::Instructions, register::Register, trade_list::TradeList,
+    backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, close::ClosedBatch,
+    freeze::OpenBatch, freeze_preparation::PreparedFreeze, instructions::Instructions,
+    register::Register, trade_list::TradeList,
 };
+pub use self::{settle::DeferredWork, snapshot::SettlementSnapshot};
 use crate::{
     admitted::{AdmittedBody, AdmittedEntry, Reply},
     member_table::iter_member_ids,
@@ -109,6 +113,7 @@ pub struct Settlement {
     /// its window in `Admission`, which holds all its commands.
     outcomes: BTreeMap<Principal, Arc<SequenceWindow<Outcome>>>,
     collecting: Arc<TradeList>,
+    prepared_freeze: Cache<PreparedFreeze>,
     /// The frozen batches whose funding has not closed, oldest first.
     open_batches: VecDeque<OpenBatch>,
     closed_batch: Option<ClosedBatch>,
@@ -129,6 +134,7 @@ impl Settlement {
             register: Register::default(),
             outcomes: BTreeMap::new(),
             collecting: Arc::default(),
+            prepared_freeze: Cache::default(),
             open_batches: VecDeque::new(),
             closed_batch: None,
             backlog: Backlog::default(),
@@ -153,17 +159,34 @@ impl Settlement {
         events: &mut EventBuffer,
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<SettlementOutput, Diverged> {
-        let progress = match entry.0 {
-            AdmittedBody::Commands(commands) => {
-                let replies =
-                    commands.into_iter().filter_map(|command| self.apply_command(command, events));
-                return Ok(SettlementOutput { replies: replies.collect(), progress: None });
+        self.begin_apply(entry, events, on_step).map(|(output, _)| output)
+    }
+
+    /// Like [`Self::apply`], but returns as soon as the output and the events are complete, so that
+    /// the caller can send them before it drops the [`DeferredWork`].
+    pub fn begin_apply(
+        &mut self,
+        entry: AdmittedEntry,
+        events: &mut EventBuffer,
+        on_step: &mut dyn FnMut(Option<Step>),
+    ) -> Result<(SettlementOutput, DeferredWork<'_>), Diverged> {
+        let (mut output, mut settled_batch) = (SettlementOutput::default(), None);
+        match entry.0 {
+            AdmittedBody::Commands(commands) => output.replies.extend(
+                commands.into_iter().filter_map(|command| self.apply_command(command, events)),
+            ),
+            AdmittedBody::Freeze(freeze) => {
+                output.progress = Some(self.freeze_batch(&freeze, events))
             }
-            AdmittedBody::Freeze(freeze) => self.freeze_batch(&freeze, events),
-            AdmittedBody::CloseFunding(close) => self.close_funding(close, events, on_step),
-            AdmittedBody::Settle(settle) => self.settle_batch(*settle, events)?,
-        };
-        Ok(SettlementOutput { replies: Vec::new(), progress: Some(progress) })
+            AdmittedBody::CloseFunding(close) => {
+                output.progress = Some(self.close_funding(close, events, on_step));
+            }
+            AdmittedBody::Settle(settle) => {
+                output.progress = Some(self.announce_settlement(*settle, events)?);
+                settled_batch = self.closed_batch.take();
+            }
+        }
+        Ok((output, DeferredWork { settlement: self, settled_batch }))
     }
 
     /// Returns the batch to which a `CloseFunding` would apply now.

@@ -14,8 +14,26 @@ use crate::{
     member_table::{iter_member_ids, map_members},
 };
 
+/// The part of an entry that no event depends on: the transfers and the rolled trades of a `Settle`.
+/// Dropping it does that work, and until then it prevents any use of the [`Settlement`].
+#[derive(Debug)]
+pub struct DeferredWork<'a> {
+    pub(super) settlement: &'a mut Settlement,
+    pub(super) settled_batch: Option<ClosedBatch>,
+}
+
+impl Drop for DeferredWork<'_> {
+    fn drop(&mut self) {
+        if let Some(batch) = &self.settled_batch {
+            self.settlement.apply_transfers(batch);
+            self.settlement.roll_trades(batch);
+        }
+    }
+}
+
 impl Settlement {
-    pub(super) fn settle_batch(
+    /// Checks the certificate against the closed batch, and emits the statements.
+    pub(super) fn announce_settlement(
         &mut self,
         settle: AdmittedSettle,
         events: &mut EventBuffer,
@@ -29,24 +47,22 @@ impl Settlement {
                 computed_digest,
             });
         }
-        let batch = self.closed_batch.take().expect("a proposal belongs to a closed batch");
+        let batch = self.closed_batch.as_ref().expect("a proposal belongs to a closed batch");
         self.chain = chain;
-        self.apply_transfers(&batch);
-        self.roll_trades(&batch);
         self.settled_trade_count += batch.counts.settled_count + batch.counts.cancelled_count;
 
-        for (member, result) in iter_member_ids().zip(batch.members) {
+        for (member, result) in iter_member_ids().zip(&batch.members) {
             let statement = CertifiedStatement {
                 certificate: certificate.clone(),
                 proof: batch.tree.build_proof(member.to_index()),
-                statement: result.statement,
+                statement: result.statement.clone(),
             };
             events.push(member.into(), &Event::Settled(Box::new(statement)));
         }
         let report = Box::new(BatchReport {
             certificate,
             counts: batch.counts,
-            exclusions: batch.exclusions,
+            exclusions: batch.exclusions.clone(),
         });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
         Ok(Progress::Settled { report, is_snapshot_due })

@@ -14,6 +14,7 @@ use super::{
     backlog::{Backlog, Tag},
     backlog_totals::BacklogTotals,
     freeze::{Frozen, OpenBatch},
+    freeze_preparation::NettedPrefix,
     register::{Account, Register},
     trade_list::TradeList,
 };
@@ -94,6 +95,7 @@ impl Settlement {
             register,
             outcomes,
             collecting: Arc::new(reader.collect_items()?),
+            prepared_freeze: Default::default(),
             open_batches,
             closed_batch: None,
             backlog,
@@ -115,8 +117,10 @@ fn read_open_batch(
     let list: TradeList = reader.collect_items()?;
     let parallelism = options.choose_parallelism(list.trades.len());
     let accounts = accounts.get(..caps.len()).ok_or(io::ErrorKind::InvalidData)?;
-    let frozen = Arc::new(Frozen::new(batch_id, close_time_ms, list, accounts, parallelism));
-    Ok(OpenBatch { frozen, caps, has_withheld_trades, search: Default::default() })
+    let prefix = NettedPrefix::new(accounts.len());
+    let (frozen, _) = Frozen::new(batch_id, close_time_ms, list, prefix, accounts, parallelism);
+    let (search, prepared) = Default::default();
+    Ok(OpenBatch { frozen: Arc::new(frozen), caps, has_withheld_trades, search, prepared })
 }
 
 /// Writes each asset as the difference from the one before, which is usually one byte.

@@ -1,16 +1,19 @@
 //! Builds each member's statement, and checks the result of netting against the register.
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
-use kairn_netting::{Parallelism, Resolution, RolledTrade, iter_nets};
+use kairn_netting::{Parallelism, Resolution, RollCause};
 use kairn_protocol::{
-    AssetAmount, AssetId, Digest, MemberId, RollReason, Side, Statement, TradeNumber,
-    TradeNumberSet, compute_statement_digest, encode,
+    AssetAmount, AssetId, Digest, MemberId, RollReason, Side, Statement, StatementTransfer,
+    TradeNumber, TradeNumberSet, compute_statement_digest,
 };
 
 use super::{
     Settlement,
     freeze::{Frozen, OpenBatch},
     funding::BatchCover,
+    register::Account,
 };
 use crate::member_table::map_members;
 
@@ -24,109 +27,148 @@ pub(super) struct MemberResult {
     pub statement_digest: Digest,
 }
 
-/// One member's trades that do not move assets in a batch.
-#[derive(Clone, Default)]
-struct Exceptions {
-    rolled: Vec<(RollReason, TradeNumberSet)>,
-    cancelled: TradeNumberSet,
+/// Returns the debit of `asset` among `nets`, which are in ascending order of asset.
+pub(super) fn get_debit(nets: &[(AssetId, i64)], asset: AssetId) -> u64 {
+    let index = nets.binary_search_by_key(&asset, |(asset, _)| *asset);
+    index.map_or(0, |index| nets[index].1.min(0).unsigned_abs())
 }
 
-impl Exceptions {
-    #[inline]
-    fn push_rolled(&mut self, reason: RollReason, number: TradeNumber) {
-        match self.rolled.iter_mut().find(|(listed_reason, _)| *listed_reason == reason) {
-            Some((_, numbers)) => numbers.push(number),
-            None => self.rolled.push((reason, TradeNumberSet::from_iter([number]))),
-        }
-    }
+/// What the resolution of a batch means for one member.
+#[derive(Default)]
+pub(super) struct MemberOutcome {
+    pub transfers: Vec<StatementTransfer>,
+    pub shortfalls: Vec<(AssetId, u128)>,
+    /// By reason.
+    pub rolled: [TradeNumberSet; RollReason::ALL.len()],
+    pub cancelled: TradeNumberSet,
 }
 
 impl Settlement {
-    /// Takes the transfers and the shortfalls out of `resolution`.
+    /// Takes the transfers and the shortfalls out of `resolution`. `prepared_results` has, for the
+    /// first members, any result that is valid unless one of the member's trades is cancelled.
     pub(super) fn build_statements(
         &self,
         batch: &OpenBatch,
         resolution: &mut Resolution,
+        mut prepared_results: Vec<Option<MemberResult>>,
         cancelled: &[TradeNumber],
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
-        let frozen = &batch.frozen;
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
-        let exceptions = self.list_exceptions(frozen, &resolution.rolled, cancelled);
-        let inputs =
-            resolution.transfers.drain(..).zip(resolution.shortfalls.drain(..)).zip(exceptions);
-        let results = map_members(
-            parallelism,
-            inputs,
-            |member, ((transfers, shortfalls), mut exceptions)| {
-                let mut nets = Vec::with_capacity(transfers.len());
-                nets.extend(iter_nets(&transfers).map(|position| {
-                    (position.asset, i64::try_from(position.net).expect("a net exceeds the supply"))
-                }));
-                exceptions.rolled.sort_by_key(|(reason, _)| *reason);
-                let statement = Statement {
-                    batch_id: frozen.batch_id,
-                    member,
-                    call_digest: frozen.call_digests[member.to_index()],
-                    retried: frozen.retried[member.to_index()].clone(),
-                    transfers,
-                    balances: compute_balances(&cover, member, &nets),
-                    standing_draws: compute_standing_draws(&cover, member, &nets),
-                    rolled: exceptions.rolled,
-                    cancelled: exceptions.cancelled,
-                    shortfalls,
-                    movements_digest: cover.accounts[member.to_index()].movements_digest,
-                    salt: cover.accounts[member.to_index()].statement_salt,
-                };
-                let encoded = Bytes::from(encode(&statement));
-                MemberResult {
-                    nets,
-                    standing_draws: statement.standing_draws,
-                    statement_digest: compute_statement_digest(&encoded),
-                    statement: encoded,
-                }
-            },
-        );
+        let outcomes = self.list_outcomes(&batch.frozen, resolution, cancelled);
+        prepared_results.resize(outcomes.len(), None);
+        let inputs = outcomes.into_iter().zip(prepared_results);
+        let results = map_members(parallelism, inputs, |member, (outcome, prepared)| {
+            let prepared = prepared.filter(|_| outcome.cancelled.is_empty());
+            let account = &cover.accounts[member.to_index()];
+            let compute_draws = |nets: &_| compute_standing_draws(&cover, member, nets);
+            prepared
+                .or_else(|| {
+                    build_member_result(&batch.frozen, member, account, outcome, compute_draws)
+                })
+                .expect("a debit exceeds its balance, or a net exceeds the supply")
+        });
         assert_zero_sum(&results);
         results
     }
 
-    fn list_exceptions(
+    fn list_outcomes(
         &self,
         frozen: &Frozen,
-        rolled: &[RolledTrade],
+        resolution: &mut Resolution,
         cancelled: &[TradeNumber],
-    ) -> Vec<Exceptions> {
-        let mut exceptions = vec![Exceptions::default(); frozen.call_digests.len()];
-        for rolled_trade in rolled {
-            let trade = &frozen.netted.trades()[rolled_trade.trade_index as usize];
-            let instructions = self.instructions.get(trade.number);
-            for (party, side) in [(trade.buyer, Side::Buy), (trade.seller, Side::Sell)] {
-                let reason =
-                    instructions.get_roll_reason(side).or(rolled_trade.cause.to_reason(side));
+    ) -> Vec<MemberOutcome> {
+        let members = resolution.transfers.drain(..).zip(resolution.shortfalls.drain(..));
+        let mut outcomes: Vec<_> = members
+            .map(|(transfers, shortfalls)| MemberOutcome {
+                transfers,
+                shortfalls,
+                ..Default::default()
+            })
+            .collect();
+        const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
+        // A table, because a branch on the cause would be unpredictable.
+        let reasons_by_cause = RollCause::ALL.map(|cause| SIDES.map(|side| cause.to_reason(side)));
+        for rolled in &resolution.rolled {
+            let trade = &frozen.netted.trades()[rolled.trade_index as usize];
+            let mut reasons = reasons_by_cause[rolled.cause as usize];
+            if !self.instructions.is_empty() {
+                let instructions = self.instructions.get(trade.number);
+                for (reason, side) in reasons.iter_mut().zip(SIDES) {
+                    *reason = instructions.get_roll_reason(side).or(*reason);
+                }
+            }
+            for (party, reason) in [(trade.buyer, reasons[0]), (trade.seller, reasons[1])] {
                 let reason = reason.expect("a withheld trade has an instruction");
-                exceptions[party.to_index()].push_rolled(reason, trade.number);
+                outcomes[party.to_index()].rolled[reason as usize].push(trade.number);
             }
         }
         for (trade, _) in cancelled.iter().filter_map(|number| self.backlog.find_trade(*number)) {
-            exceptions[trade.buyer.to_index()].cancelled.push(trade.number);
-            exceptions[trade.seller.to_index()].cancelled.push(trade.number);
+            outcomes[trade.buyer.to_index()].cancelled.push(trade.number);
+            outcomes[trade.seller.to_index()].cancelled.push(trade.number);
         }
-        exceptions
+        outcomes
     }
 }
 
-fn compute_balances(
-    cover: &BatchCover,
+/// Returns `None` if a balance would go out of range. `compute_draws` gets the member's nets.
+pub(super) fn build_member_result(
+    frozen: &Frozen,
     member: MemberId,
-    nets: &[(AssetId, i64)],
-) -> Vec<AssetAmount> {
-    let balances = &cover.accounts[member.to_index()].balances;
-    let new_balances = nets.iter().map(|&(asset, net)| {
-        let amount = balances.get(asset).checked_add_signed(net);
-        AssetAmount { asset, amount: amount.expect("a debit exceeds its balance") }
-    });
-    new_balances.collect()
+    account: &Account,
+    outcome: MemberOutcome,
+    compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
+) -> Option<MemberResult> {
+    let MemberOutcome { transfers, shortfalls, rolled, cancelled } = outcome;
+    let nets = sum_transfers(&transfers)?;
+    let rolled = RollReason::ALL.into_iter().zip(rolled).filter(|(_, numbers)| !numbers.is_empty());
+    let statement = Statement {
+        batch_id: frozen.batch_id,
+        member,
+        call_digest: frozen.call_digests[member.to_index()],
+        retried: frozen.retried[member.to_index()].clone(),
+        transfers,
+        balances: compute_balances(account, &nets)?,
+        standing_draws: compute_draws(&nets),
+        rolled: rolled.collect(),
+        cancelled,
+        shortfalls,
+        movements_digest: account.movements_digest,
+        salt: account.statement_salt,
+    };
+    let encoded = Bytes::from(statement.encode());
+    Some(MemberResult {
+        nets,
+        standing_draws: statement.standing_draws,
+        statement_digest: compute_statement_digest(&encoded),
+        statement: encoded,
+    })
+}
+
+/// Returns one member's final non-zero nets, or `None` if one overflows. `transfers` are in ascending
+/// order of asset, and those of one asset have one sign.
+fn sum_transfers(transfers: &[StatementTransfer]) -> Option<Vec<(AssetId, i64)>> {
+    let mut nets = vec![(AssetId::CASH, 0i64); transfers.len()];
+    let Some(first) = transfers.first() else { return Some(nets) };
+    // The index advances without a branch, which would be unpredictable.
+    let (mut index, mut asset, mut net) = (0, first.asset, 0i64);
+    for transfer in transfers {
+        let is_new = std::mem::replace(&mut asset, transfer.asset) != transfer.asset;
+        index += usize::from(is_new);
+        net = select_unpredictable(is_new, 0, net).checked_add(transfer.amount)?;
+        nets[index] = (asset, net);
+    }
+    nets.truncate(index + 1);
+    Some(nets)
+}
+
+fn compute_balances(account: &Account, nets: &[(AssetId, i64)]) -> Option<Vec<AssetAmount>> {
+    let mut balances = Vec::with_capacity(nets.len());
+    for &(asset, net) in nets {
+        let amount = account.balances.get(asset).checked_add_signed(net)?;
+        balances.push(AssetAmount { asset, amount });
+    }
+    Some(balances)
 }
 
 /// The batch authorisation is drawn first.
@@ -135,6 +177,9 @@ fn compute_standing_draws(
     member: MemberId,
     nets: &[(AssetId, i64)],
 ) -> Vec<AssetAmount> {
+    if cover.is_within_batch_caps(member, nets) {
+        return Vec::new();
+    }
     let draws = nets.iter().map(|&(asset, net)| {
         let amount = net.min(0).unsigned_abs().saturating_sub(cover.get_batch_cap(member, asset));
         AssetAmount { asset, amount }

@@ -1,5 +1,5 @@
 //! Seeded random entries. The model checks every one, and a twin that keeps restarting from its
-//! own snapshots must produce the same bytes.
+//! own snapshots, and never works ahead of a control entry, must produce the same bytes.
 
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng};
@@ -179,6 +179,7 @@ impl Generator {
 fn run_seed(seed: u64) -> Vec<BatchCounts> {
     let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new() };
     let mut network = Network::new(MEMBER_COUNT, INSTRUMENT_COUNT as usize);
+    let mut preparation_rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut twin = network.clone();
     let mut counts = Vec::new();
     for _ in 0..400 {
@@ -193,6 +194,7 @@ fn run_seed(seed: u64) -> Vec<BatchCounts> {
         );
         assert_eq!(network.ledger.events(), twin.ledger.events(), "seed {seed}");
         network.ledger.is_funding_ready();
+        while preparation_rng.random_ratio(3, 4) && network.ledger.prepare_step() {}
         if generator.rng.random_ratio(1, 5)
             && let Some(bytes) = twin.write_snapshot()
         {

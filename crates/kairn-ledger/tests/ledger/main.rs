@@ -11,5 +11,6 @@ mod limits;
 mod model;
 mod network;
 mod pipeline;
+mod preparation;
 mod snapshots;
 mod trades;

@@ -39,7 +39,7 @@ pub(crate) enum TradeState {
 
 impl TradeState {
     #[inline]
-    fn is_included(self) -> bool {
+    pub fn is_included(self) -> bool {
         matches!(self, Self::Included | Self::Reconsidered)
     }
 }

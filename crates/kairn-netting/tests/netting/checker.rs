@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, panic::catch_unwind};
 
 use kairn_netting::{
     FrozenBatch, MemberStatus, Parallelism, Readmission, Resolution, RollCause, RolledTrade,
-    iter_nets,
 };
 use kairn_protocol::{AssetId, MemberId, Position, Side, Trade};
 
@@ -93,13 +92,16 @@ fn check_frozen_batch(problem: &Problem, batch: &FrozenBatch) {
     let bilateral_nets = naive::compute_bilateral_nets(&problem.trades);
     let cash_count = bilateral_nets.keys().filter(|(_, asset, _)| *asset == AssetId::CASH).count();
     assert_eq!(2 * batch.edge_count(), cash_count as u64);
-    assert_eq!(2 * batch.leg_count(), (bilateral_nets.len() - cash_count) as u64);
+    assert_eq!(
+        2 * batch.count_legs(Parallelism::Sequential),
+        (bilateral_nets.len() - cash_count) as u64
+    );
 }
 
 fn check_transfers(resolution: &Resolution, nets: &Nets) {
     let (mut sent, mut received) = (Vec::new(), Vec::new());
     for (member, transfers) in (0..).map(MemberId).zip(&resolution.transfers) {
-        assert_eq!(Vec::from_iter(iter_nets(transfers)), list_positions(nets, member));
+        assert_eq!(Vec::from_iter(naive::iter_nets(transfers)), list_positions(nets, member));
         for transfer in transfers {
             assert_eq!(
                 i128::from(transfer.amount.signum()),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kairn_netting::{Cover, MAX_EXCLUSION_ROUNDS};
-use kairn_protocol::{AssetId, Exclusion, MemberId, Trade};
+use kairn_protocol::{AssetId, Exclusion, MemberId, Position, StatementTransfer, Trade};
 
 pub type Nets = BTreeMap<(MemberId, AssetId), i128>;
 
@@ -81,4 +81,12 @@ pub fn exclude_members(trades: &[Trade], cover: &impl Cover) -> Vec<Exclusion> {
         }
     }
     exclusions
+}
+
+/// Returns one member's final non-zero nets, given its transfers in ascending order of asset.
+pub fn iter_nets(transfers: &[StatementTransfer]) -> impl Iterator<Item = Position> + '_ {
+    transfers.chunk_by(|left, right| left.asset == right.asset).map(|transfers| Position {
+        asset: transfers[0].asset,
+        net: transfers.iter().map(|transfer| i128::from(transfer.amount)).sum(),
+    })
 }

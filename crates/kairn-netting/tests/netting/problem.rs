@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use kairn_netting::{
-    Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution,
-    compute_positions, resolve_batch,
+    Cover, FrozenBatch, Funding, MemberStatus, Netter, Parallelism, Readmission, Resolution,
+    compute_positions, resolve_batch, resolve_funded_batch,
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, Trade, TradeNumber, limits::MAX_AMOUNT};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::checker::check_resolution;
 
@@ -86,12 +88,30 @@ impl Problem {
         Funding { cover: self, statuses, withheld, readmission: *readmission }
     }
 
+    fn freeze_in_steps(&self, parallelism: Parallelism) -> FrozenBatch {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.trades.len() as u64);
+        let mut netter = Netter::new(self.statuses.len());
+        for _ in 0..rng.random_range(1..8) {
+            let remaining = &self.trades[netter.trade_count()..];
+            netter.add_trades(&remaining[..rng.random_range(0..=remaining.len())], parallelism);
+        }
+        netter.freeze(self.trades.clone(), parallelism)
+    }
+
     pub fn resolve_unchecked(&self, parallelism: Parallelism) -> (FrozenBatch, Resolution) {
         let batch = compute_positions(self.trades.clone(), self.statuses.len(), parallelism);
         let resolution = resolve_batch(&batch, &self.get_funding(), parallelism, |_| ());
-        batch.prepare_transfers(parallelism);
-        let prepared_resolution = resolve_batch(&batch, &self.get_funding(), parallelism, |_| ());
-        assert_eq!(prepared_resolution, resolution, "prepare_transfers changed the resolution");
+        if resolution.rolled.is_empty() && resolution.exclusions.is_empty() {
+            assert_eq!(resolve_funded_batch(&batch, parallelism).as_ref(), Some(&resolution));
+        }
+        let prepared = self.freeze_in_steps(parallelism);
+        prepared.prepare_exclusion(parallelism);
+        let prepared_resolution =
+            resolve_batch(&prepared, &self.get_funding(), parallelism, |_| ());
+        assert_eq!(prepared_resolution, resolution, "preparation changed the resolution");
+        for member in (0..self.statuses.len() as u16).map(MemberId) {
+            assert_eq!(prepared.positions(member), batch.positions(member));
+        }
         (batch, resolution)
     }
 

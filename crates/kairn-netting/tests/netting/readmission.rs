@@ -1,9 +1,12 @@
 //! Gridlock, chains, priority and the work of readmission.
 
-use kairn_netting::{Cover, Readmission, RollCause, iter_nets};
+use kairn_netting::{Cover, Readmission, RollCause};
 use kairn_protocol::{AssetId, MemberId, Trade, TradeNumber};
 
-use crate::problem::{CASH, Problem};
+use crate::{
+    naive::iter_nets,
+    problem::{CASH, Problem},
+};
 
 /// The gridlock example of Project Ubin phase 2 (`UbinPhase2-Fabric.pdf`, section 2.3).
 fn build_five_banks() -> Problem {

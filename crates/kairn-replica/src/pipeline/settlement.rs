@@ -1,6 +1,6 @@
 //! The thread that runs `Settlement`, attests its results and writes history.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kairn_ledger::{AdmittedEntry, Progress, Settlement, Step};
 use kairn_protocol::{BatchTimings, EventBuffer, LogIndex};
@@ -16,6 +16,12 @@ use crate::{
     peer::Subject,
     snapshot::AdmissionSnapshot,
 };
+
+/// After a step of `prepare_freeze`, the thread takes no other for this many times its duration, so
+/// that acknowledgements on a single core never queue behind a run of steps.
+const FREEZE_STEP_PAUSE_FACTOR: u32 = 8;
+/// Small batches gain nothing from more frequent steps.
+const MIN_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(50);
 
 /// What `Admission` hands to `Settlement`, in log order.
 pub(super) enum Admitted {
@@ -39,6 +45,7 @@ pub(super) struct SettlementStage {
     node: Arc<Node>,
     history: History,
     events: EventBuffer,
+    next_freeze_step: Instant,
 }
 
 /// How long an entry and its steps took.
@@ -52,7 +59,7 @@ struct EntryTimes {
 impl SettlementStage {
     pub fn new(node: Arc<Node>, history: History, index: LogIndex) -> Self {
         publish_restored(&node, &mut node.settlement.lock(), index);
-        Self { node, history, events: EventBuffer::default() }
+        Self { node, history, events: EventBuffer::default(), next_freeze_step: Instant::now() }
     }
 
     pub async fn run(
@@ -77,8 +84,25 @@ impl SettlementStage {
                     let _ = done.send(());
                 }
             }
+            while input.is_empty() && self.prepare_step() {}
         }
         Ok(())
+    }
+
+    /// Does one step of the next control entry ahead of it. Returns whether another may follow
+    /// at once.
+    fn prepare_step(&mut self) -> bool {
+        let (mut settlement, start) = (self.node.settlement.lock(), Instant::now());
+        if settlement.prepare_close() {
+            return true;
+        }
+        if start >= self.next_freeze_step {
+            let max_retry_trades = self.node.get_directory().parameters().max_retry_trades;
+            settlement.prepare_freeze(max_retry_trades as usize);
+            let pause = start.elapsed() * FREEZE_STEP_PAUSE_FACTOR;
+            self.next_freeze_step = Instant::now() + pause.max(MIN_FREEZE_STEP_PAUSE);
+        }
+        false
     }
 
     fn apply_entry(
@@ -101,16 +125,12 @@ impl SettlementStage {
             None => {}
         };
         self.events.clear();
-        let output = settlement
-            .apply(entry, &mut self.events, &mut time_step)
+        let (output, deferred_work) = settlement
+            .begin_apply(entry, &mut self.events, &mut time_step)
             .map_err(|error| ReplicaError::Diverged(error.to_string()))?;
         times.total_us = get_elapsed_us(start);
 
         self.history.append(index, &self.events)?;
-        let frozen_batch = match output.progress {
-            Some(Progress::Frozen { batch_id, .. }) => Some(batch_id),
-            _ => None,
-        };
         if let Some(progress) = output.progress {
             if let Progress::Settled { report, .. } = &progress {
                 self.history.seal(report.certificate.result.batch_id, index)?;
@@ -118,15 +138,13 @@ impl SettlementStage {
             record_progress(node, progress, &times);
         }
         node.intake.deliver_replies(output.replies);
+        drop(deferred_work);
         if let Some(admission) = snapshot {
             let settlement =
                 settlement.take_snapshot().expect("no batch is closed just after a Settle");
             node.snapshots.request_build(*admission, settlement);
         }
         publish_progress(node, &mut settlement, index);
-        if let Some(batch_id) = frozen_batch {
-            settlement.prepare_close(batch_id);
-        }
         Ok(())
     }
 }
