@@ -54,7 +54,11 @@ impl<'a> Provisioner<'a> {
     /// Returns once every replica serves.
     pub async fn connect(layout: &'a NetworkLayout, plan: &'a RunPlan) -> Result<Self> {
         let operator = layout.create_role_client(OPERATOR)?;
-        ReplicaMonitor::new(operator.clone()).wait_until_healthy().await?;
+        let monitor = ReplicaMonitor::new(operator.clone());
+        tokio::select! {
+            result = monitor.wait_until_healthy() => result?,
+            error = monitor.wait_for_mixed_data() => return Err(error),
+        }
         Ok(Self { layout, plan, operator })
     }
 

@@ -14,6 +14,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a replica gets to start, to be elected, or to catch up from an empty disk.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 
+/// New replicas also leave term 0 one by one, but within far less than this many seconds.
+const MIXED_DATA_SECONDS: u32 = 10;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReplicaUsage {
     /// The CPU time of the replica's earlier processes, as last seen.
@@ -94,6 +97,26 @@ impl ReplicaMonitor {
             leaders.filter(|status| status.is_serving).max_by_key(|status| status.term).cloned()
         })
         .await
+    }
+
+    /// Returns only if some replicas have data, and too many others have none for a majority to
+    /// form. They wait for ever, because that is also the state after a majority lost its disks.
+    pub async fn wait_for_mixed_data(&self) -> anyhow::Error {
+        let mut mixed_seconds = 0;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let statuses = self.fetch_statuses().await;
+            let with_data = statuses.iter().filter(|status| status.term > 0);
+            let with_data: Vec<_> = with_data.map(|status| status.replica.0).collect();
+            let empty_count = statuses.len() - with_data.len();
+            let is_mixed = !with_data.is_empty() && 2 * empty_count >= self.list_replicas().len();
+            mixed_seconds = if is_mixed { mixed_seconds + 1 } else { 0 };
+            if mixed_seconds == MIXED_DATA_SECONDS {
+                return anyhow::anyhow!(
+                    "replicas {with_data:?} have the data of an earlier run, and {empty_count} others have none: stop every replica, and empty every data directory"
+                );
+            }
+        }
     }
 
     /// Returns once every replica serves and has applied what the leader had at the call.

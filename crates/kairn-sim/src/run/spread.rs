@@ -7,13 +7,13 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kairn_client::Client;
-use kairn_protocol::{BatchId, MemberId, Principal};
+use kairn_protocol::{BatchId, Identity, MemberId, Principal};
 use kairn_verification::{Exchange, RecordFile, RecordSink};
 
 use super::{
@@ -26,7 +26,7 @@ use crate::{
     clock::{Poller, RunClock},
     files::find_files,
     member::SimulatedMember,
-    network::{NetworkLayout, Provisioner, ReplicaMonitor},
+    network::{NetworkLayout, Provisioner, ReplicaMonitor, fetch_current_status},
 };
 
 /// How often a member asks whether it is admitted, or the schedule is set.
@@ -34,6 +34,10 @@ const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// From the schedule's command to the start of the load: several polls of every member.
 const START_DELAY: Duration = Duration::from_secs(3);
 const CRASH_OUTAGE: Duration = Duration::from_secs(2);
+/// How often the operator is told which member it is waiting for.
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
+const ALREADY_RUN: &str =
+    "this network has already run: empty every node's data directory, or create a new network";
 const SUMMARY_PREFIX: &str = "summary-";
 
 /// Provisions a new network, waits for up to `timeout` until every member's node has started, and
@@ -46,18 +50,21 @@ pub async fn provision_network(
 ) -> Result<u64> {
     progress(&Progress::Step("waiting for the replicas".to_owned()));
     let provisioner = Provisioner::connect(layout, plan).await?;
-    ensure!(
-        !provisioner.is_schedule_set().await?,
-        "this network has already run: empty every node's data directory, or create a new network"
-    );
+    ensure!(!provisioner.is_schedule_set().await?, ALREADY_RUN);
     progress(&Progress::Step(plan.describe_provisioning()));
     provisioner.provision_ledger().await?;
     let member_count = plan.scenario.members.len();
     progress(&Progress::Step(format!("waiting for the agreements of {member_count} members")));
     let auditor = layout.create_auditor_client()?;
     let poller = Poller::new("every member has started", timeout);
+    let mut last_report = Instant::now();
     for (id, member) in plan.scenario.iter_member_ids().zip(&plan.scenario.members) {
         while auditor.get_account(id).await?.agreements.len() + 1 < member_count {
+            if last_report.elapsed() >= WAIT_REPORT_INTERVAL {
+                last_report = Instant::now();
+                let bic = &member.bic;
+                progress(&Progress::Step(format!("waiting for member {bic}: see its output")));
+            }
             let retry = poller.wait_for_retry().await;
             retry
                 .with_context(|| format!("member {} has not signed its agreements", member.bic))?;
@@ -110,11 +117,14 @@ async fn play_members(
     let start = async {
         let mut members = Vec::new();
         for directory in &options.member_directories {
-            let id = wait_for_admission(&NetworkLayout::create_client(directory)?).await?;
+            let (id, has_signed) =
+                wait_for_admission(&NetworkLayout::create_client(directory)?).await?;
             ensure!(id.to_index() < plan.scenario.members.len(), "the plan has no member {id}");
             let member = SimulatedMember::load(id, directory, Arc::clone(&plan), None)?;
+            ensure_no_earlier_run(&member, has_signed)?;
             members.push(member.with_recorder(record_file.clone()));
         }
+        ensure!(fetch_current_status(client).await?.pipeline.next_close_ms.is_none(), ALREADY_RUN);
         let group = MemberGroup::start(members, Arc::clone(&plan)).await?;
         anyhow::Ok((group, wait_for_schedule(client, &plan).await?))
     };
@@ -151,12 +161,34 @@ async fn play_members(
     Ok(files)
 }
 
-async fn wait_for_admission(client: &Client) -> Result<MemberId> {
+/// A run with the keys of an earlier one has the same network id, so no node can tell that what it
+/// finds is left over.
+fn ensure_no_earlier_run(member: &SimulatedMember, has_signed: bool) -> Result<()> {
+    let (id, directory) = (member.id, &member.config.data_directory);
+    let has_data = fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
+    match (has_data, has_signed) {
+        (true, false) => bail!(
+            "{} is left from an earlier run, because the network has no command of member {id}: remove it",
+            directory.display()
+        ),
+        (false, true) => bail!(
+            "the network already has commands of member {id}: stop every process of an earlier run, and empty every node's data directory"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the member's id, and whether the network has applied any command of it.
+async fn wait_for_admission(client: &Client) -> Result<(MemberId, bool)> {
     use kairn_client::ClientError::{Unavailable, UnknownKey};
     loop {
-        match client.get_principal().await {
-            Ok(Principal::Member(member)) => return Ok(member),
-            Ok(principal) => bail!("the key belongs to {principal}, which is not a member"),
+        match client.get_identity().await {
+            Ok(Identity { principal: Principal::Member(member), next_sequence, .. }) => {
+                return Ok((member, next_sequence > 1));
+            }
+            Ok(Identity { principal, .. }) => {
+                bail!("the key belongs to {principal}, which is not a member")
+            }
             Err(UnknownKey(_) | Unavailable { .. }) => {
                 tokio::time::sleep(START_POLL_INTERVAL).await
             }

@@ -83,6 +83,7 @@ struct Replay {
     member: MemberId,
     account: Account,
     sequences: FxHashSet<u64>,
+    fence_sequence: u64,
     /// The members that may bind this one.
     submitters: FxHashSet<MemberId>,
     backlog_count: i64,
@@ -261,8 +262,8 @@ impl Replay {
         check!(
             self.verdict,
             CommandsOnce,
-            self.sequences.insert(sequence),
-            "member {member}: sequence {sequence} applied twice"
+            self.sequences.insert(sequence) && sequence > self.fence_sequence,
+            "member {member}: sequence {sequence} applied twice, or after a higher Fence"
         );
         let command = recorded.command.decode_command()?;
         match (&command, &recorded.outcome) {
@@ -284,6 +285,7 @@ impl Replay {
                 self.apply_withdrawal(asset, amount.into(), outcome);
             }
             (_, Outcome::Rejected(_) | Outcome::Refused(_)) => {}
+            (Command::Fence, _) => self.fence_sequence = sequence,
             (Command::SetAgreements(agreements), _) => {
                 for agreement in agreements {
                     match agreement.limit {

@@ -143,7 +143,8 @@ pub fn check_commands(records: &[&Record], histories: &[MemberHistory], verdict:
         );
         for (command, outcome) in &history.commands {
             match command {
-                Command::ReportReady => {}
+                // A node sends these by itself.
+                Command::ReportReady | Command::Fence => {}
                 Command::AuthoriseBatch(granted) => {
                     let delivery_caps = encode(&granted.delivery_caps);
                     let is_decided = decisions.contains(&(

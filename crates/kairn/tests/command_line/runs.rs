@@ -160,7 +160,31 @@ fn spread_out_run_passes_only_with_every_summary_and_record() {
     assert_eq!(verdict["counts"]["trades_settled"], 1600);
     let error = "violated guarantees: {TradeDurability, Authorisation, CommandsOnce, Liveness}";
     workspace.expect_error("load verify summaries/b", 1, error);
+
+    // Whatever is left of this run fails the next one with the same keys.
+    let rerun = format!("load members {} --output rerun", directories[0]);
     workspace.expect_error("load provision", 1, "already run");
+    workspace.expect_error(&rerun, 1, "already run");
+    let (data, kept) =
+        (workspace.get_path(&format!("{}/data", directories[0])), workspace.get_path("kept"));
+    fs::rename(&data, &kept).unwrap();
+    workspace.expect_error(&rerun, 1, "already has commands of member");
+    fs::rename(&kept, &data).unwrap();
+    let restart_replicas = |workspace: &mut Workspace, empty_count| {
+        (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+        for id in 1..=3 {
+            if id <= empty_count {
+                fs::remove_dir_all(workspace.get_path(&format!("network/replicas/{id}/data")))
+                    .unwrap();
+            }
+            workspace.start_replica(id);
+        }
+    };
+    restart_replicas(&mut workspace, 2);
+    workspace.expect_error("load provision", 1, "replicas [3] have the data of an earlier run");
+    restart_replicas(&mut workspace, 3);
+    workspace.expect_error("load provision --wait-seconds 0", 1, "has not signed its agreements");
+    workspace.expect_error(&rerun, 1, "is left from an earlier run");
 }
 
 #[test]
