@@ -247,7 +247,7 @@ fn time_snapshot(stages: &Stages) {
         (stages.admission.clone(), stages.settlement.take_snapshot().unwrap())
     });
     let write = |writer: &mut dyn std::io::Write| {
-        admission.write_snapshot(writer).and(settlement.write(writer)).unwrap()
+        admission.write_snapshot(writer).and(settlement.clone().write(writer)).unwrap()
     };
     measure(&mut write_time, || write(&mut sink()));
     let mut bytes = Vec::new();

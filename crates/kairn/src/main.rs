@@ -1,5 +1,6 @@
 //! `kairn`: the replica, the member node, and the command line of every role.
 
+mod allocator;
 mod cli;
 mod commands;
 mod exit;
@@ -14,28 +15,15 @@ use std::process::ExitCode;
 use clap::Parser;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     let cli = cli::Cli::parse();
     logging::start_logging(cli.log_format);
     raise_open_file_limit();
-    keep_freed_memory();
     let output = output::Output { is_json: cli.json };
     match cli.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, output),
     }
-}
-
-/// Each batch needs about as much memory as the one before. Returning it to the system in between
-/// costs page faults on the critical path; see `journal/memory.md`.
-#[expect(unsafe_code, reason = "mimalloc's options have only a C interface")]
-fn keep_freed_memory() {
-    const NEVER: std::ffi::c_long = -1;
-    // SAFETY: the call only stores an integer, and no other thread has started.
-    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, NEVER) };
 }
 
 /// A member holds three connections, so 1,000 members exceed the usual soft limit of 1,024 files.

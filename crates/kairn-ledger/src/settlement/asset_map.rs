@@ -74,6 +74,7 @@ impl AssetMap {
         let Some(length) = lengths.filter(|length| *length <= affordable_length).max() else {
             return;
         };
+        self.dense.reserve_exact(length - self.dense.len());
         self.dense.resize(length, 0);
         for (asset, amount) in self.sparse.extract_if(|asset, _| asset.to_index() < length) {
             self.dense[asset.to_index()] = amount;

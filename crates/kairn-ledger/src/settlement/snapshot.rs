@@ -27,15 +27,16 @@ const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNSET";
 pub struct SettlementSnapshot(Settlement);
 
 impl SettlementSnapshot {
-    /// Writes bytes that depend only on the applied entries.
-    pub fn write(&self, writer: &mut dyn Write) -> io::Result<()> {
-        let state = &self.0;
+    /// Writes bytes that depend only on the applied entries. Each account is released once it is
+    /// written, so that the next settlement need not copy it.
+    pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
+        let state = self.0;
         let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC)?;
         let counts =
             (state.accepted_trade_count, state.settled_trade_count, state.open_batches.len());
         writer.write_value(&(&state.chain, &state.members, &state.instructions, counts))?;
         write_amounts(&mut writer, &state.register.supplies)?;
-        for account in &state.register.accounts {
+        for account in state.register.accounts {
             writer.write_value(&account.movements_digest)?;
             writer.write_value(&account.statement_salt)?;
             write_amounts(&mut writer, &account.balances)?;

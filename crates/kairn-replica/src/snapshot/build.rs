@@ -44,9 +44,9 @@ async fn build_snapshot(
     let (index, chain) = (point.get_index(), admission.chain().clone());
     let mut writer = node.snapshots.store.create_state_file()?;
     admission.write_snapshot(&mut writer)?;
+    // While this copy lives, the stage copies whatever it changes.
+    drop(admission);
     settlement.write(&mut writer)?;
-    // While these copies live, the stages copy whatever they change.
-    drop((admission, settlement));
     let state = writer.finish()?;
     let digest = compute_snapshot_digest(index, state.get_info().digest);
     node.attestations.sign(&node.key, Subject::Snapshot(index), digest);

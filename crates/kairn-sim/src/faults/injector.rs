@@ -11,12 +11,17 @@ use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
-use super::{FaultKind, FaultRecord, disk, probe::expect_refusals, schedule::schedule_faults};
+use super::{
+    FaultKind, FaultRecord, disk,
+    history_reads::{ReadCounts, read_history},
+    probe::expect_refusals,
+    schedule::{HISTORY_READ_BATCHES, schedule_faults},
+};
 use crate::{
     Progress, ProgressSink, RunPlan,
     clock::{Poller, RunClock},
     member::SimulatedMember,
-    network::{LocalCluster, NodeProcess, ReplicaMonitor},
+    network::{LocalCluster, NetworkLayout, NodeProcess, ReplicaMonitor},
 };
 
 /// Longer than an election, so that every outage of a leader causes one.
@@ -106,6 +111,11 @@ impl FaultInjector<'_> {
             FaultKind::Kill => self.kill_replicas(&follower_minority, outage).await?,
             FaultKind::RestartAll => self.restart_all_replicas(rng.random())?,
             FaultKind::RollingRestart => self.restart_replicas_in_turn().await?,
+            FaultKind::HistoryReads => {
+                let follower = follower_minority.first().copied();
+                self.read_history_from(&Vec::from_iter([leader].into_iter().chain(follower)))
+                    .await?
+            }
             FaultKind::Pause => self.pause_replicas(&leader_minority, outage).await?,
             FaultKind::Partition => self.cut_off_replicas(&leader_minority, outage).await?,
             FaultKind::SlowDisk => self.slow_down_disk(leader, outage).await?,
@@ -169,6 +179,36 @@ impl FaultInjector<'_> {
             self.monitor.wait_until_healthy().await?;
         }
         Ok(format!("{} stopped and restarted in turn", format_replicas(&self.cluster.replicas)))
+    }
+
+    /// The readers are the auditor and the first members, of which one is a workload's dealer.
+    async fn read_history_from(&self, replicas: &[ReplicaId]) -> Result<String> {
+        const READER_COUNT: usize = 4;
+        let (layout, scenario) = (&self.cluster.layout, &self.plan.scenario);
+        let (auditor, counts) = (layout.create_auditor_client()?, ReadCounts::default());
+        let poller = Poller::new("a batch settles", self.compute_trigger_timeout());
+        while auditor.get_identity().await?.settled_batch.0 == 0 {
+            poller.wait_for_retry().await?;
+        }
+        let reads = replicas.iter().map(async |replica| {
+            let members = scenario.iter_member_ids().zip(&scenario.members).take(READER_COUNT);
+            let members = members.map(|(id, member)| {
+                let client =
+                    NetworkLayout::create_client(&layout.get_member_directory(&member.bic))?;
+                Ok((id, client.with_replica(*replica)))
+            });
+            read_history(auditor.with_replica(*replica), members.collect::<Result<_>>()?, &counts)
+                .await
+        });
+        let duration_ms = HISTORY_READ_BATCHES * self.plan.parameters.batch_interval_ms;
+        let reads = tokio::time::timeout(Duration::from_millis(duration_ms), try_join_all(reads));
+        reads.await.ok().transpose()?;
+        Ok(format!(
+            "{} served {} MB of events and {} statements in {duration_ms} ms",
+            format_replicas(replicas),
+            counts.byte_count.get() / 1_000_000,
+            counts.statement_count.get()
+        ))
     }
 
     async fn pause_replicas(&self, replicas: &[ReplicaId], outage: Duration) -> Result<String> {

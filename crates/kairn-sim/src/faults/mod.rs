@@ -4,6 +4,7 @@
 //! faulty, except in `restart-all`.
 
 mod disk;
+mod history_reads;
 mod injector;
 mod probe;
 mod schedule;
@@ -48,10 +49,12 @@ pub enum FaultKind {
     SlowDisk,
     /// A follower runs for a fifth of the time.
     SlowFollower,
+    /// An auditor and some members read old history from two replicas, as fast as they can.
+    HistoryReads,
 }
 
 impl FaultKind {
-    /// Every failure. Planned maintenance and the slowdowns are not among them.
+    /// Every failure. Planned maintenance, reads and the slowdowns are not among them.
     pub const ALL: [Self; 11] = [
         Self::KillLeader,
         Self::KillLeaderAtFreeze,
@@ -68,8 +71,10 @@ impl FaultKind {
 
     /// Fails if the fault needs a minority of replicas, and `replica_count` has none.
     pub(crate) fn check_replica_count(self, replica_count: usize) -> Result<()> {
-        let needs_minority =
-            !matches!(self, Self::DelaySettle | Self::RestartAll | Self::KillMember);
+        let needs_minority = !matches!(
+            self,
+            Self::DelaySettle | Self::RestartAll | Self::KillMember | Self::HistoryReads
+        );
         ensure!(
             !needs_minority || replica_count >= 3,
             "fault {self} needs at least 3 replicas, but the replica count is {replica_count}"

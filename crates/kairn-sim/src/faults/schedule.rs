@@ -4,6 +4,9 @@ use rand::{Rng, RngExt, seq::SliceRandom};
 
 use super::FaultKind;
 
+/// The duration of [`FaultKind::HistoryReads`], in batch intervals.
+pub(super) const HISTORY_READ_BATCHES: u64 = 3;
+
 /// A typical time from a fault until its repair, for those that do not wait for batches.
 const TYPICAL_FAULT_DURATION_MS: u64 = 4000;
 /// Above this many trades a second, a restarted replica may need most of a run to catch up.
@@ -24,6 +27,7 @@ pub fn schedule_faults(
     let estimate_duration_ms = |kind| match kind {
         FaultKind::KillLeaderAtFreeze => 3 * batch_interval_ms + TYPICAL_FAULT_DURATION_MS,
         FaultKind::DelaySettle => 2 * batch_interval_ms,
+        FaultKind::HistoryReads => HISTORY_READ_BATCHES * batch_interval_ms,
         _ => TYPICAL_FAULT_DURATION_MS,
     };
     let mut kinds = kinds.to_vec();

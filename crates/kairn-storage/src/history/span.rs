@@ -6,6 +6,7 @@ use kairn_protocol::{
 
 /// The uncompressed size at which a block ends. A read decompresses whole blocks.
 const BLOCK_BYTES: usize = 256 << 10;
+const MAX_FRAME_HEADER_BYTES: usize = 15;
 
 /// All frames of one stream in an interval of log indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -95,7 +96,6 @@ impl Span {
         log_index: LogIndex,
         events: &EventBuffer,
     ) -> Self {
-        const MAX_FRAME_HEADER_BYTES: usize = 15;
         let mut capacities = Vec::new();
         for (stream, event) in events.iter() {
             capacities.resize(capacities.len().max(stream.to_index() + 1), 0);
@@ -109,12 +109,12 @@ impl Span {
         span
     }
 
-    /// Returns an empty span with this one's buffers, whose pages are already mapped. A buffer that
-    /// was mostly unused shrinks, so that one large event does not hold memory for ever.
+    /// Returns an empty span with this one's buffers, whose pages are already mapped. A buffer with
+    /// much unused capacity shrinks, so that one large event does not hold memory for ever.
     pub(super) fn recycle_buffers(mut self) -> Self {
         for StreamBuffer { frames, ends } in &mut self.streams {
-            frames.shrink_to(4 * frames.len());
-            ends.shrink_to(4 * ends.len());
+            frames.shrink_to(frames.len() + frames.len() / 2);
+            ends.shrink_to(2 * ends.len());
             frames.clear();
             ends.clear();
         }
@@ -132,6 +132,11 @@ impl Span {
             }
             let StreamBuffer { frames, ends } = &mut self.streams[stream.to_index()];
             let start_offset = frames.len();
+            let max_frame_bytes = MAX_FRAME_HEADER_BYTES + event.len();
+            if frames.capacity() - start_offset < max_frame_bytes {
+                // Doubling would make the cache twice as large as its events.
+                frames.reserve_exact(max_frame_bytes + start_offset / 4);
+            }
             encode_into(&EventFrame { log_index, event }, frames);
             set_end(ends, log_index, frames.len());
             self.byte_count += frames.len() - start_offset;

@@ -116,6 +116,23 @@ fn bench_keeps_every_promise_under_every_fault() {
 }
 
 #[test]
+fn bench_settles_everything_while_old_history_is_read() {
+    let arguments = format!("bench {SMALL_WORKLOAD} --batches 6 --faults history-reads");
+    let report = get_report(&Workspace::new(), &arguments);
+    assert_eq!([&report["accepted"], &report["settled"]], [2_400, 2_400]);
+    let detail = report["faults"][0]["detail"].as_str().unwrap();
+    assert!(detail.contains("statements") && !detail.contains(" 0 statements"), "{detail}");
+}
+
+#[test]
+fn the_allocator_accepts_its_options() {
+    let mut command = Workspace::new().create_command("--version");
+    let output = command.current_dir("/").env("_RJEM_MALLOC_CONF", "confirm_conf:true").output();
+    let log = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(log.contains("Set conf value: narenas:1") && !log.contains("Invalid"), "{log}");
+}
+
+#[test]
 fn demo_shows_a_default_and_its_recovery() {
     let text = Workspace::new().get_text("demo --speed 4");
     for expected in

@@ -81,7 +81,8 @@ pub struct LocalRunArgs {
     speed: f64,
     /// Inject and repair these faults, separated by commas: kill-leader, kill-leader-at-freeze,
     /// delay-settle, kill, pause, partition, empty-disk, old-disk, corrupt-disk, restart-all,
-    /// kill-member; or all
+    /// kill-member; or all. Also, outside all: rolling-restart, slow-disk, slow-follower,
+    /// history-reads
     #[arg(long, value_name = "LIST", value_parser = parse_faults)]
     faults: Vec<FaultList>,
     /// The seed of the faults and of a generated workload
