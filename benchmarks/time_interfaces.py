@@ -3,9 +3,11 @@
 
 Each interface has its own pair of members. The buyer stops funding, so that all its trades are
 pending while they are read, and then resumes. Prints the seconds of each step as one line of JSON.
+With --submit-runs, it times only the submissions, and the buyers keep funding.
 """
 
 import argparse
+import itertools
 import json
 import random
 import signal
@@ -31,13 +33,13 @@ class Session:
         self.directory = directory
         self.trade_count = trade_count
         self.today = datetime.now(UTC).date()
-        self.seconds: dict[str, float] = {}
+        self.seconds: dict[str, list[float]] = {}
 
     @contextmanager
     def measure(self, step: str) -> Iterator[None]:
         start_time = time.monotonic()
         yield
-        self.seconds[step] = round(time.monotonic() - start_time, 3)
+        self.seconds.setdefault(step, []).append(round(time.monotonic() - start_time, 3))
 
     def run_program(self, *command: str | Path, output_name: str = "output") -> bytes:
         path = self.directory / output_name
@@ -70,13 +72,17 @@ def wait_until_rolled(client: kairn.MemberClient) -> None:
     wait_until(lambda: client.get_status().settled_batch >= batch_id)
 
 
-def time_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+def submit_by_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
     lines = [",".join(rows[0]), *(",".join(row.values()) for row in rows)]
     (session.directory / "trades.csv").write_text("\n".join(lines))
     member = f"--as={rows[0]['buyer']}"
     with session.measure("cli submit"):
-        session.run_kairn("submit", "trades.csv", member)
-    wait_until_rolled(client)
+        output = session.run_kairn("submit", "trades.csv", member)
+    session.check_count(int(output.splitlines()[-1].split()[0]))
+
+
+def read_by_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    member = f"--as={rows[0]['buyer']}"
     with session.measure("cli trade"):
         session.run_kairn("trade", rows[-1]["trade_id"], member)
     with session.measure("cli pending"):
@@ -93,21 +99,30 @@ def time_command_line(session: Session, client: kairn.MemberClient, rows: list[R
         session.run_kairn("verify", "statement.json")
 
 
-def time_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
-    path = session.get_config_path(rows[0]["buyer"])
+def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
+    """Return a function that requests a route, with further options of curl."""
+    path = session.get_config_path(bic)
     api = tomllib.loads(path.read_text())["api"]
     token = (path.parent / api["token_file"]).read_text().strip()
     (session.directory / "headers").write_text(f"Authorization: Bearer {token}")
-    (session.directory / "trades.json").write_text(json.dumps({"trades": rows}))
 
     def run_curl(route: str, *options: str) -> bytes:
         url = f"http://{api['listen_address']}/v1/{route}"
         return session.run_program("curl", "-sSf", "--noproxy", "*", "-H@headers", url, *options)
 
+    return run_curl
+
+
+def submit_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    run_curl = prepare_curl(session, rows[0]["buyer"])
+    (session.directory / "trades.json").write_text(json.dumps({"trades": rows}))
     with session.measure("http submit"):
         output = run_curl("trades", "--json", "@trades.json")
     session.check_count(output.count(b'"accepted"'))
-    wait_until_rolled(client)
+
+
+def read_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+    run_curl = prepare_curl(session, rows[0]["buyer"])
     with session.measure("http trade"):
         run_curl(f"trade?trade_id={rows[-1]['trade_id']}")
     with session.measure("http pending"):
@@ -126,7 +141,7 @@ def time_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> 
         run_curl(f"statements/{session.today}")
 
 
-def time_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
+def submit_by_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
     with session.measure("python submit"):
         results = client.submit_trades(
             kairn.Trade(
@@ -140,8 +155,10 @@ def time_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -
             )
             for row in rows
         )
-    session.check_count(sum(result.is_acknowledged for result in results))
-    wait_until_rolled(client)
+    session.check_count(sum(result.status == "accepted" for result in results))
+
+
+def read_by_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
     with session.measure("python trade"):
         client.get_trade(rows[-1]["trade_id"])
     with session.measure("python pending"):
@@ -167,28 +184,46 @@ def time_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -
 def generate_rows(session: Session, buyer: str, seller: str) -> list[Row]:
     with kairn.MemberClient.from_config(session.get_config_path(seller)) as client:
         isins = [item.asset for item in client.get_balances().holdings if item.asset != "EUR"]
-    rng = random.Random(buyer)
+    rng = random.Random()
+    weights = list(itertools.accumulate(1 / rank for rank in range(1, len(isins) + 1)))
     return [
         {
             "trade_id": f"549300{buyer}000000{rng.getrandbits(64):016X}",
             "trade_date": str(session.today),
             "buyer": buyer,
             "seller": seller,
-            "isin": rng.choice(isins),
+            "isin": isin,
             "quantity": str(rng.randrange(1, 1000)),
             "amount": str(rng.randrange(1, 10**7)),
         }
-        for _ in range(session.trade_count)
+        for isin in rng.choices(isins, cum_weights=weights, k=session.trade_count)
     ]
 
 
+INTERFACES = [
+    (submit_by_command_line, read_by_command_line),
+    (submit_by_http, read_by_http),
+    (submit_by_python, read_by_python),
+]
+
+
+def time_submissions(session: Session, bics: list[str], run_count: int) -> None:
+    for _ in range(run_count):
+        for index, (submit_rows, _) in enumerate(INTERFACES):
+            buyer, seller = bics[2 * index : 2 * index + 2]
+            with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
+                submit_rows(session, client, generate_rows(session, buyer, seller))
+
+
 def time_interfaces(session: Session, bics: list[str]) -> None:
-    for index, time_interface in enumerate([time_command_line, time_http, time_python]):
+    for index, (submit_rows, read_rows) in enumerate(INTERFACES):
         buyer, seller = bics[2 * index : 2 * index + 2]
         rows = generate_rows(session, buyer, seller)
         with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
             client.set_funding_enabled(False)
-            time_interface(session, client, rows)
+            submit_rows(session, client, rows)
+            wait_until_rolled(client)
+            read_rows(session, client, rows)
             client.set_funding_enabled(True)
             wait_until(lambda: client.get_status().pending_count == 0)
         if index == 0:
@@ -202,6 +237,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=Path, help="a release build of kairn")
     parser.add_argument("--trades", type=int, default=1_000_000, help="trades per interface")
+    parser.add_argument("--submit-runs", type=int, help="only submit, this many times each")
     parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
@@ -214,7 +250,10 @@ def main() -> None:
                 assert process.stdout
                 network = json.loads(process.stdout.readline())
                 bics = [member["bic"] for member in network["members"]]
-                time_interfaces(session, bics)
+                if arguments.submit_runs:
+                    time_submissions(session, bics, arguments.submit_runs)
+                else:
+                    time_interfaces(session, bics)
             finally:
                 process.send_signal(signal.SIGINT)
                 print(json.dumps(session.seconds), flush=True)

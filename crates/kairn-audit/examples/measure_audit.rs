@@ -156,5 +156,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             summary.new_count as f64 / seconds,
         );
     }
+    let start = Instant::now();
+    auditor.finish()?;
+    println!("trade ids verified in {:.2} s", start.elapsed().as_secs_f64());
     Ok(())
 }

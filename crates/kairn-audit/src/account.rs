@@ -33,7 +33,7 @@ impl Account {
 
 /// Sums signed amounts per asset. Returns the non-zero sums, in ascending order of asset.
 pub(crate) fn sum_by_asset(amounts: impl Iterator<Item = (AssetId, i128)>) -> Vec<Position> {
-    let mut sums = HashMap::<AssetId, i128>::new();
+    let mut sums = HashMap::<AssetId, i128>::with_capacity(amounts.size_hint().0.min(1 << 14));
     amounts.for_each(|(asset, amount)| *sums.entry(asset).or_default() += amount);
     let non_zero = sums.into_iter().filter(|(_, net)| *net != 0);
     let mut positions: Vec<_> = non_zero.map(|(asset, net)| Position { asset, net }).collect();
@@ -46,13 +46,16 @@ pub(crate) fn net_trades<'a>(
     member: MemberId,
     trades: impl Iterator<Item = &'a Trade>,
 ) -> Vec<Position> {
-    sum_by_asset(trades.flat_map(|trade| {
+    let mut cash = 0;
+    let mut positions = sum_by_asset(trades.map(|trade| {
         let sign = if trade.buyer == member { 1 } else { -1 };
-        [
-            (trade.instrument, sign * i128::from(trade.quantity)),
-            (AssetId::CASH, -sign * i128::from(trade.amount)),
-        ]
-    }))
+        cash -= sign * i128::from(trade.amount);
+        (trade.instrument, sign * i128::from(trade.quantity))
+    }));
+    if cash != 0 {
+        positions.insert(0, Position { asset: AssetId::CASH, net: cash });
+    }
+    positions
 }
 
 /// Returns the debits among `positions`.

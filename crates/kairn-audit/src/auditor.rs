@@ -1,29 +1,29 @@
 //! The recomputed state of a network, and the loop that replays one chunk onto it.
 
-use std::collections::BTreeMap;
-
 use hashbrown::HashMap;
 use kairn_protocol::{
     AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, LogIndex, MemberId,
-    Principal, PublicKey, Signature, StreamId, TradeId, verify_signatures,
+    RULES_VERSION, StreamId, TradeId,
 };
 use serde::Serialize;
 
 use crate::{
-    TraceEntry, Violation, ViolationKind,
+    AuditError, TraceEntry, Violation, ViolationKind,
     account::Account,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
     close::ClosedBatch,
+    deferred::DeferredChecks,
     directory::Directory,
     intake::Intake,
     pending::PendingTrades,
+    schedule::Schedule,
     trace::Trace,
+    trade_ids::TradeIds,
     violation::{Check, require},
     workers::Workers,
 };
 
-/// Larger batches share more of the work per key, and smaller ones spread better over threads.
-const SIGNATURE_BATCH_LENGTH: usize = 2048;
+const DEFERRED_JOBS_PER_ROUND: usize = 128;
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -39,6 +39,14 @@ pub struct AuditSummary {
     pub pending: u64,
     /// The trades that settled in the batch that acknowledged them.
     pub first_batch_settled: u64,
+}
+
+/// The result of an audit that found no violation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AuditReport {
+    pub summary: AuditSummary,
+    /// The steps of the traced trade id, on any trade date, in log order.
+    pub trace: Vec<TraceEntry>,
 }
 
 /// One audited batch. The `new_` fields count the trades that this batch acknowledged.
@@ -76,31 +84,26 @@ impl BatchSummary {
     }
 }
 
-/// The signatures of a chunk, each with the key that its signer held at that point of the log.
-#[derive(Default)]
-struct SignatureQueue {
-    items: Vec<(PublicKey, Digest, Signature)>,
-    /// The log index, signer and sequence of each item.
-    origins: Vec<(LogIndex, Principal, u64)>,
-}
-
-/// Replays a network's history, one chunk at a time. It does no I/O.
+/// Replays a network's history, one chunk at a time. Only [`Self::finish`] completes the audit.
 ///
-/// Memory holds the accounts, the unsettled trades, and the trade ids of the retention window.
+/// Memory holds the accounts and the unsettled trades. Beyond a million trades, what the history
+/// says about each trade id is kept in the system's temporary directory.
 pub struct Auditor {
     pub(crate) workers: Workers,
     pub(crate) chain: CertificateChain,
     /// The log index and the index in that entry of the input being replayed.
     pub(crate) log_position: (LogIndex, u32),
     pub(crate) directory: Directory,
+    pub(crate) schedule: Schedule,
     pub(crate) intake: Intake,
+    trade_ids: TradeIds,
     pub(crate) pending: PendingTrades,
     pub(crate) closed: Option<ClosedBatch>,
     /// By member id.
     pub(crate) accounts: Vec<Account>,
     pub(crate) supplies: HashMap<AssetId, u64>,
     /// The count and value of the trades that have rolled, by submitter and counterparty.
-    pub(crate) backlog: BTreeMap<(MemberId, MemberId), (u64, u128)>,
+    pub(crate) backlog: HashMap<(MemberId, MemberId), (u64, u128)>,
     pub(crate) summary: AuditSummary,
     pub(crate) trace: Trace,
 }
@@ -112,12 +115,14 @@ impl Auditor {
             chain: CertificateChain::new(genesis),
             log_position: (0, 0),
             directory: Directory::new(genesis),
+            schedule: Schedule::new(genesis),
             intake: Intake::new(genesis),
+            trade_ids: TradeIds::new(),
             pending: PendingTrades::new(),
             closed: None,
             accounts: Vec::new(),
             supplies: HashMap::new(),
-            backlog: BTreeMap::new(),
+            backlog: HashMap::new(),
             summary: AuditSummary {
                 batch_count: 0,
                 settlement_digest: Digest::ZERO,
@@ -137,12 +142,20 @@ impl Auditor {
         Self { workers: Workers::new(thread_count), ..self }
     }
 
-    /// Collects the history of `trade_id`; see [`Self::get_trace`].
+    /// Keeps about `trade_id_count` trade ids in memory, and as many per thread while it verifies
+    /// them. The default is 2^20.
+    pub fn with_trade_id_limit(mut self, trade_id_count: usize) -> Self {
+        self.trade_ids.max_buffered_claims = trade_id_count.max(1);
+        self
+    }
+
+    /// Collects the history of `trade_id`; see [`AuditReport::trace`].
     pub fn with_traced_trade(mut self, trade_id: TradeId) -> Self {
         self.trace.trade_id = Some(trade_id);
         self
     }
 
+    /// Returns the totals so far, for progress reports.
     pub fn get_summary(&self) -> AuditSummary {
         self.summary
     }
@@ -152,11 +165,6 @@ impl Auditor {
         self.chain.batch_id.next()
     }
 
-    /// Returns the steps of the traced trade id so far, on any trade date, in log order.
-    pub fn get_trace(&self) -> &[TraceEntry] {
-        &self.trace.entries
-    }
-
     /// Audits the next batch's chunk: the events after the previous `Settle`, up to its own.
     ///
     /// Each page holds whole frames of one stream, and a stream's pages are in order. After an
@@ -164,50 +172,77 @@ impl Auditor {
     pub fn audit_chunk(
         &mut self,
         pages: &[(StreamId, impl AsRef<[u8]>)],
-    ) -> Result<BatchSummary, Violation> {
-        let batch_id = self.get_next_batch();
-        let pages = pages.iter().map(|(stream, frames)| (*stream, frames.as_ref()));
-        let mut signatures = SignatureQueue::default();
-        let result = split_chunk(pages, self.chain.network_id, &self.workers)
-            .and_then(|(inputs, streams)| self.replay_chunk(inputs, streams, &mut signatures));
-        // A forged command is the cause of any violation that follows it, so it is reported first.
-        if let Some((log_index, signer, sequence)) = self.find_invalid_signature(&signatures) {
-            let kind = ViolationKind::InvalidSignature { signer, sequence };
-            return Err(Violation { batch_id, log_index, kind });
+    ) -> Result<BatchSummary, AuditError> {
+        let (batch_id, network_id) = (self.get_next_batch(), self.chain.network_id);
+        let version = self.schedule.get_rules_version(batch_id);
+        if version > RULES_VERSION {
+            return Err(AuditError::UnknownRules { batch_id, version });
         }
-        result.map_err(|kind| Violation { batch_id, log_index: self.log_position.0, kind })
+        let pages = pages.iter().map(|(stream, frames)| (*stream, frames.as_ref()));
+        let (inputs, streams) = match split_chunk(pages, &self.workers) {
+            Ok((inputs, streams)) => (inputs, Ok(streams)),
+            Err(kind) => (Vec::new(), Err(kind)),
+        };
+        let mut deferred = DeferredChecks::default();
+        let result = streams.and_then(|streams| self.replay_chunk(&inputs, streams, &mut deferred));
+
+        let mut violations = Vec::new();
+        // A few jobs at a time, since their claims stay in memory until they are appended.
+        for jobs in deferred.jobs.chunks(DEFERRED_JOBS_PER_ROUND) {
+            for result in self.workers.map_items(jobs, |job| job.run(network_id, batch_id)) {
+                violations.extend(result.violations);
+                for (trade_date, claims) in result.claims {
+                    self.trade_ids.append_claims(trade_date, &claims)?;
+                }
+            }
+        }
+        // A wrong claim of any date may be the cause of another violation.
+        let (has_failed, oldest_date) =
+            (result.is_err() || !violations.is_empty(), self.intake.oldest_date);
+        let is_due = |date| has_failed || date < oldest_date;
+        violations.extend(self.trade_ids.verify_dates(is_due, &self.workers)?);
+        let log_index = self.log_position.0;
+        // The replay stops at its violation, so any other precedes it.
+        match violations.into_iter().min_by_key(|violation| violation.log_index) {
+            Some(violation) => Err(violation.into()),
+            None => Ok(result.map_err(|kind| Violation { batch_id, log_index, kind })?),
+        }
     }
 
-    fn replay_chunk(
+    /// Verifies the de-duplication of the dates that are still in the retention window.
+    pub fn finish(mut self) -> Result<AuditReport, AuditError> {
+        match self.trade_ids.verify_dates(|_| true, &self.workers)? {
+            Some(violation) => Err(violation.into()),
+            None => Ok(AuditReport { summary: self.summary, trace: self.trace.entries }),
+        }
+    }
+
+    fn replay_chunk<'a>(
         &mut self,
-        mut inputs: Vec<Input>,
-        mut streams: Streams,
-        signatures: &mut SignatureQueue,
+        inputs: &'a [Input],
+        mut streams: Streams<'a>,
+        deferred: &mut DeferredChecks<'a>,
     ) -> Check<BatchSummary> {
-        let settle = inputs.pop();
-        let Some(settle @ Input { kind: InputKind::Settle(report), .. }) = &settle else {
+        let Some((settle @ Input { kind: InputKind::Settle(report), .. }, inputs)) =
+            inputs.split_last()
+        else {
             let (stream, event) = (StreamId::NETWORK, "BatchSettled");
             return Err(ViolationKind::MissingEvent { stream, event });
         };
         let next_chain = self.chain.verify_next(&report.certificate);
         let next_chain = next_chain.inspect_err(|_| self.log_position = (settle.log_index, 0))?;
-        let groups = inputs.iter_mut().filter_map(|input| match &mut input.kind {
-            InputKind::Command(decoded) => decoded.ids.as_mut(),
-            _ => None,
-        });
-        self.intake.trade_ids.resolve(groups.collect(), &self.workers);
         for input in inputs {
-            self.advance_to_input(&input, &mut streams)?;
-            match input.kind {
+            self.advance_to_input(input, &mut streams)?;
+            match &input.kind {
                 InputKind::Command(decoded) => {
-                    self.authenticate_command(input.stream, &decoded, signatures)?;
-                    self.replay_command(&decoded, &mut streams)?;
+                    self.authenticate_command(input.stream, decoded, deferred)?;
+                    self.replay_command(decoded, &mut streams, deferred)?;
                 }
                 InputKind::Freeze { batch_id, time_ms } => {
-                    self.replay_freeze(batch_id, time_ms, &mut streams)?;
+                    self.replay_freeze(*batch_id, *time_ms, &mut streams)?;
                 }
                 InputKind::CloseFunding { batch_id } => {
-                    self.replay_close_funding(batch_id, report, &mut streams)?;
+                    self.replay_close_funding(*batch_id, report, &mut streams)?;
                 }
                 InputKind::Settle(early_report) => {
                     let batch_id = early_report.certificate.result.batch_id;
@@ -233,28 +268,20 @@ impl Auditor {
     }
 
     /// Checks the signer and the sequence, and queues the signature.
-    fn authenticate_command(
+    fn authenticate_command<'a>(
         &mut self,
         stream: StreamId,
-        decoded: &DecodedCommand,
-        signatures: &mut SignatureQueue,
+        decoded: &'a DecodedCommand,
+        deferred: &mut DeferredChecks<'a>,
     ) -> Check {
         let command = &decoded.recorded.command;
         let (signer, sequence) = (command.signer, command.sequence);
         require(signer.stream_id() == stream, ViolationKind::UnexpectedEvent(stream))?;
-        let key = self.directory.keys.get(&signer);
+        let key = self.directory.get_key(signer);
         let key = key.ok_or(ViolationKind::InvalidSignature { signer, sequence })?;
-        signatures.items.push((*key, decoded.digest, command.signature));
-        signatures.origins.push((self.log_position.0, signer, sequence));
+        deferred.push_command(self.log_position.0, key, decoded);
         self.summary.command_count += 1;
         let is_free = self.directory.consume_sequence(signer, sequence);
         require(is_free, ViolationKind::RepeatedSequence { signer, sequence })
-    }
-
-    fn find_invalid_signature(&self, queue: &SignatureQueue) -> Option<(LogIndex, Principal, u64)> {
-        let results =
-            self.workers.map_items(queue.items.chunks(SIGNATURE_BATCH_LENGTH), verify_signatures);
-        let index = results.iter().flatten().position(|is_valid| !is_valid)?;
-        Some(queue.origins[index])
     }
 }

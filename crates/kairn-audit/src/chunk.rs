@@ -6,16 +6,20 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Digest, Event, EventFrame, LogIndex, NetworkId, Outcome,
-    Principal, Receipt, RecordedCommand, StreamId, decode, decode_sequence, encode_into,
+    BatchId, BatchReport, Command, Event, EventFrame, LogIndex, MemberId, Outcome, Principal,
+    Receipt, RecordedCommand, StreamId, TradeAcks, TradeGroup, decode, decode_sequence,
+    encode_into,
 };
 
 use crate::{
     ViolationKind,
-    trade_ids::GroupIds,
+    validation::count_rows,
     violation::{Check, require},
     workers::Workers,
 };
+
+/// The first byte of an encoded [`Event::TradeReceived`]. Variants keep their index for ever.
+const TRADE_RECEIVED_TAG: u8 = 0;
 
 pub(crate) struct Input {
     pub(crate) log_index: LogIndex,
@@ -33,12 +37,25 @@ pub(crate) enum InputKind {
 
 pub(crate) struct DecodedCommand {
     pub(crate) recorded: RecordedCommand,
-    /// What the signature signs.
-    pub(crate) digest: Digest,
     /// Absent if the payload is malformed, which is valid only for a rejected command.
     pub(crate) command: Option<Command>,
-    /// Present for a member's applied trade group.
-    pub(crate) ids: Option<GroupIds>,
+    /// Present for a well-formed trade group.
+    pub(crate) row_count: Option<u32>,
+}
+
+impl DecodedCommand {
+    /// Returns the submitter, the rows and the answers of a member's applied trade group.
+    #[inline]
+    pub(crate) fn get_applied_group(&self) -> Option<(MemberId, &TradeGroup, &TradeAcks)> {
+        match (self.recorded.command.signer, &self.command, &self.recorded.outcome) {
+            (
+                Principal::Member(submitter),
+                Some(Command::SubmitTrades(group)),
+                Outcome::Applied(Receipt::Trades(acks)),
+            ) => Some((submitter, group, acks)),
+            _ => None,
+        }
+    }
 }
 
 /// An encoded event, or `None` for an event that is itself an [`Input`].
@@ -56,7 +73,6 @@ pub(crate) struct Streams<'a> {
 /// Returns the inputs in log order, and all streams.
 pub(crate) fn split_chunk<'a>(
     pages: impl Iterator<Item = (StreamId, &'a [u8])>,
-    network_id: NetworkId,
     workers: &Workers,
 ) -> Check<(Vec<Input>, Streams<'a>)> {
     let mut pages_by_stream = BTreeMap::<StreamId, Vec<&[u8]>>::new();
@@ -65,9 +81,8 @@ pub(crate) fn split_chunk<'a>(
         require(is_valid, ViolationKind::UnexpectedEvent(stream))?;
         pages_by_stream.entry(stream).or_default().push(frames);
     }
-    let split_streams = workers.try_map_items(&pages_by_stream, |(stream, pages)| {
-        split_stream(*stream, pages, network_id)
-    })?;
+    let split_streams =
+        workers.try_map_items(&pages_by_stream, |(stream, pages)| split_stream(*stream, pages))?;
     let mut streams = Streams { frames: Vec::new(), log_index: 0, scratch: Vec::new() };
     let mut inputs = Vec::new();
     for (stream, (stream_inputs, frames)) in pages_by_stream.keys().zip(split_streams) {
@@ -75,21 +90,25 @@ pub(crate) fn split_chunk<'a>(
         streams.frames.push(frames);
         inputs.extend(stream_inputs);
     }
-    inputs.sort_by_key(|input| (input.log_index, input.index_in_entry));
+    inputs.sort_by_cached_key(|input| (input.log_index, input.index_in_entry));
     Ok((inputs, streams))
 }
 
 fn split_stream<'a>(
     stream: StreamId,
     pages: &[&'a [u8]],
-    network_id: NetworkId,
 ) -> Check<(Vec<Input>, VecDeque<Frame<'a>>)> {
     let (mut inputs, mut frames) = (Vec::<Input>::new(), VecDeque::new());
     for frame in pages.iter().flat_map(|page| decode_sequence::<EventFrame>(page)) {
         let EventFrame { log_index, event } = frame?;
+        // Most events are these, and they are compared byte for byte, so they need no decoding.
+        if event.first() == Some(&TRADE_RECEIVED_TAG) {
+            frames.push_back((log_index, Some(event)));
+            continue;
+        }
         let (index_in_entry, kind) = match (decode(event)?, stream) {
             (Event::CommandRecorded(recorded), _) => {
-                (recorded.index_in_entry, InputKind::Command(decode_command(*recorded, network_id)))
+                (recorded.index_in_entry, InputKind::Command(decode_command(*recorded)))
             }
             (Event::BatchFrozen { batch_id, time_ms }, StreamId::NETWORK) => {
                 (0, InputKind::Freeze { batch_id, time_ms })
@@ -111,18 +130,13 @@ fn split_stream<'a>(
     Ok((inputs, frames))
 }
 
-fn decode_command(recorded: RecordedCommand, network_id: NetworkId) -> Box<DecodedCommand> {
+fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
     let command = recorded.command.decode_command().ok();
-    let ids = match (recorded.command.signer, &command, &recorded.outcome) {
-        (
-            Principal::Member(submitter),
-            Some(Command::SubmitTrades(group)),
-            Outcome::Applied(Receipt::Trades(acks)),
-        ) => Some(GroupIds::new(submitter, group, acks)),
+    let row_count = match &command {
+        Some(Command::SubmitTrades(group)) => count_rows(group),
         _ => None,
     };
-    let digest = recorded.command.compute_digest(network_id);
-    Box::new(DecodedCommand { recorded, digest, command, ids })
+    Box::new(DecodedCommand { recorded, command, row_count })
 }
 
 impl<'a> Streams<'a> {

@@ -13,7 +13,7 @@ use crate::{
     chunk::Streams,
     freeze::iter_member_ids,
     pending::{FrozenBatch, PendingTrade},
-    statement::{MemberOutcome, StatementContext},
+    statement::{MemberOutcome, StatementContext, is_shortage},
     transfers::check_transfers_match,
     violation::{Check, find_mismatch, require},
 };
@@ -80,13 +80,12 @@ impl Auditor {
         let batch_salt = compute_batch_salt(outcomes.iter().map(|outcome| outcome.salt));
         let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
+        let rules_version = self.schedule.get_rules_version(batch_id);
         find_mismatch(&[
             ("positions_digest", certificate.result.positions_digest == positions_digest),
             (
-                "next_signers",
-                certificate.result.next_signers
-                    == self.directory.list_next_signers(certificate.result.rules_version),
-            ),
+"rules_version", certificate.result.rules_version == rules_version),
+("next_signers", certificate.result.next_signers == self.directory.list_next_signers(rules_version)),
         ])
         .map_err(ViolationKind::WrongReport)?;
 
@@ -145,7 +144,7 @@ impl Auditor {
                 stated[*index as usize][party_index] = Some(*reason);
             }
         }
-        let mut is_roll_justified = outcomes.iter().any(|outcome| !outcome.was_covered);
+        let is_anybody_short = outcomes.iter().any(|outcome| !outcome.was_covered);
         let mut roll_reasons = Vec::with_capacity(stated.len());
         for (PendingTrade { trade, .. }, [for_buyer, for_seller]) in batch.trades.iter().zip(stated)
         {
@@ -158,15 +157,15 @@ impl Auditor {
                 None => reasons.iter().flatten().all(|reason| is_shortage(*reason)),
             };
             require(is_allowed, ViolationKind::WrongWithholding(trade.number))?;
-            is_roll_justified |= withholding.is_some();
+            if withholding.is_none()
+                && let Some(reasons) = reasons
+            {
+                require(is_anybody_short, ViolationKind::UnjustifiedRoll(trade.number))?;
+                require(is_same_shortage(reasons), ViolationKind::PartiesDisagree(trade.number))?;
+            }
             roll_reasons.push(reasons);
         }
-        match roll_reasons.iter().position(Option::is_some) {
-            Some(index) if !is_roll_justified => {
-                Err(ViolationKind::UnjustifiedRoll(batch.trades[index].trade.number))
-            }
-            _ => Ok(roll_reasons),
-        }
+        Ok(roll_reasons)
     }
 
     /// Moves each trade of the batch to the rolled trades, or forgets it.
@@ -202,7 +201,9 @@ impl Auditor {
         let (agreement, amount) = (pending.get_agreement(), u128::from(pending.trade.amount));
         self.summary.settled += 1;
         self.intake.get_agreement_mut(agreement).used_value -= amount;
-        self.pending.instructions.remove(&pending.trade.number);
+        if !self.pending.instructions.is_empty() {
+            self.pending.instructions.remove(&pending.trade.number);
+        }
         if is_in_backlog && let Some((trade_count, value)) = self.backlog.get_mut(&agreement) {
             *trade_count -= 1;
             *value -= amount;
@@ -212,7 +213,7 @@ impl Auditor {
     fn check_report(&self, closed: &ClosedBatch, report: &BatchReport) -> Check {
         let ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt } = closed;
         let BatchReport { certificate, counts, .. } = report;
-        let backlog: Vec<_> = (self.backlog.iter())
+        let mut backlog: Vec<_> = (self.backlog.iter())
             .map(|(&(submitter, counterparty), &(trade_count, value))| AgreementBacklog {
                 submitter,
                 counterparty,
@@ -220,6 +221,7 @@ impl Auditor {
                 value,
             })
             .collect();
+        backlog.sort_unstable_by_key(|agreement| (agreement.submitter, agreement.counterparty));
         let amounts = batch.trades.iter().map(|pending| u128::from(pending.trade.amount));
         let settled = amounts.clone().zip(roll_reasons).filter(|(_, reasons)| reasons.is_none());
         let rolled_count = roll_reasons.iter().flatten().count();
@@ -266,7 +268,14 @@ impl Auditor {
     }
 }
 
-fn is_shortage(reason: RollReason) -> bool {
+/// Returns whether the reasons of both parties name the same party and kind of asset.
+fn is_same_shortage(reasons: [RollReason; 2]) -> bool {
     use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
-    matches!(reason, OwnCash | OwnSecurities | CounterpartyCash | CounterpartySecurities)
+    matches!(
+        reasons,
+        [OwnCash, CounterpartyCash]
+            | [CounterpartyCash, OwnCash]
+            | [OwnSecurities, CounterpartySecurities]
+            | [CounterpartySecurities, OwnSecurities]
+    )
 }

@@ -1,4 +1,4 @@
-//! Replays the applied commands, and checks that each was allowed.
+//! Replays the commands, and checks that each was applied if and only if it was valid.
 //!
 //! A rejected command changes nothing here, so any effect that it had on a replica shows later, as
 //! an unexplained event or a wrong statement.
@@ -6,64 +6,64 @@
 use std::collections::BTreeMap;
 
 use kairn_protocol::{
-    AssetAmount, AssetId, AuditorId, BatchAuthorisation, Command, Deposit, Event, Instruction,
-    IssuerId, MemberAdmission, MemberId, Outcome, Principal, Receipt, TradeNumber,
-    extend_movements_digest,
-    limits::{MAX_AMOUNT, MAX_MEMBERS},
+    AssetAmount, AuditorId, Command, Deposit, Event, Instruction, IssuerId, MemberAdmission,
+    MemberId, Outcome, Principal, Receipt, TradeNumber, extend_movements_digest,
 };
 
 use crate::{
     Auditor, TradeStep, ViolationKind,
     account::Account,
     chunk::{DecodedCommand, Streams},
+    deferred::DeferredChecks,
     pending::get_parties,
     violation::{Check, require},
 };
 
-const WRONG_ROLE: &str = "the signer's role may not send it";
-
-pub(crate) fn require_valid(condition: bool, signer: Principal, cause: &'static str) -> Check {
-    require(condition, ViolationKind::InvalidCommand { signer, cause })
-}
-
 impl Auditor {
-    pub(crate) fn replay_command(
+    pub(crate) fn replay_command<'a>(
         &mut self,
         decoded: &DecodedCommand,
-        streams: &mut Streams,
+        streams: &mut Streams<'a>,
+        deferred: &mut DeferredChecks<'a>,
     ) -> Check {
-        let Outcome::Applied(actual) = &decoded.recorded.outcome else { return Ok(()) };
-        let signer = decoded.recorded.command.signer;
-        let Some(command) = &decoded.command else {
-            return require_valid(false, signer, "its payload is malformed");
+        let (signer, outcome) = (decoded.recorded.command.signer, &decoded.recorded.outcome);
+        let validated = self.validate_command(decoded);
+        let Outcome::Applied(actual) = outcome else {
+            let has_further_rules = matches!(signer, Principal::Operator | Principal::Replica(_));
+            let violation =
+                ViolationKind::WrongRejection { signer, actual: outcome.clone().into() };
+            return require(validated.is_err() || has_further_rules, violation);
         };
-        let expected = match (signer, command, actual) {
-            (Principal::Member(member), Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-                return self.replay_trades(member, group, acks, decoded, streams);
+        let expected = match (signer, validated?) {
+            (Principal::Member(_), Command::SubmitTrades(_)) => {
+                return self.replay_trades(decoded, streams, deferred);
             }
-            (Principal::Replica(id), Command::ReportRules { .. }, _) => {
+            (Principal::Replica(id), _) => {
                 self.directory.unreported_replicas.remove(&id);
                 Receipt::Done
             }
-            (Principal::Replica(_), ..) => return require_valid(false, signer, WRONG_ROLE),
-            (_, Command::RotateKey { new_key }, _) => {
-                self.directory.keys.insert(signer, *new_key);
+            (_, Command::Fence) => {
+                self.directory.fence_sequences(signer, decoded.recorded.command.sequence);
                 Receipt::Done
             }
-            (Principal::Recovery(member), Command::RecoverKey { new_key }, _) => {
-                self.directory.keys.insert(Principal::Member(member), *new_key);
+            (_, Command::RotateKey { new_key }) => {
+                self.directory.set_key(signer, *new_key);
+                Receipt::Done
+            }
+            (Principal::Recovery(member), Command::RecoverKey { new_key }) => {
+                self.directory.set_key(Principal::Member(member), *new_key);
                 self.revoke_all_authorisations(member);
                 Receipt::Done
             }
-            (Principal::Issuer(issuer), Command::Deposit(deposits), _) => {
-                self.replay_deposits(issuer, deposits, streams)?;
+            (_, Command::Deposit(deposits)) => {
+                self.replay_deposits(deposits, streams)?;
                 Receipt::Done
             }
-            (Principal::Member(member), ..) => {
+            (Principal::Member(member), command) => {
                 self.replay_member_command(member, command, streams)?
             }
-            (Principal::Operator, ..) => self.replay_operator_command(command, streams)?,
-            _ => return require_valid(false, signer, WRONG_ROLE),
+            (Principal::Operator, command) => self.replay_operator_command(command, streams)?,
+            _ => unreachable!("no other command of this signer is valid"),
         };
         if expected == *actual {
             return Ok(());
@@ -78,31 +78,35 @@ impl Auditor {
         command: &Command,
         streams: &mut Streams,
     ) -> Check<Receipt> {
-        let signer = Principal::Member(member);
         let account = &mut self.accounts[member.to_index()];
         match command {
             Command::SetAgreements(agreements) => {
                 for agreement in agreements {
-                    let is_known = self.directory.has_member(agreement.submitter);
-                    require_valid(is_known, signer, "the submitter is not a member")?;
                     self.intake.get_agreement_mut((agreement.submitter, member)).limit =
                         agreement.limit;
                 }
             }
             Command::Authorise(increments) => {
                 for AssetAmount { asset, amount } in increments {
-                    let cap = &mut account.get_holding_mut(*asset).standing_cap;
-                    *cap = cap.saturating_add(*amount);
-                    require_valid(*cap <= MAX_AMOUNT, signer, "the cap exceeds 2^63 - 1")?;
+                    account.get_holding_mut(*asset).standing_cap += amount;
                 }
             }
             Command::Revoke { asset } => {
                 let amount = std::mem::take(&mut account.get_holding_mut(*asset).standing_cap);
                 return Ok(Receipt::Revoked { amount });
             }
-            Command::AuthoriseBatch(answer) => self.replay_batch_authorisation(member, answer)?,
-            Command::ReportReady | Command::ReportFundingEnabled { .. } | Command::Fence => {}
-            Command::Withdraw(withdrawal) => self.replay_withdrawal(member, *withdrawal)?,
+            Command::AuthoriseBatch(answer) => {
+                let batch =
+                    self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
+                let call = &mut batch.expect("the command is valid").calls[member.to_index()];
+                call.authorisation = Some(answer.clone());
+            }
+            Command::Withdraw(withdrawal) => {
+                account.get_holding_mut(withdrawal.asset).balance -= withdrawal.amount;
+                account.movements_digest =
+                    extend_movements_digest(account.movements_digest, false, &[*withdrawal]);
+                *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
+            }
             Command::Hold { trade } => {
                 return self.replay_instruction(member, *trade, Instruction::Hold, streams);
             }
@@ -112,7 +116,7 @@ impl Auditor {
             Command::Cancel { trade } => {
                 return self.replay_instruction(member, *trade, Instruction::Cancel, streams);
             }
-            _ => require_valid(false, signer, WRONG_ROLE)?,
+            _ => {}
         }
         Ok(Receipt::Done)
     }
@@ -133,16 +137,17 @@ impl Auditor {
             }
             Command::AdmitIssuer { key } => {
                 first_id = Some(directory.issuer_count.into());
-                directory.keys.insert(Principal::Issuer(IssuerId(directory.issuer_count)), *key);
+                directory.set_key(Principal::Issuer(IssuerId(directory.issuer_count)), *key);
                 directory.issuer_count = directory.issuer_count.saturating_add(1);
             }
             Command::AdmitAuditor { key } => {
                 first_id = Some(directory.auditor_count.into());
-                directory.keys.insert(Principal::Auditor(AuditorId(directory.auditor_count)), *key);
+                directory.set_key(Principal::Auditor(AuditorId(directory.auditor_count)), *key);
                 directory.auditor_count = directory.auditor_count.saturating_add(1);
             }
             Command::ListInstruments { issuer, isins } => {
                 first_id = Some(directory.assets.len());
+                directory.asset_names.extend(isins.iter().cloned());
                 directory.assets.extend(isins.iter().map(|isin| (isin.clone(), *issuer)));
             }
             &Command::SetSuspended { member, is_suspended } => {
@@ -153,27 +158,32 @@ impl Auditor {
             }
             Command::SetParameters(parameters) => directory.parameters = parameters.clone(),
             Command::AddReplica(replica) => {
-                if directory.keys.insert(Principal::Replica(replica.id), replica.key).is_none() {
+                let principal = Principal::Replica(replica.id);
+                if directory.get_key(principal).is_none() {
                     directory.unreported_replicas.insert(replica.id);
+                    directory.set_key(principal, replica.key);
                 }
             }
             Command::RemoveReplica { replica } => {
-                directory.keys.remove(&Principal::Replica(*replica));
+                directory.remove_key(Principal::Replica(*replica));
             }
-            Command::SetSchedule { .. } | Command::ActivateRules { .. } => {}
-            _ => require_valid(false, Principal::Operator, WRONG_ROLE)?,
+            Command::SetSchedule { first_close_ms } => {
+                self.schedule.next_close_ms = Some(*first_close_ms)
+            }
+            Command::ActivateRules { version, first_batch } => {
+                self.schedule.activate_rules(*version, *first_batch)
+            }
+            _ => {}
         }
         Ok(first_id.map_or(Receipt::Done, |id| Receipt::Assigned { first_id: id as u32 }))
     }
 
     fn admit_member(&mut self, admission: &MemberAdmission, streams: &mut Streams) -> Check {
-        let has_room = self.accounts.len() < MAX_MEMBERS;
-        require_valid(has_room, Principal::Operator, "the network has the most members")?;
         let member = MemberId(self.accounts.len() as u16);
         self.accounts.push(Account::new());
         self.directory.bics.push(admission.bic.clone());
-        self.directory.keys.insert(Principal::Member(member), admission.key);
-        self.directory.keys.insert(Principal::Recovery(member), admission.recovery_key);
+        self.directory.set_key(Principal::Member(member), admission.key);
+        self.directory.set_key(Principal::Recovery(member), admission.recovery_key);
         let (first_batch, key) = (self.pending.collecting_batch, admission.key);
         streams.expect_event(
             member.into(),
@@ -182,63 +192,19 @@ impl Auditor {
         )
     }
 
-    fn replay_deposits(
-        &mut self,
-        issuer: IssuerId,
-        deposits: &[Deposit],
-        streams: &mut Streams,
-    ) -> Check {
-        let signer = Principal::Issuer(issuer);
+    fn replay_deposits(&mut self, deposits: &[Deposit], streams: &mut Streams) -> Check {
         let mut credits = BTreeMap::<MemberId, Vec<AssetAmount>>::new();
         for &Deposit { member, asset, amount } in deposits {
-            let asset_issuer =
-                self.directory.assets.get(asset.to_index()).map(|(_, issuer)| *issuer);
-            require_valid(asset_issuer == Some(issuer), signer, "the signer is not the issuer")?;
-            require_valid(self.directory.has_member(member), signer, "the member does not exist")?;
-            let supply = self.supplies.entry(asset).or_default();
-            *supply = supply.saturating_add(amount);
-            require_valid(*supply <= MAX_AMOUNT, signer, "the supply exceeds 2^63 - 1")?;
-            self.accounts[member.to_index()].get_holding_mut(asset).balance += amount;
+            *self.supplies.entry(asset).or_default() += amount;
             credits.entry(member).or_default().push(AssetAmount { asset, amount });
         }
         for (member, amounts) in credits {
-            let digest = &mut self.accounts[member.to_index()].movements_digest;
+            let account = &mut self.accounts[member.to_index()];
+            amounts.iter().for_each(|it| account.get_holding_mut(it.asset).balance += it.amount);
+            let digest = &mut account.movements_digest;
             *digest = extend_movements_digest(*digest, true, &amounts);
             streams.expect_event(member.into(), "Deposited", &Event::Deposited(amounts))?;
         }
-        Ok(())
-    }
-
-    fn replay_withdrawal(&mut self, member: MemberId, withdrawal: AssetAmount) -> Check {
-        let AssetAmount { asset, amount } = withdrawal;
-        let reserved = self.closed.as_ref().map_or(0, |batch| batch.get_reserved(member, asset));
-        let account = &mut self.accounts[member.to_index()];
-        let (debit, available) =
-            (amount.into(), u128::from(account.get_holding(asset).balance) - reserved);
-        require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })?;
-        account.get_holding_mut(asset).balance -= amount;
-        account.movements_digest =
-            extend_movements_digest(account.movements_digest, false, &[withdrawal]);
-        *self.supplies.entry(asset).or_default() -= amount;
-        Ok(())
-    }
-
-    fn replay_batch_authorisation(
-        &mut self,
-        member: MemberId,
-        answer: &BatchAuthorisation,
-    ) -> Check {
-        let signer = Principal::Member(member);
-        let batch = self.pending.frozen.iter_mut().find(|batch| batch.batch_id == answer.batch_id);
-        let Some(call) = batch.and_then(|batch| batch.calls.get_mut(member.to_index())) else {
-            return require_valid(false, signer, "the batch is not open for funding");
-        };
-        require_valid(call.digest == answer.call_digest, signer, "call_digest is wrong")?;
-        let caps = &answer.delivery_caps;
-        let is_ascending = caps.is_sorted_by(|left, right| left.asset < right.asset)
-            && caps.first().is_none_or(|cap| cap.asset != AssetId::CASH);
-        require_valid(is_ascending, signer, "delivery_caps are not ascending instruments")?;
-        call.authorisation = Some(answer.clone());
         Ok(())
     }
 
@@ -252,6 +218,13 @@ impl Auditor {
         }
     }
 
+    /// Returns the buyer and the seller of a trade that is pending, and not about to settle.
+    pub(crate) fn find_unreserved_parties(&self, number: TradeNumber) -> Option<[MemberId; 2]> {
+        let pending = (self.pending.find_trade(number))
+            .or_else(|| self.closed.as_ref()?.find_rolled_trade(number));
+        pending.map(|pending| get_parties(&pending.trade))
+    }
+
     fn replay_instruction(
         &mut self,
         member: MemberId,
@@ -259,13 +232,7 @@ impl Auditor {
         instruction: Instruction,
         streams: &mut Streams,
     ) -> Check<Receipt> {
-        let pending = (self.pending.find_trade(number))
-            .or_else(|| self.closed.as_ref()?.find_rolled_trade(number));
-        let parties = pending.map(|pending| get_parties(&pending.trade));
-        let Some(parties) = parties.filter(|parties| parties.contains(&member)) else {
-            let cause = "the trade is settled, reserved or not the signer's";
-            return Err(ViolationKind::InvalidCommand { signer: Principal::Member(member), cause });
-        };
+        let parties = self.find_unreserved_parties(number).expect("the command is valid");
         let party_index = usize::from(parties[1] == member);
         let event = Event::CounterpartyInstruction { trade: number, instruction };
         streams.expect_event(parties[1 - party_index].into(), "CounterpartyInstruction", &event)?;

@@ -28,7 +28,10 @@ impl Auditor {
     ) -> Check {
         let is_in_order = batch_id == self.pending.collecting_batch
             && batch_id.0 < self.chain.batch_id.0 + MAX_BATCHES_IN_FLIGHT;
-        require(is_in_order, ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
+        let close_time_ms = self.schedule.take_close_time_ms(time_ms, &self.directory.parameters);
+        let close_time_ms = close_time_ms.filter(|_| is_in_order);
+        let close_time_ms =
+            close_time_ms.ok_or(ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
         self.intake.advance_clock(time_ms, &self.directory.parameters);
 
         let events = iter_member_ids(self.accounts.len())
@@ -40,7 +43,12 @@ impl Auditor {
         })?;
         let mut trades = self.take_retried_trades(&calls)?;
         let retried_count = trades.len();
-        trades.append(&mut self.pending.collecting);
+        if trades.is_empty() {
+            let next_trades = Vec::with_capacity(self.pending.collecting.len());
+            trades = std::mem::replace(&mut self.pending.collecting, next_trades);
+        } else {
+            trades.append(&mut self.pending.collecting);
+        }
         self.pending.collecting_batch = batch_id.next();
 
         let mut trade_indexes = vec![Vec::new(); calls.len()];
@@ -49,7 +57,8 @@ impl Auditor {
                 trade_indexes[party.to_index()].push(index);
             }
         }
-        let mut batch = FrozenBatch { batch_id, trades, retried_count, calls: Vec::new() };
+        let mut batch =
+            FrozenBatch { batch_id, close_time_ms, trades, retried_count, calls: Vec::new() };
         let jobs = iter_member_ids(calls.len()).zip(calls).zip(trade_indexes);
         batch.calls = self.workers.try_map_items(jobs, |((member, call), trade_indexes)| {
             check_call(&batch, member, *call, trade_indexes)
@@ -65,15 +74,15 @@ impl Auditor {
     /// must rejoin whole.
     fn take_retried_trades(&mut self, calls: &[Box<FundingCall>]) -> Check<Vec<PendingTrade>> {
         let mut numbers: Vec<_> = calls.iter().flat_map(|call| call.retried.iter()).collect();
-        numbers.sort_unstable();
+        self.workers.sort_items(&mut numbers);
         numbers.dedup();
         let rolled = &mut self.pending.rolled;
         let retried = (numbers.into_iter())
             .map(|number| rolled.remove(&number).ok_or(ViolationKind::InvalidRetry(number)))
             .collect::<Check<Vec<_>>>()?;
 
-        let room =
-            (self.directory.parameters.max_retry_trades as usize).saturating_sub(retried.len());
+        let room = (self.directory.parameters.max_retry_trades as usize).checked_sub(retried.len());
+        let room = room.ok_or(ViolationKind::ExcessRetries(retried.len()))?;
         let omitted_count = (self.pending.rolled.values())
             .filter(|it| self.pending.find_withholding(&it.trade, &self.directory).is_none())
             .take(room + 1)
@@ -99,6 +108,7 @@ fn check_call(
     let positions = net_trades(member, trades.iter());
     find_mismatch(&[
         ("batch_id", call.batch_id == batch.batch_id),
+        ("close_time_ms", call.close_time_ms == batch.close_time_ms),
         ("retried", call.retried == retried),
         ("positions", call.positions == positions),
         ("worst_case_cash", call.worst_case_cash == sum_debit_edges(member, &trades)),
@@ -109,7 +119,6 @@ fn check_call(
         retried,
         digest: compute_call_digest(batch.batch_id, member, &positions),
         positions,
-        close_time_ms: call.close_time_ms,
         authorisation: None,
     })
 }

@@ -1,16 +1,16 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AssetId, Event, Genesis, MemberId, Parameters, TradeAck, TradeAcks, TradeDate,
-    TradeGroup, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementLimit, AssetId, Genesis, MemberId, Parameters, TradeAck, TradeDate, TradeId,
+    TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
     Auditor, ViolationKind,
     chunk::{DecodedCommand, Streams},
-    commands::require_valid,
+    deferred::DeferredChecks,
     pending::{PendingTrade, get_parties},
-    trade_ids::{FirstTrade, TradeIds, hash_terms},
+    trade_ids::is_repeat,
     violation::Check,
 };
 
@@ -24,32 +24,26 @@ pub(crate) struct AgreementState {
 /// The state that decides whether a trade is accepted.
 pub(crate) struct Intake {
     clock_ms: u64,
-    oldest_date: TradeDate,
-    pub(crate) trade_ids: TradeIds,
+    /// The start of the retention window.
+    pub(crate) oldest_date: TradeDate,
     /// By submitter, then by counterparty.
     agreements: Vec<Vec<AgreementState>>,
 }
 
 impl Intake {
     pub(crate) fn new(genesis: &Genesis) -> Self {
-        let mut intake = Self {
-            clock_ms: genesis.time_ms,
-            oldest_date: TradeDate(0),
-            trade_ids: TradeIds::default(),
-            agreements: Vec::new(),
-        };
+        let mut intake =
+            Self { clock_ms: genesis.time_ms, oldest_date: TradeDate(0), agreements: Vec::new() };
         intake.advance_clock(genesis.time_ms, &genesis.parameters);
         intake
     }
 
-    /// Forgets the trade ids of dates that leave the retention window.
     pub(crate) fn advance_clock(&mut self, time_ms: u64, parameters: &Parameters) {
         let latest_ms = self.clock_ms.saturating_add(parameters.max_clock_step_ms);
         self.clock_ms = time_ms.clamp(self.clock_ms, latest_ms);
         let today = TradeDate::from_time_ms(self.clock_ms);
         let window_start = TradeDate(today.0.saturating_sub(parameters.retention_days));
         self.oldest_date = self.oldest_date.max(window_start);
-        self.trade_ids.drop_dates_before(self.oldest_date);
     }
 
     #[inline]
@@ -65,25 +59,16 @@ impl Intake {
         (self.oldest_date.0..=tomorrow).contains(&date.0)
     }
 
-    /// Records a well-formed `pending` trade if it is new and its counterparty has agreed.
+    /// Records a well-formed `pending` trade with a free id, if its counterparty has agreed.
     #[inline]
-    fn admit_trade(
-        &mut self,
-        first_trade: Option<&FirstTrade>,
-        pending: &PendingTrade,
-        has_suspended_party: bool,
-    ) -> TradeAck {
+    fn admit_trade(&mut self, pending: &PendingTrade, has_suspended_party: bool) -> TradeAck {
         let PendingTrade { trade, .. } = pending;
         let agreement = self.get_agreement_mut(pending.get_agreement());
         let used_value = agreement.used_value + u128::from(trade.amount);
-        let rejection = match (first_trade, agreement.limit) {
-            (Some(first), _) if first.terms_hash == hash_terms(trade) => {
-                return TradeAck::Duplicate(first.number);
-            }
-            (Some(_), _) => TradeRejection::ConflictingTerms,
+        let rejection = match agreement.limit {
             _ if has_suspended_party => TradeRejection::MemberSuspended,
-            (_, AgreementLimit::Revoked) => TradeRejection::NoAgreement,
-            (_, AgreementLimit::Value(limit)) if used_value > limit.into() => {
+            AgreementLimit::Revoked => TradeRejection::NoAgreement,
+            AgreementLimit::Value(limit) if used_value > limit.into() => {
                 TradeRejection::AgreementLimitExceeded
             }
             _ => {
@@ -104,20 +89,21 @@ fn get_or_extend<T: Default>(items: &mut Vec<T>, member: MemberId) -> &mut T {
 }
 
 impl Auditor {
-    pub(crate) fn replay_trades(
+    pub(crate) fn replay_trades<'a>(
         &mut self,
-        submitter: MemberId,
-        group: &TradeGroup,
-        acks: &TradeAcks,
         decoded: &DecodedCommand,
-        streams: &mut Streams,
+        streams: &mut Streams<'a>,
+        deferred: &mut DeferredChecks<'a>,
     ) -> Check {
-        let ids = decoded.ids.as_ref().expect("an applied group of a member has ids");
-        let has_all_acks = acks.row_count as usize == ids.row_count;
-        require_valid(has_all_acks, decoded.recorded.command.signer, "row_count is wrong")?;
+        let applied = decoded.get_applied_group();
+        let applied = applied.filter(|(_, _, acks)| Some(acks.row_count) == decoded.row_count);
+        let Some((submitter, group, acks)) = applied else {
+            let (signer, cause) =
+                (decoded.recorded.command.signer, "it has no answer for each row");
+            return Err(ViolationKind::InvalidCommand { signer, cause });
+        };
         let trade_date = group.trade_date;
-        let mut actual_acks = acks.iter();
-        for (row_index, row) in group.iter_rows().enumerate() {
+        for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
             let row = row?;
             let index_in_batch = self.pending.collecting.len() as u32;
             let number = TradeNumber::new(self.pending.collecting_batch, index_in_batch);
@@ -125,17 +111,15 @@ impl Auditor {
             let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
                 Some(rejection) => TradeAck::Rejected(rejection),
+                // Whether the id was free is verified later; see `trade_ids`.
+                None if is_repeat(actual) => actual,
                 None => {
                     let is_suspended = self.directory.is_any_suspended(get_parties(&pending.trade));
-                    self.intake.admit_trade(
-                        ids.first_trades.get(&row_index),
-                        &pending,
-                        is_suspended,
-                    )
+                    self.intake.admit_trade(&pending, is_suspended)
                 }
             };
-            let actual = actual_acks.next().expect("row_count was checked");
             if actual != expected {
+                deferred.stop_at_row(row_index);
                 return Err(ViolationKind::WrongAck {
                     submitter,
                     row: row_index,
@@ -150,10 +134,8 @@ impl Auditor {
             if expected == TradeAck::Accepted(number) {
                 self.pending.collecting.push(pending);
                 self.summary.accepted += 1;
-                let counterparty = row.terms.counterparty;
-                let terms = pending.trade.to_terms(counterparty);
-                let event = Event::TradeReceived { number, trade_date, trade_id, terms };
-                streams.expect_event(counterparty.into(), "TradeReceived", &event)?;
+                let stream = row.terms.counterparty.into();
+                deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
             }
         }
         Ok(())

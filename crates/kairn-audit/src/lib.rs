@@ -10,15 +10,18 @@ mod auditor;
 mod chunk;
 mod close;
 mod commands;
+mod deferred;
 mod directory;
 mod freeze;
 mod intake;
 mod pending;
+mod schedule;
 mod source;
 mod statement;
 mod trace;
 mod trade_ids;
 mod transfers;
+mod validation;
 mod violation;
 mod workers;
 

@@ -46,6 +46,7 @@ impl Instructions {
 
 pub(crate) struct FrozenBatch {
     pub(crate) batch_id: BatchId,
+    pub(crate) close_time_ms: u64,
     /// The retried trades, then the new ones: in ascending order of number.
     pub(crate) trades: Vec<PendingTrade>,
     pub(crate) retried_count: usize,
@@ -59,7 +60,6 @@ pub(crate) struct MemberCall {
     pub(crate) retried: TradeNumberSet,
     pub(crate) positions: Vec<Position>,
     pub(crate) digest: Digest,
-    pub(crate) close_time_ms: u64,
     pub(crate) authorisation: Option<BatchAuthorisation>,
 }
 

@@ -1,8 +1,10 @@
 //! Feeds an [`Auditor`] from a running cluster or from stored history. Neither source is trusted.
+//! After the last source, the caller must call [`Auditor::finish`].
 
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::mpsc::sync_channel,
     time::Duration,
 };
 
@@ -31,6 +33,10 @@ pub enum AuditError {
     Storage { directory: PathBuf, source: StorageError },
     #[error("the history of batch {0} is missing: an audit needs every batch from the first")]
     MissingBatch(BatchId),
+    #[error("batch {batch_id} has rules version {version}, which needs a newer kairn to audit")]
+    UnknownRules { batch_id: BatchId, version: u32 },
+    #[error("cannot keep the trade ids in {}; set TMPDIR to a directory with room", std::env::temp_dir().display())]
+    TemporaryFile(#[from] std::io::Error),
 }
 
 /// Audits every batch that has settled when the call starts. `client` holds an auditor's key.
@@ -82,15 +88,23 @@ pub fn audit_directories(
         locations.extend(batches.into_iter().map(|batch_id| (batch_id, directory)));
     }
     let last_batch = locations.last_key_value().map_or(BatchId::FIRST, |(batch_id, _)| *batch_id);
-    while auditor.get_next_batch() <= last_batch {
-        let batch_id = auditor.get_next_batch();
+    let (first_batch, workers) = (auditor.get_next_batch(), auditor.workers.clone());
+    let read_batch = |batch_id| {
         let directory = *locations.get(&batch_id).ok_or(AuditError::MissingBatch(batch_id))?;
-        let pages = read_chunk(environment, directory, batch_id, &auditor.workers)
-            .map_err(|source| AuditError::Storage { directory: directory.clone(), source })?;
-        auditor.audit_chunk(&pages)?;
-        on_progress(auditor, last_batch);
-    }
-    Ok(())
+        read_chunk(environment, directory, batch_id, &workers)
+            .map_err(|source| AuditError::Storage { directory: directory.clone(), source })
+    };
+    std::thread::scope(|scope| {
+        // The reader is one chunk ahead.
+        let (sender, chunks) = sync_channel(0);
+        let batches = (first_batch.0..=last_batch.0).map(BatchId);
+        scope.spawn(move || batches.map(read_batch).try_for_each(|pages| sender.send(pages).ok()));
+        for pages in chunks {
+            auditor.audit_chunk(&pages?)?;
+            on_progress(auditor, last_batch);
+        }
+        Ok(())
+    })
 }
 
 fn read_chunk(

@@ -22,7 +22,7 @@ pub(crate) struct MemberOutcome {
     /// In ascending order of [`get_sort_key`].
     pub(crate) transfers: Vec<StatementTransfer>,
     pub(crate) standing_draws: Vec<AssetAmount>,
-    /// Whether the member could have paid its frozen debits.
+    /// Whether the member could have settled all its trades that were not withheld.
     pub(crate) was_covered: bool,
     pub(crate) salt: Digest,
 }
@@ -46,15 +46,7 @@ impl StatementContext<'_> {
         let statement = certified.open_statement(member)?;
 
         let rolled = self.resolve_rolled_trades(&statement.rolled)?;
-        let net = if rolled.is_empty() {
-            call.positions.clone()
-        } else {
-            let mut rolled = rolled.iter().peekable();
-            let settled = (call.trade_indexes.iter()).filter(|index| {
-                rolled.next_if(|(rolled_index, _)| rolled_index == *index).is_none()
-            });
-            net_trades(member, settled.map(|index| &batch.trades[*index as usize].trade))
-        };
+        let net = self.net_trades_except(rolled.iter());
         let mut transfers = statement.transfers;
         transfers.sort_unstable_by_key(get_sort_key);
         let transferred = sum_by_asset(transfers.iter().map(|it| (it.asset, it.amount.into())));
@@ -73,7 +65,7 @@ impl StatementContext<'_> {
         let cancelled = cancelled.filter(|trade| get_parties(trade).contains(&member));
         find_mismatch(&[
             ("certificate", certified.certificate == *self.certificate),
-            ("close_time_ms", self.certificate.result.close_time_ms == call.close_time_ms),
+            ("close_time_ms", self.certificate.result.close_time_ms == batch.close_time_ms),
             ("call_digest", statement.call_digest == call.digest),
             ("retried", statement.retried == call.retried),
             ("balances", stated_balances.eq(balances)),
@@ -83,8 +75,9 @@ impl StatementContext<'_> {
         ])
         .map_err(|field| ViolationKind::WrongStatement { member, field })?;
 
-        let was_covered = rolled.is_empty()
-            || iter_debits(&call.positions)
+        let withheld = rolled.iter().filter(|(_, reason)| !is_shortage(*reason));
+        let was_covered = withheld.clone().count() == rolled.len()
+            || iter_debits(&self.net_trades_except(withheld))
                 .all(|(asset, debit)| self.compute_standing_draw(asset, debit).is_ok());
         Ok(MemberOutcome {
             rolled,
@@ -94,6 +87,20 @@ impl StatementContext<'_> {
             was_covered,
             salt: statement.salt,
         })
+    }
+
+    /// Returns the net of the member's trades without `omitted`, which are in ascending order.
+    fn net_trades_except<'a>(
+        &self,
+        omitted: impl Iterator<Item = &'a (u32, RollReason)>,
+    ) -> Vec<Position> {
+        let mut omitted = omitted.map(|(index, _)| index).peekable();
+        if omitted.peek().is_none() {
+            return self.call.positions.clone();
+        }
+        let kept =
+            self.call.trade_indexes.iter().filter(|index| omitted.next_if_eq(index).is_none());
+        net_trades(self.member, kept.map(|index| &self.batch.trades[*index as usize].trade))
     }
 
     /// Each listed trade must be the member's, in this batch, and listed once.
@@ -139,4 +146,9 @@ fn get_batch_cap(authorisation: &BatchAuthorisation, asset: AssetId) -> u64 {
         // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
         Err(_) => u64::MAX,
     }
+}
+
+pub(crate) fn is_shortage(reason: RollReason) -> bool {
+    use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
+    matches!(reason, OwnCash | OwnSecurities | CounterpartyCash | CounterpartySecurities)
 }

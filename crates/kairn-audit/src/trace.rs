@@ -119,9 +119,9 @@ impl Auditor {
             amount: trade.amount,
             ack,
             sequence: command.sequence,
-            command_digest: decoded.digest,
+            command_digest: command.compute_digest(self.chain.network_id),
             signature: command.signature,
-            key: directory.keys[&command.signer],
+            key: directory.get_key(command.signer).expect("the signer was authenticated"),
         };
         if let TradeAck::Accepted(number) = ack {
             self.trace.numbers.push(number);

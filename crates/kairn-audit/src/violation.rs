@@ -3,8 +3,8 @@
 use std::fmt;
 
 use kairn_protocol::{
-    AssetId, BatchId, CertificateError, DecodeError, LogIndex, MemberId, Principal, Receipt,
-    StatementError, StreamId, TradeAck, TradeNumber,
+    AssetId, BatchId, CertificateError, DecodeError, LogIndex, MemberId, Outcome, Principal,
+    Receipt, StatementError, StreamId, TradeAck, TradeNumber,
 };
 
 /// The first point at which the history breaks a rule.
@@ -45,6 +45,10 @@ pub enum ViolationKind {
     RepeatedSequence { signer: Principal, sequence: u64 },
     #[error("row {row} of a group of member {submitter} got {actual:?}, expected {expected:?}")]
     WrongAck { submitter: MemberId, row: usize, expected: TradeAck, actual: TradeAck },
+    #[error("row {row} of a group of member {submitter} got {actual:?}, but its trade id was free")]
+    FalseRepeat { submitter: MemberId, row: usize, actual: TradeAck },
+    #[error("{0} trades are retried in one batch, which exceeds max_retry_trades")]
+    ExcessRetries(usize),
     #[error("trade {0} is retried, but it is not a rolled trade outside every batch")]
     InvalidRetry(TradeNumber),
     #[error("{0} rolled trades could rejoin the batch, but did not")]
@@ -72,6 +76,8 @@ pub enum ViolationKind {
     InvalidSignature { signer: Principal, sequence: u64 },
     #[error("a command of {signer} was applied although {cause}")]
     InvalidCommand { signer: Principal, cause: &'static str },
+    #[error("a command of {signer} got {actual:?}, although it was valid")]
+    WrongRejection { signer: Principal, actual: Box<Outcome> },
     #[error("a command of {signer} got {actual:?}, expected {expected:?}")]
     WrongReceipt { signer: Principal, expected: Box<Receipt>, actual: Box<Receipt> },
     #[error("member {member} is debited {debit} of asset {asset}, but has only {available}")]
@@ -100,6 +106,8 @@ impl ViolationKind {
         match self {
             Self::RepeatedSequence { .. }
             | Self::WrongAck { .. }
+            | Self::FalseRepeat { .. }
+            | Self::ExcessRetries(_)
             | Self::InvalidRetry(_)
             | Self::MissingRetries(_)
             | Self::PartiesDisagree(_)
@@ -112,6 +120,7 @@ impl ViolationKind {
             | Self::WrongStatement { .. } => Promise::AllOrNothing,
             Self::InvalidSignature { .. }
             | Self::InvalidCommand { .. }
+            | Self::WrongRejection { .. }
             | Self::WrongReceipt { .. }
             | Self::Overdraft { .. }
             | Self::UnauthorisedDebit { .. } => Promise::WithinAuthorisation,

@@ -1,15 +1,17 @@
 //! Runs independent jobs on the calling thread, or on a pool if the caller asked for one.
 
+use std::sync::Arc;
+
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
-#[derive(Default)]
-pub(crate) struct Workers(Option<ThreadPool>);
+#[derive(Clone, Default)]
+pub(crate) struct Workers(Option<Arc<ThreadPool>>);
 
 impl Workers {
     /// If the pool cannot start, jobs run on the calling thread, with the same results.
     pub(crate) fn new(thread_count: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-        Self((thread_count > 1).then(|| builder.build().ok()).flatten())
+        Self((thread_count > 1).then(|| builder.build().ok().map(Arc::new)).flatten())
     }
 
     /// Returns the results in the order of `items`.
@@ -21,6 +23,13 @@ impl Workers {
         let Some(pool) = &self.0 else { return items.into_iter().map(job).collect() };
         let items: Vec<T> = items.into_iter().collect();
         pool.install(|| items.into_par_iter().with_max_len(1).map(job).collect())
+    }
+
+    pub(crate) fn sort_items<T: Ord + Send>(&self, items: &mut [T]) {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.par_sort_unstable()),
+            None => items.sort_unstable(),
+        }
     }
 
     /// Returns the error of the earliest item that has one.

@@ -4,7 +4,10 @@ use kairn_audit::Auditor;
 use kairn_protocol::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedMutRandom};
 
-use crate::{history::audit_chunks, random_history::generate_history};
+use crate::{
+    history::{audit_chunks, replay_chunks},
+    random_history::generate_history,
+};
 
 const MUTATION_COUNT: u64 = 400;
 const AUDITED_CHUNK_COUNT: usize = 3;
@@ -40,8 +43,9 @@ fn malformed_event_is_a_violation_or_harmless() {
         let pages: Vec<_> = (events.iter())
             .map(|(it, event)| (it.stream, encode(&EventFrame { log_index: it.log_index, event })))
             .collect();
-        let auditor = audit_chunks(Auditor::new(&network.genesis), &chunks[..chunk_index]);
-        auditor.unwrap().audit_chunk(&pages).is_ok()
+        let mut auditor =
+            replay_chunks(Auditor::new(&network.genesis), &chunks[..chunk_index]).unwrap();
+        auditor.audit_chunk(&pages).is_ok() && auditor.finish().is_ok()
     });
     assert!(violation_count > MUTATION_COUNT * 3 / 4, "only {violation_count} violations");
 }

@@ -1,6 +1,6 @@
 //! A decoded chunk of history, which tests can edit and certify again.
 
-use kairn_audit::{Auditor, Violation};
+use kairn_audit::{AuditError, AuditReport, Auditor, Violation};
 use kairn_protocol::*;
 
 use crate::network::list_replica_keys;
@@ -18,7 +18,15 @@ pub struct Chunk {
     pub records: Vec<Record>,
 }
 
-pub fn audit_chunks(mut auditor: Auditor, chunks: &[Chunk]) -> Result<Auditor, Violation> {
+/// Audits `chunks` completely.
+pub fn audit_chunks(auditor: Auditor, chunks: &[Chunk]) -> Result<AuditReport, Violation> {
+    replay_chunks(auditor, chunks).and_then(Auditor::finish).map_err(|error| match error {
+        AuditError::Violation(violation) => violation,
+        error => panic!("{error}"),
+    })
+}
+
+pub fn replay_chunks(mut auditor: Auditor, chunks: &[Chunk]) -> Result<Auditor, AuditError> {
     for chunk in chunks {
         let encode_page = |Record { stream, log_index, event }: &Record| {
             (*stream, encode(&EventFrame { log_index: *log_index, event: &encode(event) }))

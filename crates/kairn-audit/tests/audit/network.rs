@@ -148,8 +148,13 @@ impl Network {
 
     /// Does nothing if the pipeline is full.
     pub fn freeze_batch(&mut self) {
+        self.freeze_batch_at_offset(0);
+    }
+
+    /// Like [`Self::freeze_batch`], with a leader whose clock is `offset_ms` past the close.
+    pub fn freeze_batch_at_offset(&mut self, offset_ms: i64) {
         let pipeline = self.get_pipeline();
-        let time_ms = pipeline.next_close_ms.unwrap();
+        let time_ms = pipeline.next_close_ms.unwrap().saturating_add_signed(offset_ms);
         self.apply_entry(Entry::Freeze { batch_id: pipeline.collecting_batch(), time_ms });
     }
 
@@ -164,6 +169,13 @@ impl Network {
             self.apply_entry(entry);
             self.chunks.push(Chunk::default());
         }
+    }
+
+    /// Freezes, closes and settles a batch, with no authorisation in between.
+    pub fn run_batch(&mut self) {
+        self.freeze_batch();
+        self.close_funding();
+        self.settle_batch();
     }
 
     pub fn get_settled_chunks(&self) -> &[Chunk] {

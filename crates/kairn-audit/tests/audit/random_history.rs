@@ -92,6 +92,7 @@ impl Generator {
             3 => Command::Revoke { asset: item.asset },
             4 => Command::Withdraw(item),
             5 => Command::SetAgreements(vec![Agreement { submitter: self.draw_member(), limit }]),
+            _ if self.rng.random() => Command::Fence,
             _ => Command::ReportReady,
         }
     }
@@ -120,7 +121,10 @@ impl Generator {
             }
             85 => self.replace_key(member),
             86 if self.network.member_count < MAX_MEMBER_COUNT => self.network.admit_member(),
-            86..91 => self.network.freeze_batch(),
+            86..91 => {
+                let offsets_ms = [0, 3, -3, 10_000, 25_000, -3_600_000, -3_600_001, -3_610_000];
+                self.network.freeze_batch_at_offset(offsets_ms[self.rng.random_range(0..8)]);
+            }
             91..95 => self.network.close_funding(),
             _ => self.network.settle_batch(),
         }
@@ -135,9 +139,7 @@ pub fn generate_history(seed: u64) -> Network {
     let mut generator = Generator { network, rng, accepted_trades: Vec::new() };
     (0..600).for_each(|_| generator.apply_step());
     let mut network = generator.network;
-    network.freeze_batch();
-    network.close_funding();
-    network.settle_batch();
+    network.run_batch();
     network
 }
 
@@ -147,8 +149,9 @@ fn every_history_of_the_ledger_passes() {
     for seed in 0..100 {
         let network = generate_history(seed);
         let auditor = Auditor::new(&network.genesis).with_threads(seed as usize % 3);
+        let auditor = auditor.with_trade_id_limit([1 << 20, 16, 1, 100][seed as usize % 4]);
         let auditor = audit_chunks(auditor, network.get_settled_chunks());
-        let summary = auditor.unwrap_or_else(|error| panic!("seed {seed}: {error}")).get_summary();
+        let summary = auditor.unwrap_or_else(|error| panic!("seed {seed}: {error}")).summary;
         let settlement = network.ledger.settlement();
         assert_eq!(summary.settled, settlement.settled_trade_count(), "seed {seed}");
         assert_eq!(summary.pending, settlement.pending_trade_count(), "seed {seed}");

@@ -31,7 +31,7 @@ async fn audits_a_history_directory_together_with_its_archive() {
     let audit_stored = |directories: &[PathBuf]| {
         let mut auditor = Auditor::new(&network.genesis);
         audit_directories(&mut auditor, &environment, directories, |_, _| {})?;
-        Ok(auditor.get_summary().settlement_digest)
+        Ok(auditor.finish()?.summary.settlement_digest)
     };
     assert_eq!(audit_stored(&directories).unwrap(), network.ledger.settlement().chain().digest);
     assert!(matches!(audit_stored(&directories[..1]), Err(AuditError::MissingBatch(BatchId(1)))));

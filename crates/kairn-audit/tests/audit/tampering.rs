@@ -5,7 +5,7 @@ use kairn_protocol::*;
 
 use crate::{
     history::{Chunk, audit_chunks},
-    network::{BANK, BOND, EQUITY, Network, build_purchase},
+    network::{BANK, BOND, EQUITY, Network, TRADE_DATE, build_purchase, derive_key},
 };
 
 const RETRIED: TradeNumber = TradeNumber::new(BatchId(1), 0);
@@ -18,9 +18,7 @@ const PAYER: Principal = Principal::Member(MemberId(0));
 fn build_network(has_hold: bool) -> Network {
     let mut network = Network::new(3, 100, Parameters::default());
     network.submit_trades(MemberId(0), &[("retried", build_purchase(1, BOND, 5, 50))]);
-    network.freeze_batch();
-    network.close_funding();
-    network.settle_batch();
+    network.run_batch();
 
     let terms = build_purchase(2, EQUITY, 2, 20);
     network.submit_trades(MemberId(0), &[("settled", terms), ("settled", terms)]);
@@ -125,6 +123,15 @@ fn detects_forged_and_replayed_commands() {
 }
 
 #[test]
+fn detects_a_command_below_a_fence() {
+    assert_detects!(RepeatedSequence { signer: PAYER, .. }, |chunk, network| {
+        let recorded = chunk.get_command_mut(|it| matches!(it, Command::Revoke { .. }));
+        recorded.command = network.sign_command(PAYER, 1000, &Command::Fence);
+        recorded.outcome = Outcome::Applied(Receipt::Done);
+    });
+}
+
+#[test]
 fn detects_lost_duplicated_and_misplaced_trades() {
     assert_detects!(WrongAck { expected: TradeAck::Duplicate(_), .. }, |chunk, _| {
         get_acks_mut(chunk).exceptions.clear();
@@ -168,6 +175,126 @@ fn detects_wrong_outcomes_of_trades() {
     });
     let actual = audit_edit(false, |chunk, _| roll_settled_trade(chunk, &[0, 2]));
     assert_eq!(actual, UnjustifiedRoll(SETTLED));
+}
+
+#[test]
+fn held_trade_does_not_justify_the_roll_of_another() {
+    assert_detects!(UnjustifiedRoll(SETTLED), |chunk, _| roll_settled_trade(chunk, &[0, 2]));
+}
+
+#[test]
+fn detects_parties_that_are_told_different_shortages() {
+    let network = build_network(false);
+    let mut chunks = network.get_settled_chunks()[..1].to_vec();
+    chunks[0].certify_edit(|statements, _| statements[1].rolled = statements[0].rolled.clone());
+    let violation = audit_chunks(Auditor::new(&network.genesis), &chunks).unwrap_err();
+    assert_eq!(violation.kind, PartiesDisagree(RETRIED));
+}
+
+#[test]
+fn detects_a_wrong_answer_to_a_repeated_id_after_it_left_memory() {
+    let terms = build_purchase(1, BOND, 5, 50);
+    let mut network = Network::new(2, 100, Parameters::default());
+    let trade_ids: Vec<_> = (0..1000).map(|index| index.to_string()).collect();
+    for trade_ids in [&trade_ids[..], &trade_ids[7..8]] {
+        let rows: Vec<_> = trade_ids.iter().map(|trade_id| (trade_id.as_str(), terms)).collect();
+        network.submit_trades(MemberId(0), &rows);
+        network.run_batch();
+    }
+    let audit_row = |trade_id: &'static str, terms, ack| {
+        let mut chunks = network.get_settled_chunks().to_vec();
+        let group = TradeGroup::pack(TRADE_DATE, [(trade_id.as_bytes(), terms)].into_iter());
+        replace_command(&mut chunks[1], &network, is_group, |it| {
+            *it = Command::SubmitTrades(group)
+        });
+        get_acks_mut(&mut chunks[1]).exceptions = vec![(0, ack)];
+        let auditor = Auditor::new(&network.genesis).with_trade_id_limit(1);
+        audit_chunks(auditor, &chunks).err().map(|violation| (violation.batch_id.0, violation.kind))
+    };
+    let duplicate = TradeAck::Duplicate(TradeNumber::new(BatchId(1), 7));
+    let conflict = TradeAck::Rejected(TradeRejection::ConflictingTerms);
+    let (submitter, row, other_terms) = (MemberId(0), 0, TradeTerms { amount: 51, ..terms });
+    let build_wrong_ack =
+        |expected, actual| Some((2, WrongAck { submitter, row, expected, actual }));
+    assert_eq!(audit_row("7", terms, duplicate), None);
+    assert_eq!(audit_row("7", other_terms, conflict), None);
+    assert_eq!(audit_row("7", terms, conflict), build_wrong_ack(duplicate, conflict));
+    assert_eq!(audit_row("7", other_terms, duplicate), build_wrong_ack(conflict, duplicate));
+    let accepted = TradeAck::Accepted(SETTLED);
+    assert_eq!(audit_row("7", terms, accepted), build_wrong_ack(duplicate, accepted));
+    for actual in [duplicate, conflict] {
+        assert_eq!(
+            audit_row("new", terms, actual),
+            Some((2, FalseRepeat { submitter, row, actual }))
+        );
+    }
+}
+
+#[test]
+fn detects_a_received_trade_with_other_terms() {
+    assert_detects!(MissingEvent { event: "TradeReceived", .. }, |chunk, _| {
+        let index = chunk.find_record(|it| matches!(it, Event::TradeReceived { .. }));
+        if let Event::TradeReceived { terms, .. } = &mut chunk.records[index].event {
+            terms.amount += 1;
+        }
+    });
+}
+
+#[test]
+fn detects_the_rejection_of_a_valid_command() {
+    for is_match in [is_withdrawal, |it: &Command| matches!(it, Command::Revoke { .. })] {
+        assert_detects!(WrongRejection { signer: PAYER, .. }, |chunk, _| {
+            chunk.get_command_mut(is_match).outcome = Outcome::Rejected(Rejection::NotPermitted);
+        });
+    }
+}
+
+#[test]
+fn detects_an_operator_that_takes_over_an_identity() {
+    let (key, recovery_key) = (derive_key("a").public_key(), derive_key("b").public_key());
+    let admit = |bic: &str, key| {
+        Command::AdmitMembers(vec![MemberAdmission { bic: bic.to_owned(), key, recovery_key }])
+    };
+    for command in [
+        admit("B000DEFF", key),
+        admit("NEWBDEFF", derive_key(PAYER).public_key()),
+        Command::ListInstruments { issuer: IssuerId(0), isins: vec!["DE0001102580".to_owned()] },
+        Command::AddReplica(ReplicaInfo { id: ReplicaId(1), key, address: "host:1".to_owned() }),
+    ] {
+        let mut network = build_network(false);
+        assert!(matches!(network.execute(Principal::Operator, &command), Outcome::Rejected(_)));
+        network.run_batch();
+        let mut chunks = network.get_settled_chunks().to_vec();
+        chunks[2].get_command_mut(|_| true).outcome = Outcome::Applied(Receipt::Done);
+        let kind = audit_chunks(Auditor::new(&network.genesis), &chunks).unwrap_err().kind;
+        assert!(matches!(kind, InvalidCommand { .. }), "{command:?}: {kind:?}");
+    }
+}
+
+#[test]
+fn detects_a_close_time_or_rules_that_the_operator_did_not_set() {
+    assert_detects!(WrongFundingCall { field: "close_time_ms", .. }, |chunk, _| {
+        (0..3).for_each(|member| chunk.get_call_mut(member).close_time_ms += 1);
+        chunk.certify_edit(|_, result| result.close_time_ms += 1);
+    });
+    assert_detects!(WrongReport("rules_version"), |chunk, _| {
+        chunk.certify_edit(|_, result| result.rules_version += 1);
+    });
+}
+
+#[test]
+fn detects_more_retries_than_the_limit() {
+    let mut network =
+        Network::new(2, 100, Parameters { max_retry_trades: 1, ..Default::default() });
+    let terms = build_purchase(1, BOND, 5, 50);
+    network.submit_trades(MemberId(0), &[("a", terms), ("b", terms)]);
+    for _ in 0..2 {
+        network.run_batch();
+    }
+    let mut chunks = network.get_settled_chunks().to_vec();
+    chunks[1].get_call_mut(0).retried = [RETRIED, TradeNumber(RETRIED.0 + 1)].into_iter().collect();
+    let violation = audit_chunks(Auditor::new(&network.genesis), &chunks).unwrap_err();
+    assert_eq!(violation.kind, ExcessRetries(2));
 }
 
 #[test]
@@ -284,7 +411,7 @@ fn trace_follows_a_trade_from_its_signature_to_its_certificate() {
     let auditor =
         Auditor::new(&network.genesis).with_traced_trade(TradeId::new(b"retried").unwrap());
     let auditor = audit_chunks(auditor, network.get_settled_chunks()).unwrap();
-    let steps: Vec<_> = auditor.get_trace().iter().map(|entry| &entry.step).collect();
+    let steps: Vec<_> = auditor.trace.iter().map(|entry| &entry.step).collect();
     let [
         TradeStep::Submitted(submission),
         TradeStep::Frozen { batch_id: BatchId(1) },

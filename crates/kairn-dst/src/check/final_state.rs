@@ -101,7 +101,8 @@ fn audit_history(world: &World, chunks: &[Chunk]) -> Verdict<Digest> {
         let pages: Vec<_> = chunk.clone().into_iter().collect();
         auditor.audit_chunk(&pages).map_err(|violation| Check::Audit.to_failure(violation))?;
     }
-    let (summary, trade_count) = (auditor.get_summary(), world.record.lock().trades.len() as u64);
+    let summary = auditor.finish().map_err(|error| Check::Audit.to_failure(error))?.summary;
+    let trade_count = world.record.lock().trades.len() as u64;
     require!(
         Audit,
         (summary.accepted, summary.settled) == (trade_count, trade_count),

@@ -67,6 +67,6 @@ impl ArchiveAuditor {
         let mut auditor = self.task.await??;
         let archived_batch_count = auditor.get_summary().batch_count;
         audit_cluster(&mut auditor, client, |_, _| {}).await?;
-        Ok((auditor.get_summary(), archived_batch_count))
+        Ok((auditor.finish()?.summary, archived_batch_count))
     }
 }

@@ -1,13 +1,14 @@
 //! Gathers the evidence of a finished run, checks it, and builds the report.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use kairn_audit::Auditor;
+use futures::StreamExt;
+use kairn_audit::{AuditError, Auditor};
 use kairn_client::Client;
 use kairn_protocol::{BatchId, BatchView, Genesis, ReplicaId};
 use kairn_scenario::WorkloadKind;
+use tokio::task::spawn_blocking;
 
 use super::network_record::NetworkRecord;
 use crate::{
@@ -136,24 +137,40 @@ async fn audit_history(
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let mut auditor = Auditor::new(genesis).with_threads(thread_count);
     let mut accepted_count = 0;
-    for batch_id in report.batches.iter().map(|batch| batch.batch_id) {
+    let read_pages = async |batch_id| {
         let streams = client.read_history(batch_id).await?;
         let streams =
             streams.with_context(|| format!("no replica has the history of batch {batch_id}"))?;
-        let pages: Vec<_> =
-            streams.into_iter().map(|(id, frames)| (id, Bytes::from(frames))).collect();
-        let task = tokio::task::spawn_blocking(move || (auditor.audit_chunk(&pages), auditor));
+        anyhow::Ok(Vec::from_iter(streams))
+    };
+    let mut chunks =
+        pin!(futures::stream::iter(&report.batches).then(|row| read_pages(row.batch_id)));
+    let mut next_pages = chunks.next().await;
+    while let Some(pages) = next_pages.transpose()? {
+        let task = spawn_blocking(move || (auditor.audit_chunk(&pages), auditor));
+        next_pages = chunks.next().await;
         let result;
         (result, auditor) = task.await?;
         match result {
             Ok(summary) => accepted_count += summary.new_count,
-            Err(violation) => return Ok(Some(CheckFailure::Audit(violation.to_string()))),
+            Err(error) => return convert_audit_error(error),
         }
     }
-    let (audited, reported) =
-        ((accepted_count, auditor.get_summary().settled), (report.accepted, report.settled));
+    let settled_count = match spawn_blocking(|| auditor.finish()).await? {
+        Ok(audited) => audited.summary.settled,
+        Err(error) => return convert_audit_error(error),
+    };
+    let (audited, reported) = ((accepted_count, settled_count), (report.accepted, report.settled));
     let describe = || {
         format!("it counts {audited:?} accepted and settled trades, and the members {reported:?}")
     };
     Ok((audited != reported).then(|| CheckFailure::Audit(describe())))
+}
+
+/// A violation fails a check. Any other error means that the audit could not run.
+fn convert_audit_error(error: AuditError) -> Result<Option<CheckFailure>> {
+    match error {
+        AuditError::Violation(violation) => Ok(Some(CheckFailure::Audit(violation.to_string()))),
+        error => Err(error.into()),
+    }
 }

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use kairn_audit::{
-    AuditSummary, Auditor, Submission, TraceEntry, TradeStep, audit_cluster, audit_directories,
+    AuditReport, AuditSummary, Auditor, Submission, TraceEntry, TradeStep, audit_cluster,
+    audit_directories,
 };
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, TradeAck, TradeId, TradeRejection};
@@ -38,12 +39,12 @@ pub fn run(args: AuditArgs, output: Output) -> anyhow::Result<()> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let auditor = Auditor::new(&genesis).with_threads(thread_count);
     let Some(AuditCommand::Trade { trade_id }) = &args.command else {
-        let summary = audit_history(auditor, &args)?.get_summary();
+        let summary = audit_history(auditor, &args)?.summary;
         return output.print(&summary, || format_summary(&summary));
     };
     let trade_id = TradeId::new(trade_id.as_bytes()).context(TradeRejection::InvalidTradeId)?;
-    let auditor = audit_history(auditor.with_traced_trade(trade_id), &args)?;
-    let (trace, batch_count) = (auditor.get_trace(), auditor.get_summary().batch_count);
+    let AuditReport { summary, trace } = audit_history(auditor.with_traced_trade(trade_id), &args)?;
+    let batch_count = summary.batch_count;
     ensure!(
         !trace.is_empty(),
         "trade_id {trade_id:?} is not in the history of the {batch_count} settled batches"
@@ -51,7 +52,7 @@ pub fn run(args: AuditArgs, output: Output) -> anyhow::Result<()> {
     output.print(&trace, || trace.iter().map(format_entry).collect())
 }
 
-fn audit_history(mut auditor: Auditor, args: &AuditArgs) -> anyhow::Result<Auditor> {
+fn audit_history(mut auditor: Auditor, args: &AuditArgs) -> anyhow::Result<AuditReport> {
     let mut progress = Progress::start();
     let on_progress = |auditor: &Auditor, last_batch: BatchId| {
         let AuditSummary { batch_count, accepted, .. } = auditor.get_summary();
@@ -67,7 +68,7 @@ fn audit_history(mut auditor: Auditor, args: &AuditArgs) -> anyhow::Result<Audit
         let directories: Vec<_> = args.directories.iter().map(|it| find_history(it)).collect();
         audit_directories(&mut auditor, &Environment::from_system(), &directories, on_progress)?;
     }
-    Ok(auditor)
+    Ok(auditor.finish()?)
 }
 
 /// A data directory keeps its chunks in a subdirectory, and an archive keeps them directly.

@@ -1,0 +1,137 @@
+//! The checks of a chunk's commands that need no state, and so run after the replay on all threads:
+//! signatures, and the bytes of each `TradeReceived`. They also collect the claims about trade ids.
+
+use kairn_protocol::{
+    BatchId, Event, LogIndex, NetworkId, PublicKey, TradeAck, TradeDate, TradeId, TradeNumber,
+    encode_into, verify_signatures,
+};
+
+use crate::{Violation, ViolationKind, chunk::DecodedCommand, trade_ids::Claim};
+
+/// Larger jobs share more of the work per key, and smaller ones spread better over threads.
+const MAX_JOB_COMMANDS: usize = 2048;
+const MAX_JOB_TRADES: usize = 16_384;
+
+/// Consecutive commands of the log.
+#[derive(Default)]
+pub(crate) struct DeferredJob<'a> {
+    /// Each with its log index, and the key that its signer held at that point.
+    commands: Vec<(LogIndex, PublicKey, &'a DecodedCommand)>,
+    /// The event that the replay took for each accepted trade. A violation ends the list early.
+    received_events: Vec<&'a [u8]>,
+    /// The row of the last command whose acknowledgement the replay found wrong.
+    wrong_row: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct DeferredChecks<'a> {
+    pub(crate) jobs: Vec<DeferredJob<'a>>,
+}
+
+pub(crate) struct JobResult {
+    /// An invalid signature comes first, since it is the cause of anything else in its command.
+    pub(crate) violations: Vec<Violation>,
+    /// In log order.
+    pub(crate) claims: Vec<(TradeDate, Vec<Claim>)>,
+}
+
+impl<'a> DeferredChecks<'a> {
+    pub(crate) fn push_command(
+        &mut self,
+        log_index: LogIndex,
+        key: PublicKey,
+        command: &'a DecodedCommand,
+    ) {
+        let has_room = |job: &DeferredJob| {
+            job.commands.len() < MAX_JOB_COMMANDS && job.received_events.len() < MAX_JOB_TRADES
+        };
+        if !self.jobs.last().is_some_and(has_room) {
+            self.jobs.push(DeferredJob::default());
+        }
+        self.get_last_job().commands.push((log_index, key, command));
+    }
+
+    /// Adds the event of the last command's next accepted trade.
+    #[inline]
+    pub(crate) fn push_received_event(&mut self, event: &'a [u8]) {
+        self.get_last_job().received_events.push(event);
+    }
+
+    /// Ends the checks before `row` of the last command, since the claims from there on are void.
+    pub(crate) fn stop_at_row(&mut self, row: usize) {
+        self.get_last_job().wrong_row = Some(row);
+    }
+
+    #[inline]
+    fn get_last_job(&mut self) -> &mut DeferredJob<'a> {
+        self.jobs.last_mut().expect("a command was pushed")
+    }
+}
+
+impl DeferredJob<'_> {
+    /// `batch_id` is that of the chunk.
+    pub(crate) fn run(&self, network_id: NetworkId, batch_id: BatchId) -> JobResult {
+        let violations = Vec::from_iter(self.find_invalid_signature(network_id, batch_id));
+        let mut result = JobResult { violations, claims: Vec::new() };
+        let (mut received_events, mut expected) = (self.received_events.iter(), Vec::new());
+        let mut wrong_event = None;
+        for (count, &(log_index, _, decoded)) in (1..).zip(&self.commands) {
+            let Some((submitter, group, acks)) = decoded.get_applied_group() else { continue };
+            let trade_date = group.trade_date;
+            if result.claims.last().is_none_or(|(date, _)| *date != trade_date) {
+                result.claims.push((trade_date, Vec::new()));
+            }
+            let (_, claims) = result.claims.last_mut().expect("the list is not empty");
+            let row_limit = self.wrong_row.filter(|_| count == self.commands.len());
+            let rows = group
+                .iter_rows()
+                .map_while(Result::ok)
+                .zip(acks.iter())
+                .take(row_limit.unwrap_or(usize::MAX));
+            for (row_index, (row, ack)) in (0..).zip(rows) {
+                let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id_suffix) else {
+                    continue;
+                };
+                let trade = row.terms.to_trade(submitter, TradeNumber(0));
+                let origin = (batch_id, log_index, submitter, row_index);
+                claims.extend(Claim::new(&trade_id, &trade, ack, origin));
+                if let TradeAck::Accepted(number) = ack
+                    && let Some(actual) = received_events.next()
+                {
+                    let terms = trade.to_terms(row.terms.counterparty);
+                    expected.clear();
+                    encode_into(
+                        &Event::TradeReceived { number, trade_date, trade_id, terms },
+                        &mut expected,
+                    );
+                    if *actual != expected {
+                        wrong_event.get_or_insert((log_index, row.terms.counterparty.into()));
+                    }
+                }
+            }
+        }
+        result.violations.extend(wrong_event.map(|(log_index, stream)| {
+            let kind = ViolationKind::MissingEvent { stream, event: "TradeReceived" };
+            Violation { batch_id, log_index, kind }
+        }));
+        result
+    }
+
+    fn find_invalid_signature(
+        &self,
+        network_id: NetworkId,
+        batch_id: BatchId,
+    ) -> Option<Violation> {
+        let items = self.commands.iter().map(|(_, key, decoded)| {
+            let command = &decoded.recorded.command;
+            (*key, command.compute_digest(network_id), command.signature)
+        });
+        let index =
+            verify_signatures(&Vec::from_iter(items)).iter().position(|is_valid| !is_valid)?;
+        let (log_index, _, decoded) = self.commands[index];
+        let (signer, sequence) =
+            (decoded.recorded.command.signer, decoded.recorded.command.sequence);
+        let kind = ViolationKind::InvalidSignature { signer, sequence };
+        Some(Violation { batch_id, log_index, kind })
+    }
+}

@@ -1,0 +1,217 @@
+//! Decides whether a command may apply to the current state, without changing it.
+//!
+//! The rules for members and issuers are complete, so they also show a wrong rejection. Those for
+//! the operator protect identities, and leave out the conditions on parameters and replica sets.
+
+use hashbrown::{HashMap, HashSet};
+use kairn_protocol::{
+    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Deposit, MemberAdmission,
+    MemberId, Principal, PublicKey, TradeGroup,
+    limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
+};
+
+use crate::{
+    Auditor, ViolationKind,
+    chunk::DecodedCommand,
+    violation::{Check, require},
+};
+
+/// The error completes the sentence "a command was applied although ...".
+type Validity = Result<(), &'static str>;
+
+const WRONG_ROLE: &str = "the signer's role may not send it";
+
+fn require_rule(condition: bool, cause: &'static str) -> Validity {
+    if condition { Ok(()) } else { Err(cause) }
+}
+
+impl Auditor {
+    /// Returns the command if it is valid.
+    pub(crate) fn validate_command<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
+        let signed = &decoded.recorded.command;
+        let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
+        let command =
+            decoded.command.as_ref().filter(|_| signed.payload.len() <= MAX_COMMAND_BYTES);
+        let command = command.ok_or(to_violation("its payload is malformed"))?;
+        match (signed.signer, command) {
+            (Principal::Replica(_), Command::ReportRules { .. }) => Ok(()),
+            (Principal::Replica(_), _) => Err(WRONG_ROLE),
+            (_, Command::RotateKey { new_key })
+            | (Principal::Recovery(_), Command::RecoverKey { new_key }) => {
+                self.validate_new_keys([*new_key])
+            }
+            (Principal::Issuer(_), Command::Deposit(deposits)) => {
+                self.validate_deposits(signed.signer, deposits)
+            }
+            (Principal::Member(_), Command::SubmitTrades(_)) => {
+                require_rule(decoded.row_count.is_some(), "its rows are malformed or too many")
+            }
+            (Principal::Member(member), _) => self.validate_member_command(member, command),
+            (Principal::Operator, _) => self.validate_operator_command(command),
+            _ => Err(WRONG_ROLE),
+        }
+        .map_err(to_violation)?;
+        if let (Principal::Member(member), Command::Withdraw(withdrawal)) = (signed.signer, command)
+        {
+            self.check_unreserved_balance(member, *withdrawal)?;
+        }
+        Ok(command)
+    }
+
+    fn validate_member_command(&self, member: MemberId, command: &Command) -> Validity {
+        match command {
+            Command::SetAgreements(agreements) => {
+                validate_item_count(agreements.len())?;
+                agreements.iter().try_for_each(|agreement| {
+                    let is_known = self.directory.has_member(agreement.submitter);
+                    require_rule(is_known, "the submitter is not a member")?;
+                    let is_too_large = matches!(agreement.limit, AgreementLimit::Value(limit) if limit > MAX_AMOUNT);
+                    require_rule(!is_too_large, "the limit exceeds 2^63 - 1")
+                })
+            }
+            Command::Authorise(increments) => {
+                self.validate_assets(increments.iter().map(|increment| increment.asset))?;
+                let account = &self.accounts[member.to_index()];
+                let increments = increments.iter().map(|it| (it.asset, it.amount));
+                let is_in_range =
+                    are_sums_in_range(increments, |asset| account.get_holding(asset).standing_cap);
+                require_rule(is_in_range, "the cap exceeds 2^63 - 1")
+            }
+            Command::Revoke { asset } | Command::Withdraw(AssetAmount { asset, .. }) => {
+                self.validate_assets(std::iter::once(*asset))
+            }
+            Command::AuthoriseBatch(answer) => self.validate_batch_authorisation(member, answer),
+            Command::Fence => {
+                let last_frozen = BatchId(self.pending.collecting_batch.0 - 1);
+                require_rule(self.schedule.get_rules_version(last_frozen) >= 2, "it needs rules 2")
+            }
+            Command::ReportReady | Command::ReportFundingEnabled { .. } => Ok(()),
+            Command::Hold { trade } | Command::Release { trade } | Command::Cancel { trade } => {
+                let is_party =
+                    self.find_unreserved_parties(*trade).is_some_and(|it| it.contains(&member));
+                require_rule(is_party, "the trade is settled, reserved or not the signer's")
+            }
+            _ => Err(WRONG_ROLE),
+        }
+    }
+
+    fn validate_operator_command(&self, command: &Command) -> Validity {
+        let directory = &self.directory;
+        match command {
+            Command::AdmitMembers(admissions) => self.validate_admissions(admissions),
+            Command::AdmitIssuer { key } | Command::AdmitAuditor { key } => {
+                self.validate_new_keys([*key])
+            }
+            Command::ListInstruments { issuer, isins } => {
+                require_rule(issuer.0 < directory.issuer_count, "the issuer does not exist")?;
+                let are_new = are_all_new(isins, |isin| directory.asset_names.contains(*isin));
+                require_rule(are_new, "an ISIN is already listed")
+            }
+            Command::SetSuspended { member, .. } => {
+                require_rule(directory.has_member(*member), "the member does not exist")
+            }
+            Command::AddReplica(replica) => match directory.get_key(Principal::Replica(replica.id))
+            {
+                Some(key) => require_rule(key == replica.key, "the replica has another key"),
+                None => self.validate_new_keys([replica.key]),
+            },
+            Command::ActivateRules { first_batch, .. } => {
+                let is_in_future = *first_batch >= self.pending.collecting_batch;
+                require_rule(is_in_future, "first_batch is already frozen")
+            }
+            Command::SetParameters(parameters) => {
+                require_rule(parameters.batch_interval_ms > 0, "batch_interval_ms is 0")
+            }
+            Command::RemoveReplica { .. } | Command::SetSchedule { .. } => Ok(()),
+            _ => Err(WRONG_ROLE),
+        }
+    }
+
+    fn validate_admissions(&self, admissions: &[MemberAdmission]) -> Validity {
+        let has_room = self.accounts.len() + admissions.len() <= MAX_MEMBERS;
+        require_rule(has_room, "the network has the most members")?;
+        let bics = admissions.iter().map(|admission| &admission.bic);
+        let are_new = are_all_new(bics, |bic| self.directory.bics.contains(bic));
+        require_rule(are_new, "a BIC is already admitted")?;
+        self.validate_new_keys(admissions.iter().flat_map(|it| [it.key, it.recovery_key]))
+    }
+
+    fn validate_new_keys(&self, keys: impl IntoIterator<Item = PublicKey>) -> Validity {
+        let is_unusable = |key: &PublicKey| self.directory.is_key_in_use(*key) || !key.is_valid();
+        require_rule(are_all_new(keys, is_unusable), "a new key is invalid or in use")
+    }
+
+    fn validate_assets(&self, mut assets: impl ExactSizeIterator<Item = AssetId>) -> Validity {
+        validate_item_count(assets.len())?;
+        require_rule(assets.all(|asset| self.directory.has_asset(asset)), "an asset does not exist")
+    }
+
+    fn validate_deposits(&self, signer: Principal, deposits: &[Deposit]) -> Validity {
+        self.validate_assets(deposits.iter().map(|deposit| deposit.asset))?;
+        for Deposit { member, asset, .. } in deposits {
+            let issuer = Principal::Issuer(self.directory.assets[asset.to_index()].1);
+            require_rule(issuer == signer, "the signer is not the issuer")?;
+            require_rule(self.directory.has_member(*member), "the member does not exist")?;
+        }
+        let get_supply = |asset| self.supplies.get(&asset).copied().unwrap_or(0);
+        let is_in_range =
+            are_sums_in_range(deposits.iter().map(|it| (it.asset, it.amount)), get_supply);
+        require_rule(is_in_range, "the supply exceeds 2^63 - 1")
+    }
+
+    fn validate_batch_authorisation(
+        &self,
+        member: MemberId,
+        answer: &BatchAuthorisation,
+    ) -> Validity {
+        let batch = self.pending.frozen.iter().find(|batch| batch.batch_id == answer.batch_id);
+        let call = batch.and_then(|batch| batch.calls.get(member.to_index()));
+        let call = call.ok_or("the batch is not open for funding")?;
+        require_rule(call.digest == answer.call_digest, "call_digest is wrong")?;
+        let caps = &answer.delivery_caps;
+        self.validate_assets(caps.iter().map(|cap| cap.asset))?;
+        let is_ascending = caps.is_sorted_by(|left, right| left.asset < right.asset)
+            && caps.first().is_none_or(|cap| cap.asset != AssetId::CASH);
+        require_rule(is_ascending, "delivery_caps are not ascending instruments")
+    }
+
+    fn check_unreserved_balance(&self, member: MemberId, withdrawal: AssetAmount) -> Check {
+        let (asset, debit) = (withdrawal.asset, withdrawal.amount.into());
+        let reserved = self.closed.as_ref().map_or(0, |batch| batch.get_reserved(member, asset));
+        let balance = self.accounts[member.to_index()].get_holding(asset).balance;
+        let available = u128::from(balance) - reserved;
+        require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })
+    }
+}
+
+/// Returns the number of rows, or `None` if one is malformed or there are too many.
+pub(crate) fn count_rows(group: &TradeGroup) -> Option<u32> {
+    let row_count = group.iter_rows().try_fold(0, |count, row| row.ok().map(|_| count + 1));
+    row_count.filter(|count| *count as usize <= MAX_GROUP_TRADES)
+}
+
+fn validate_item_count(item_count: usize) -> Validity {
+    require_rule(item_count <= MAX_COMMAND_ITEMS, "its list has too many items")
+}
+
+/// Returns whether `items` are distinct, and `is_known` holds for none.
+fn are_all_new<T: Eq + std::hash::Hash>(
+    items: impl IntoIterator<Item = T>,
+    is_known: impl Fn(&T) -> bool,
+) -> bool {
+    let mut seen = HashSet::new();
+    items.into_iter().all(|item| !is_known(&item) && seen.insert(item))
+}
+
+/// Returns whether each asset's total stays an amount when all `increments` are added to it.
+fn are_sums_in_range(
+    mut increments: impl Iterator<Item = (AssetId, u64)>,
+    get_total: impl Fn(AssetId) -> u64,
+) -> bool {
+    let mut totals = HashMap::with_capacity(increments.size_hint().0);
+    increments.all(|(asset, amount)| {
+        let total = totals.entry(asset).or_insert_with(|| get_total(asset));
+        *total = total.saturating_add(amount);
+        *total <= MAX_AMOUNT
+    })
+}
