@@ -27,7 +27,7 @@ snapshot, and the stream already holds each command.
 | A node stops if a verified statement passes an acknowledged group that its stream lacks | That is also the evidence of a lost acknowledgement. Stopping books nothing wrong. An omission that changes the member's net fails verification first, and is read again from another replica. |
 | `Query::Status`, trade numbers and log indexes show network-wide counts | They name no member, instrument or amount, and certified trade numbers need one order. With three members, a count does show how often the other two traded. |
 | `ConflictingTerms` shows that a trade id is taken | One id space per date is what de-duplicates both parties' submissions. It shows no terms or parties. |
-| `bench --workload ordinary` plays 300 trades/s | The rate is its only difference from `peak`. An explicit `--rate` applies. |
+| `bench --workload ordinary` played 300 trades/s | Changed later. The rate was its only difference from `peak`, but the fixed contract gives `--rate` one default, 40,000, and other programs can rely only on that. It now differs by having no bursts. |
 | Scenario results keep trade ids as given | Programs read them. The statement, the only other CSV output, escapes formulas. |
 
 ## Remaining limits

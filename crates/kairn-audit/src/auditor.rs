@@ -12,7 +12,7 @@ use crate::{
     account::Account,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
     close::ClosedBatch,
-    deferred::DeferredChecks,
+    deferred::{DeferredChecks, run_jobs},
     directory::Directory,
     intake::Intake,
     pending::PendingTrades,
@@ -22,8 +22,6 @@ use crate::{
     violation::{Check, require},
     workers::Workers,
 };
-
-const DEFERRED_JOBS_PER_ROUND: usize = 128;
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -117,7 +115,7 @@ impl Auditor {
             directory: Directory::new(genesis),
             schedule: Schedule::new(genesis),
             intake: Intake::new(genesis),
-            trade_ids: TradeIds::new(),
+            trade_ids: TradeIds::default(),
             pending: PendingTrades::new(),
             closed: None,
             accounts: Vec::new(),
@@ -183,19 +181,18 @@ impl Auditor {
             Ok((inputs, streams)) => (inputs, Ok(streams)),
             Err(kind) => (Vec::new(), Err(kind)),
         };
-        let mut deferred = DeferredChecks::default();
-        let result = streams.and_then(|streams| self.replay_chunk(&inputs, streams, &mut deferred));
-
-        let mut violations = Vec::new();
-        // A few jobs at a time, since their claims stay in memory until they are appended.
-        for jobs in deferred.jobs.chunks(DEFERRED_JOBS_PER_ROUND) {
-            for result in self.workers.map_items(jobs, |job| job.run(network_id, batch_id)) {
-                violations.extend(result.violations);
-                for (trade_date, claims) in result.claims {
-                    self.trade_ids.append_claims(trade_date, &claims)?;
-                }
-            }
-        }
+        let (deferred, jobs) = DeferredChecks::new();
+        let (workers, mut trade_ids) = (self.workers.clone(), std::mem::take(&mut self.trade_ids));
+        let (result, violations) = workers.run_pipeline(
+            || {
+                // Dropping it ends the queue of jobs.
+                let mut deferred = deferred;
+                self.replay_chunk(&inputs, streams?, &mut deferred)
+            },
+            || run_jobs(jobs, (network_id, batch_id), &mut trade_ids, &workers),
+        );
+        self.trade_ids = trade_ids;
+        let mut violations = violations?;
         // A wrong claim of any date may be the cause of another violation.
         let (has_failed, oldest_date) =
             (result.is_err() || !violations.is_empty(), self.intake.oldest_date);

@@ -83,9 +83,11 @@ impl Auditor {
         let rules_version = self.schedule.get_rules_version(batch_id);
         find_mismatch(&[
             ("positions_digest", certificate.result.positions_digest == positions_digest),
+            ("rules_version", certificate.result.rules_version == rules_version),
             (
-"rules_version", certificate.result.rules_version == rules_version),
-("next_signers", certificate.result.next_signers == self.directory.list_next_signers(rules_version)),
+                "next_signers",
+                certificate.result.next_signers == self.directory.list_next_signers(rules_version),
+            ),
         ])
         .map_err(ViolationKind::WrongReport)?;
 
@@ -128,7 +130,11 @@ impl Auditor {
 
     fn take_cancelled_trades(&mut self) -> Vec<PendingTrade> {
         let cancelled = self.pending.instructions.iter().filter(|(_, it)| it.is_cancelled());
-        cancelled.filter_map(|(number, _)| self.pending.rolled.remove(number)).collect()
+        let rolled = &mut self.pending.rolled;
+        let numbers = cancelled.map(|(number, _)| *number);
+        let numbers: Vec<_> =
+            numbers.filter(|number| rolled.find_trade(*number).is_some()).collect();
+        rolled.take_trades(&numbers).expect("each trade was found")
     }
 
     /// Checks that both parties were told the same outcome of each trade, and that it was allowed.
@@ -171,6 +177,7 @@ impl Auditor {
     /// Moves each trade of the batch to the rolled trades, or forgets it.
     fn retire_trades(&mut self, closed: &ClosedBatch, report: &BatchReport) -> BatchSummary {
         let mut summary = BatchSummary::new(report.clone());
+        let mut rolled = Vec::new();
         let outcomes = closed.batch.trades.iter().zip(&closed.roll_reasons);
         for (index, (pending, roll_reasons)) in outcomes.enumerate() {
             let (is_new, is_settled) =
@@ -182,13 +189,14 @@ impl Auditor {
                 self.forget_trade(pending, !is_new);
                 continue;
             }
-            self.pending.rolled.insert(pending.trade.number, *pending);
+            rolled.push(*pending);
             if is_new {
                 let (trade_count, value) = self.backlog.entry(pending.get_agreement()).or_default();
                 *trade_count += 1;
                 *value += u128::from(pending.trade.amount);
             }
         }
+        self.pending.rolled.insert_trades(&rolled);
         closed.cancelled.iter().for_each(|pending| self.forget_trade(pending, true));
         self.backlog.retain(|_, (trade_count, _)| *trade_count > 0);
         self.summary.cancelled += closed.cancelled.len() as u64;

@@ -1,16 +1,28 @@
-//! The checks of a chunk's commands that need no state, and so run after the replay on all threads:
+//! The checks of a chunk's commands that need no state, and so run beside the replay on all threads:
 //! signatures, and the bytes of each `TradeReceived`. They also collect the claims about trade ids.
+
+use std::{
+    io,
+    sync::mpsc::{Receiver, Sender, channel},
+};
 
 use kairn_protocol::{
     BatchId, Event, LogIndex, NetworkId, PublicKey, TradeAck, TradeDate, TradeId, TradeNumber,
     encode_into, verify_signatures,
 };
 
-use crate::{Violation, ViolationKind, chunk::DecodedCommand, trade_ids::Claim};
+use crate::{
+    Violation, ViolationKind,
+    chunk::DecodedCommand,
+    trade_ids::{Claim, TradeIds},
+    workers::Workers,
+};
 
 /// Larger jobs share more of the work per key, and smaller ones spread better over threads.
 const MAX_JOB_COMMANDS: usize = 2048;
 const MAX_JOB_TRADES: usize = 16_384;
+/// The claims of this many jobs are in memory at once.
+const MAX_RUNNING_JOBS: usize = 64;
 
 /// Consecutive commands of the log.
 #[derive(Default)]
@@ -23,54 +35,84 @@ pub(crate) struct DeferredJob<'a> {
     wrong_row: Option<usize>,
 }
 
-#[derive(Default)]
+/// Collects the checks into jobs, and queues each when it is full.
 pub(crate) struct DeferredChecks<'a> {
-    pub(crate) jobs: Vec<DeferredJob<'a>>,
+    job: DeferredJob<'a>,
+    sender: Sender<DeferredJob<'a>>,
 }
 
-pub(crate) struct JobResult {
+struct JobResult {
     /// An invalid signature comes first, since it is the cause of anything else in its command.
-    pub(crate) violations: Vec<Violation>,
+    violations: Vec<Violation>,
     /// In log order.
-    pub(crate) claims: Vec<(TradeDate, Vec<Claim>)>,
+    claims: Vec<(TradeDate, Vec<Claim>)>,
 }
 
 impl<'a> DeferredChecks<'a> {
+    /// Also returns the queue for [`run_jobs`].
+    pub(crate) fn new() -> (Self, Receiver<DeferredJob<'a>>) {
+        let (sender, receiver) = channel();
+        (Self { job: DeferredJob::default(), sender }, receiver)
+    }
+
     pub(crate) fn push_command(
         &mut self,
         log_index: LogIndex,
         key: PublicKey,
         command: &'a DecodedCommand,
     ) {
-        let has_room = |job: &DeferredJob| {
-            job.commands.len() < MAX_JOB_COMMANDS && job.received_events.len() < MAX_JOB_TRADES
-        };
-        if !self.jobs.last().is_some_and(has_room) {
-            self.jobs.push(DeferredJob::default());
+        let DeferredJob { commands, received_events, .. } = &self.job;
+        if commands.len() >= MAX_JOB_COMMANDS || received_events.len() >= MAX_JOB_TRADES {
+            self.queue_job();
         }
-        self.get_last_job().commands.push((log_index, key, command));
+        self.job.commands.push((log_index, key, command));
     }
 
     /// Adds the event of the last command's next accepted trade.
     #[inline]
     pub(crate) fn push_received_event(&mut self, event: &'a [u8]) {
-        self.get_last_job().received_events.push(event);
+        self.job.received_events.push(event);
     }
 
     /// Ends the checks before `row` of the last command, since the claims from there on are void.
     pub(crate) fn stop_at_row(&mut self, row: usize) {
-        self.get_last_job().wrong_row = Some(row);
+        self.job.wrong_row = Some(row);
     }
 
-    #[inline]
-    fn get_last_job(&mut self) -> &mut DeferredJob<'a> {
-        self.jobs.last_mut().expect("a command was pushed")
+    fn queue_job(&mut self) {
+        // The receiver is gone only if `run_jobs` has failed, and then it returns the error.
+        let _ = self.sender.send(std::mem::take(&mut self.job));
     }
 }
 
+impl Drop for DeferredChecks<'_> {
+    fn drop(&mut self) {
+        self.queue_job();
+    }
+}
+
+/// Runs `jobs` until their [`DeferredChecks`] is dropped. `batch_id` is that of the chunk.
+pub(crate) fn run_jobs(
+    jobs: Receiver<DeferredJob>,
+    (network_id, batch_id): (NetworkId, BatchId),
+    trade_ids: &mut TradeIds,
+    workers: &Workers,
+) -> io::Result<Vec<Violation>> {
+    let mut violations = Vec::new();
+    for first_job in &jobs {
+        let queued = std::iter::once(first_job).chain(jobs.try_iter()).take(MAX_RUNNING_JOBS);
+        for result in workers.map_items(queued, |job| job.run(network_id, batch_id)) {
+            violations.extend(result.violations);
+            for (trade_date, claims) in result.claims {
+                trade_ids.append_claims(trade_date, &claims)?;
+            }
+        }
+    }
+    Ok(violations)
+}
+
 impl DeferredJob<'_> {
-    /// `batch_id` is that of the chunk.
-    pub(crate) fn run(&self, network_id: NetworkId, batch_id: BatchId) -> JobResult {
+    fn run(&self, network_id: NetworkId, batch_id: BatchId) -> JobResult {
         let violations = Vec::from_iter(self.find_invalid_signature(network_id, batch_id));
         let mut result = JobResult { violations, claims: Vec::new() };
         let (mut received_events, mut expected) = (self.received_events.iter(), Vec::new());

@@ -76,14 +76,12 @@ impl Auditor {
         let mut numbers: Vec<_> = calls.iter().flat_map(|call| call.retried.iter()).collect();
         self.workers.sort_items(&mut numbers);
         numbers.dedup();
-        let rolled = &mut self.pending.rolled;
-        let retried = (numbers.into_iter())
-            .map(|number| rolled.remove(&number).ok_or(ViolationKind::InvalidRetry(number)))
-            .collect::<Check<Vec<_>>>()?;
+        let retried =
+            self.pending.rolled.take_trades(&numbers).map_err(ViolationKind::InvalidRetry)?;
 
         let room = (self.directory.parameters.max_retry_trades as usize).checked_sub(retried.len());
         let room = room.ok_or(ViolationKind::ExcessRetries(retried.len()))?;
-        let omitted_count = (self.pending.rolled.values())
+        let omitted_count = (self.pending.rolled.iter())
             .filter(|it| self.pending.find_withholding(&it.trade, &self.directory).is_none())
             .take(room + 1)
             .count();

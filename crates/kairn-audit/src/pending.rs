@@ -3,13 +3,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hashbrown::HashMap;
 use kairn_protocol::{
     BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeNumber,
     TradeNumberSet,
 };
 
-use crate::directory::Directory;
+use crate::{directory::Directory, rolled::RolledTrades};
 
 #[derive(Clone, Copy)]
 pub(crate) struct PendingTrade {
@@ -74,7 +73,7 @@ pub(crate) struct PendingTrades {
     pub(crate) collecting: Vec<PendingTrade>,
     /// The batches whose funding is open, oldest first.
     pub(crate) frozen: VecDeque<FrozenBatch>,
-    pub(crate) rolled: HashMap<TradeNumber, PendingTrade>,
+    pub(crate) rolled: RolledTrades,
     pub(crate) instructions: BTreeMap<TradeNumber, Instructions>,
 }
 
@@ -84,7 +83,7 @@ impl PendingTrades {
             collecting_batch: BatchId::FIRST,
             collecting: Vec::new(),
             frozen: VecDeque::new(),
-            rolled: HashMap::new(),
+            rolled: RolledTrades::default(),
             instructions: BTreeMap::new(),
         }
     }
@@ -93,7 +92,7 @@ impl PendingTrades {
     pub(crate) fn find_trade(&self, number: TradeNumber) -> Option<&PendingTrade> {
         let collecting = self.collecting.get(number.index_in_batch() as usize);
         (collecting.filter(|pending| pending.trade.number == number))
-            .or_else(|| self.rolled.get(&number))
+            .or_else(|| self.rolled.find_trade(number))
             .or_else(|| {
                 self.frozen.iter().find_map(|it| it.trades.get(it.find_trade_index(number)?))
             })

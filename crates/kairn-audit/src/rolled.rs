@@ -22,12 +22,17 @@ impl RolledTrades {
     }
 
     /// Removes the trades of the ascending `numbers`. The error is the first number that is absent.
-    pub(crate) fn take_trades(&mut self, numbers: &[TradeNumber]) -> Result<Vec<PendingTrade>, TradeNumber> {
+    pub(crate) fn take_trades(
+        &mut self,
+        numbers: &[TradeNumber],
+    ) -> Result<Vec<PendingTrade>, TradeNumber> {
         let Some(first) = numbers.first() else { return Ok(Vec::new()) };
         let start = self.0.partition_point(|pending| pending.trade.number < *first);
         let mut remaining = numbers.iter().peekable();
         let mut taken = Vec::with_capacity(numbers.len().min(self.0.len()));
-        taken.extend(self.0.extract_if(start.., |it| remaining.next_if_eq(&&it.trade.number).is_some()));
+        taken.extend(
+            self.0.extract_if(start.., |it| remaining.next_if_eq(&&it.trade.number).is_some()),
+        );
         remaining.next().map_or(Ok(taken), |number| Err(*number))
     }
 
@@ -36,7 +41,9 @@ impl RolledTrades {
         let mut unmerged_count = self.0.len();
         self.0.extend_from_slice(trades);
         for (index, pending) in trades.iter().enumerate().rev() {
-            while unmerged_count > 0 && self.0[unmerged_count - 1].trade.number > pending.trade.number {
+            while unmerged_count > 0
+                && self.0[unmerged_count - 1].trade.number > pending.trade.number
+            {
                 self.0[unmerged_count + index] = self.0[unmerged_count - 1];
                 unmerged_count -= 1;
             }

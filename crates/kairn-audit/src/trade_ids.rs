@@ -212,11 +212,13 @@ pub(crate) struct TradeIds {
     pub(crate) max_buffered_claims: usize,
 }
 
-impl TradeIds {
-    pub(crate) fn new() -> Self {
+impl Default for TradeIds {
+    fn default() -> Self {
         Self { dates: BTreeMap::new(), buffered_count: 0, max_buffered_claims: MAX_BUFFERED_CLAIMS }
     }
+}
 
+impl TradeIds {
     /// Appends `claims`, which follow all earlier ones in the log.
     pub(crate) fn append_claims(&mut self, date: TradeDate, claims: &[Claim]) -> io::Result<()> {
         let date_claims = self.dates.entry(date).or_insert_with(|| DateClaims {

@@ -5,8 +5,8 @@
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Deposit, MemberAdmission,
-    MemberId, Principal, PublicKey, TradeGroup,
+    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Deposit,
+    MemberAdmission, MemberId, Principal, PublicKey, TradeGroup,
     limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
 };
 

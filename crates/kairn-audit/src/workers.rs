@@ -25,6 +25,21 @@ impl Workers {
         pool.install(|| items.into_par_iter().with_max_len(1).map(job).collect())
     }
 
+    /// Runs `consume` on another thread beside `produce`, or after it if there is no pool.
+    pub(crate) fn run_pipeline<P, C: Send>(
+        &self,
+        produce: impl FnOnce() -> P,
+        consume: impl FnOnce() -> C + Send,
+    ) -> (P, C) {
+        if self.0.is_none() {
+            return (produce(), consume());
+        }
+        std::thread::scope(|scope| {
+            let consumer = scope.spawn(consume);
+            (produce(), consumer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
     pub(crate) fn sort_items<T: Ord + Send>(&self, items: &mut [T]) {
         match &self.0 {
             Some(pool) => pool.install(|| items.par_sort_unstable()),

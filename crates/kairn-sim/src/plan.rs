@@ -245,8 +245,13 @@ mod tests {
 
     fn build_plan() -> RunPlan {
         let defaults = WorkloadSpec::new(WorkloadKind::Ordinary);
-        let workload =
-            WorkloadSpec { member_count: 5, instrument_count: 5, batch_count: 2, ..defaults };
+        let workload = WorkloadSpec {
+            rate: 300,
+            member_count: 5,
+            instrument_count: 5,
+            batch_count: 2,
+            ..defaults
+        };
         RunPlan::from_workload(&WorkloadPlan { is_readmission_enabled: true, workload }).unwrap()
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub enum WorkloadKind {
     /// Every member funds every batch.
     Peak,
-    /// As `Peak`, at the mean rate of a day of 25 million trades.
+    /// As `Peak`, without bursts.
     Ordinary,
     /// The dealer stops funding after batch 1, and the others have little spare cash.
     DealerDefault,
@@ -32,11 +32,6 @@ impl WorkloadKind {
             Self::DealerDefault => "dealer-default",
             Self::DeliveryFails => "delivery-fails",
         }
-    }
-
-    /// Returns the trades per second that apply when no rate is given.
-    pub fn get_default_rate(self) -> u64 {
-        if self == Self::Ordinary { 300 } else { 40_000 }
     }
 }
 
@@ -86,7 +81,7 @@ impl WorkloadSpec {
         Self {
             kind,
             seed: 0,
-            rate: kind.get_default_rate(),
+            rate: 40_000,
             batch_count: 6,
             member_count: 320,
             instrument_count: 60_000,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use kairn_protocol::{MemberId, TradeId};
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use super::{Purpose, Workload, hash_words};
+use super::{Purpose, Workload, WorkloadKind, hash_words};
 use crate::ScheduledTrade;
 
 /// A batch interval has this many equal slots. A random tenth of them are bursts, in which every
@@ -64,10 +64,11 @@ impl SubmitterTrades {
         self.rng =
             Xoshiro256PlusPlus::seed_from_u64(hash(Purpose::Trades, self.submitter.0.into()));
         let slot_us = spec.batch_interval_ms * 1000 / SLOT_COUNT;
+        let has_bursts = spec.kind != WorkloadKind::Ordinary;
         self.periods.clear();
         for slot in 0..SLOT_COUNT {
             let start_us = ((batch - 1) * SLOT_COUNT + slot) * slot_us;
-            if hash(Purpose::Bursts, slot).is_multiple_of(SLOTS_PER_BURST) {
+            if has_bursts && hash(Purpose::Bursts, slot).is_multiple_of(SLOTS_PER_BURST) {
                 self.periods.extend([start_us, start_us + slot_us / 2].map(|at| (at, slot_us / 2)));
             } else {
                 self.periods.push((start_us, slot_us));

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The largest run that [`AuditMode::Auto`] audits.
-const MAX_AUTO_AUDIT_TRADES: u64 = 10_000_000;
+const MAX_AUTO_AUDIT_TRADES: u64 = 50_000_000;
 /// The time that a replica gets to answer for every batch. A repaired one fetches old history first.
 const REPLICA_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A broken run fails the same check for many members and batches.
@@ -28,7 +28,7 @@ const MAX_REPORTED_FAILURES: usize = 50;
 /// Whether the auditor recomputes the whole history from the signed commands after a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum AuditMode {
-    /// Up to 10 million trades, for which it takes seconds.
+    /// Up to 50 million trades, for which it takes under a minute and 2.8 GB of temporary files.
     #[default]
     Auto,
     Always,

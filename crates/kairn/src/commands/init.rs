@@ -35,7 +35,7 @@ pub struct InitArgs {
     no_readmission: bool,
     #[command(flatten)]
     workload: WorkloadArgs,
-    /// The trades per second that `kairn load` plays [default: 40000, or 300 for ordinary]
+    /// The trades per second that `kairn load` plays [default: 40000]
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
     /// The seed of the workload

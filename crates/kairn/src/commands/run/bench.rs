@@ -16,7 +16,7 @@ pub struct BenchArgs {
     #[command(flatten)]
     workload: WorkloadArgs,
     /// Trades per second, or `max` to search for the highest rate within the latency limits
-    /// [default: 40000, or 300 for ordinary]
+    /// [default: 40000]
     #[arg(long, value_name = "N", value_parser = parse_rate)]
     rate: Option<Rate>,
     /// The number of members
@@ -25,7 +25,7 @@ pub struct BenchArgs {
     /// The number of instruments
     #[arg(long, default_value_t = 60_000, value_name = "N")]
     instruments: usize,
-    /// For --rate max: the first rate to try [default: the workload's]
+    /// For --rate max: the first rate to try [default: 40000]
     #[arg(long, value_name = "N")]
     first_rate: Option<u64>,
     /// For --rate max: the limit of the acknowledgements' p99

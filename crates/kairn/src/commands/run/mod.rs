@@ -50,7 +50,7 @@ impl WorkloadArgs {
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum AuditChoice {
-    /// For runs of up to 10 million trades
+    /// For runs of up to 50 million trades
     Auto,
     Always,
     Never,
