@@ -145,6 +145,9 @@ impl Auditor {
                 directory.set_key(Principal::Auditor(AuditorId(directory.auditor_count)), *key);
                 directory.auditor_count = directory.auditor_count.saturating_add(1);
             }
+            Command::RevokeAuditor { auditor } => {
+                directory.keys.remove(&Principal::Auditor(*auditor));
+            }
             Command::ListInstruments { issuer, isins } => {
                 first_id = Some(directory.assets.len());
                 directory.asset_names.extend(isins.iter().cloned());

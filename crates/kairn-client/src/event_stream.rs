@@ -38,6 +38,7 @@ pub struct EventStream {
     cursor: LogIndex,
     subscription: Option<Subscription>,
     timeout_factor: u32,
+    excluded: Option<ReplicaId>,
 }
 
 struct Subscription {
@@ -51,7 +52,12 @@ struct Subscription {
 
 impl EventStream {
     pub(crate) fn new(client: Client, stream: StreamId, cursor: LogIndex) -> Self {
-        Self { client, stream, cursor, subscription: None, timeout_factor: 1 }
+        Self { client, stream, cursor, subscription: None, timeout_factor: 1, excluded: None }
+    }
+
+    /// Returns a stream that never reads from `replica`.
+    pub fn exclude_replica(self, replica: ReplicaId) -> Self {
+        Self { excluded: Some(replica), subscription: None, ..self }
     }
 
     /// Returns the log index through which pages have been delivered.
@@ -97,12 +103,13 @@ impl EventStream {
     }
 
     fn open_subscription(&self) -> impl Future<Output = Result<Subscription, ClientError>> + use<> {
-        let (replicas, target) = (self.client.shared.replicas.clone(), self.client.target);
+        let replicas = self.client.shared.replicas.clone();
+        let (target, excluded) = (self.client.target, self.excluded);
         let request = SubscribeRequest { stream: self.stream.0, after_index: self.cursor };
         async move {
             let replica = match target {
                 Some(id) => replicas.get_replica(id)?,
-                None => replicas.wait_for_replica().await,
+                None => replicas.wait_for_replica(excluded).await,
             };
             let mut client = replicas.create_bulk_client(&replica);
             let call = async move { client.subscribe(request).await };

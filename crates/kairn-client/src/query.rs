@@ -137,7 +137,7 @@ impl Client {
         let mut attempt_timeout = ATTEMPT_TIMEOUT_STEP;
         let mut cause = "every replica failed recently".to_owned();
         while !get_remaining().is_zero()
-            && let Ok(replica) = timeout(get_remaining(), replicas.wait_for_replica()).await
+            && let Ok(replica) = timeout(get_remaining(), replicas.wait_for_replica(None)).await
         {
             match attempt(replica.clone(), attempt_timeout.min(get_remaining())).await {
                 Ok(value) => {
@@ -207,7 +207,7 @@ pub(crate) async fn poll_replica_set(replicas: Arc<ReplicaSet>, environment: Env
     let mut interval = ATTEMPT_TIMEOUT_STEP;
     loop {
         tokio::time::sleep(add_jitter(interval, &environment)).await;
-        let replica = replicas.wait_for_replica().await;
+        let replica = replicas.wait_for_replica(None).await;
         interval = match send_query(&replicas, &replica, &query, REPLICA_POLL_INTERVAL / 10).await {
             Ok(_) => REPLICA_POLL_INTERVAL,
             Err(_) => {

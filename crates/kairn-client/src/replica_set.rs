@@ -161,9 +161,9 @@ impl ReplicaSet {
         candidates.min_by_key(|(order, _)| *order).map(|(_, replica)| replica.clone())
     }
 
-    pub async fn wait_for_replica(&self) -> Arc<Replica> {
+    pub async fn wait_for_replica(&self, excluded: Option<ReplicaId>) -> Arc<Replica> {
         loop {
-            match self.choose_replica(None) {
+            match self.choose_replica(excluded) {
                 Some(replica) => return replica,
                 None => tokio::time::sleep(FIRST_BACKOFF).await,
             }

@@ -14,6 +14,7 @@ pub mod api;
 mod archive;
 mod books;
 mod config;
+mod confirmed_page;
 mod context;
 mod continuity;
 mod disk;
@@ -34,6 +35,7 @@ pub use books::{
     PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
 };
 pub use config::{ApiConfig, MemberConfig};
+pub use confirmed_page::read_confirmed_page;
 pub use error::{MemberError, Rollback};
 pub use funding::{FundingDecision, FundingPolicy, FundingRule, MAX_POLICY_HOLDS};
 pub use kairn_http::TlsConfig;

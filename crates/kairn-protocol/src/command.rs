@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters, Principal,
-    PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode,
-    decode_next, encode, encode_into,
+    AssetId, AuditorId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters,
+    Principal, PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber,
+    decode, decode_next, encode, encode_into,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -70,6 +70,8 @@ pub enum Command {
     /// Member, from rules 2: makes its unused sequences below this command's invalid, so that no
     /// command of a failed process can apply later.
     Fence,
+    /// Operator, from rules 2: revokes an auditor's key, whichever it is by now.
+    RevokeAuditor { auditor: AuditorId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,7 +34,9 @@ impl Admission {
         let rules_version = self.directory.get_rules_version(self.pipeline.state.last_frozen);
         match (signer, command) {
             // This is the outcome on a replica that does not know the variant.
-            (_, Command::Fence) if rules_version == FIRST_RULES_VERSION => {
+            (_, Command::Fence | Command::RevokeAuditor { .. })
+                if rules_version == FIRST_RULES_VERSION =>
+            {
                 Err(Rejection::Invalid(UNDECODABLE_PAYLOAD.to_owned()))
             }
             (Principal::Member(_), Command::Fence) => {
@@ -128,6 +130,9 @@ impl Admission {
             Command::SetSuspended { member, is_suspended } => {
                 self.get_directory_mut().set_suspended(member, is_suspended)?;
                 return Ok(decide_done(Effect::SetSuspended(member, is_suspended)));
+            }
+            Command::RevokeAuditor { auditor } => {
+                self.get_directory_mut().revoke_auditor(auditor)?
             }
             Command::SetParameters(parameters) => {
                 self.get_directory_mut().set_parameters(parameters)?

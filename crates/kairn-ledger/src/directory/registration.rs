@@ -72,6 +72,16 @@ impl Directory {
         Ok(id.into())
     }
 
+    pub(crate) fn revoke_auditor(&mut self, auditor: AuditorId) -> Result<(), Rejection> {
+        if auditor.0 >= self.auditor_count {
+            return Err(Rejection::Invalid(format!("auditor {auditor} does not exist")));
+        }
+        if let Some(key) = self.keys.remove(&Principal::Auditor(auditor)) {
+            self.principals.remove(&key);
+        }
+        Ok(())
+    }
+
     /// Returns the first new asset id.
     pub(crate) fn list_instruments(
         &mut self,

@@ -1,6 +1,6 @@
 //! The member's events from a cursor.
 //!
-//! The node keeps no copy of its stream. It reads the range from a replica, no further than its
+//! The node keeps no copy of its stream. It reads the range from two replicas, no further than its
 //! books have come, and verifies each statement in it again.
 
 use std::{sync::Arc, time::Duration};
@@ -26,7 +26,8 @@ use super::{
     types::{EventPage, EventView, InstructionKind, RolledTrades, U64},
 };
 use crate::{
-    BookedTrade, BooksError, MemberNode, signers::SignerHistory, statement::describe_transfers,
+    BookedTrade, BooksError, MemberNode, read_confirmed_page, signers::SignerHistory,
+    statement::describe_transfers,
 };
 
 const MAX_WAIT_MS: u64 = 60_000;
@@ -81,26 +82,19 @@ async fn read_page(
     let (books_cursor, signers) =
         node.read_books(|books| (books.cursor(), books.checkpoint().signers.clone())).await;
     let member = node.member_id();
-    let mut stream = node.client().subscribe(member.into(), after);
-    loop {
-        let page = stream.next_page().await?;
-        let cursor = page.through_index.min(books_cursor).max(after);
-        if page.frames.is_empty() && cursor < books_cursor {
-            continue;
-        }
-        let (state, signers) = (state.clone(), signers.clone());
-        let check = move || check_events(&state, &signers, member, &page.frames, cursor);
-        match node.context().disk.environment.run_blocking(check).await {
-            Ok(events) => return Ok((events, cursor)),
-            Err(error) => {
-                node.client().shun_replica(page.replica);
-                return Err(ApiError::unavailable(format!(
-                    "replica {} sent bad events: {error}",
-                    page.replica
-                )));
-            }
-        }
+    // The books may have gone back since the caller saw them pass `after`.
+    if books_cursor <= after {
+        return Ok((Vec::new(), after));
     }
+    let kairn_client::EventPage { replica, through_index, frames } =
+        read_confirmed_page(node.client(), member, after, books_cursor).await?;
+    let state = state.clone();
+    let check = move || check_events(&state, &signers, member, &frames);
+    let events = node.context().disk.environment.run_blocking(check).await.map_err(|error| {
+        node.client().shun_replica(replica);
+        ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
+    })?;
+    Ok((events, through_index))
 }
 
 fn check_events(
@@ -108,12 +102,10 @@ fn check_events(
     signers: &SignerHistory,
     member: MemberId,
     frames: &[u8],
-    cursor: LogIndex,
 ) -> Result<Vec<CheckedEvent>, BooksError> {
     let mut events = Vec::new();
     for event in decode_events(frames) {
         events.push(match event? {
-            (log_index, _) if log_index > cursor => break,
             (_, Event::Settled(certified)) => {
                 let signers =
                     signers.truncate(&state.genesis, certified.certificate.result.batch_id);

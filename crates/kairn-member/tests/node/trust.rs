@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_member::{BooksError, MemberError, Rollback};
+use kairn_member::{BooksError, MemberError, Rollback, read_confirmed_page};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use kairn_replica::testing::describe_replica;
@@ -52,7 +52,7 @@ fn omit_command(event: Event, is_omitted: fn(Command) -> bool) -> Option<Event> 
 async fn continues_after_a_replica_omits_a_group_that_nets_to_zero() {
     let mut fixture = Fixture::start(6, create_parameters()).await;
     let _seller = fixture.start_node(SELLER).await;
-    falsify_streams(&mut fixture, BUYER, 1, |event| {
+    falsify_streams(&mut fixture, BUYER, 2, |event| {
         omit_command(event, |command| matches!(command, Command::SubmitTrades(_)))
     });
     let buyer = fixture.start_node(BUYER).await;
@@ -85,10 +85,34 @@ async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down
 #[tokio::test(start_paused = true)]
 async fn leaves_a_replica_that_sends_only_heartbeats() {
     let mut fixture = Fixture::start(8, create_parameters()).await;
-    falsify_streams(&mut fixture, BUYER, 1, |_| None);
+    falsify_streams(&mut fixture, BUYER, 2, |_| None);
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 0, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn back_office_gets_no_page_from_which_one_replica_omitted_a_statement() {
+    let mut fixture = Fixture::start(9, create_parameters()).await;
+    wait_for_batches(&fixture.start_node(SELLER).await, 3).await;
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        Some(event).filter(|event| !matches!(event, Event::Settled(_)))
+    });
+    fixture.cluster.config = fixture.member_network.clone();
+    let client = fixture.connect(&get_bic(BUYER));
+    let end_index = client.get_identity().await.unwrap().log_index;
+    let (mut cursor, mut statement_count, mut error_count) = (0, 0, 0);
+    while cursor < end_index && error_count < 10 {
+        let Ok(page) = await_bounded(read_confirmed_page(&client, BUYER, cursor, end_index)).await
+        else {
+            error_count += 1;
+            continue;
+        };
+        let events = decode_events(&page.frames).map(Result::unwrap);
+        statement_count += events.filter(|(_, event)| matches!(event, Event::Settled(_))).count();
+        cursor = page.through_index;
+    }
+    assert!(statement_count == 3 && error_count > 0, "{statement_count}, {error_count}");
 }
 
 #[tokio::test(start_paused = true)]

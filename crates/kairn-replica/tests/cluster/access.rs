@@ -80,3 +80,18 @@ async fn member_cannot_submit_another_members_signed_command() {
         Outcome::Rejected(Rejection::NotPermitted)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn revoked_auditor_reads_nothing_more_even_on_an_open_stream() {
+    let mut fixture = Fixture::start().await;
+    let mut stream = fixture.auditor.subscribe(MemberId(0).into(), 0);
+    stream.next_page().await.unwrap();
+    fixture.operator.execute(&Command::RevokeAuditor { auditor: AuditorId(0) }).await.unwrap();
+    let revocation_index = fixture.operator.get_identity().await.unwrap().log_index;
+    fixture.purchase("T1").await;
+    while let Ok(page) = stream.next_page().await {
+        assert!(page.through_index <= revocation_index, "{page:?}");
+    }
+    let account = fixture.auditor.get_account(MemberId(0)).await;
+    assert!(matches!(account, Err(ClientError::UnknownKey(_))), "{account:?}");
+}

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, path::PathBuf};
 use anyhow::{Context, bail, ensure};
 use kairn_api::load_toml;
 use kairn_client::{Client, Directory, DirectoryCache};
-use kairn_protocol::{Command, IssuerId, Receipt, is_valid_isin, limits::MAX_COMMAND_ITEMS};
+use kairn_protocol::{
+    AuditorId, Command, IssuerId, Receipt, is_valid_isin, limits::MAX_COMMAND_ITEMS,
+};
 use kairn_scenario::Table;
 use serde_json::json;
 
@@ -58,6 +60,11 @@ pub async fn admit_key(
 ) -> anyhow::Result<()> {
     let id = execute_admission(client, &command).await?;
     output.print(&json!({ "id": id }), || format!("admitted {role} {id}"))
+}
+
+pub async fn revoke_auditor(client: &Client, id: u16, output: Output) -> anyhow::Result<()> {
+    client.execute(&Command::RevokeAuditor { auditor: AuditorId(id) }).await?;
+    output.print(&json!({ "id": id }), || format!("revoked auditor {id}"))
 }
 
 pub async fn list_instruments(

@@ -41,6 +41,8 @@ enum OnlineCommand {
     AdmitIssuer { public_key: PublicKey },
     /// Admit an auditor, who can read everything and write nothing
     AdmitAuditor { public_key: PublicKey },
+    /// Revoke an auditor's key, by the id that its admission printed. It needs rules 2
+    RevokeAuditor { id: u16 },
     /// List instruments. Those that are already listed for the issuer are skipped
     ListInstruments(admission::ListInstrumentsArgs),
     /// Reject a member's new trades, and keep its pending ones out of the batches
@@ -93,6 +95,7 @@ async fn run_online(
         AdmitAuditor { public_key: key } => {
             admission::admit_key(client, "auditor", Command::AdmitAuditor { key }, output).await
         }
+        RevokeAuditor { id } => admission::revoke_auditor(client, id, output).await,
         ListInstruments(args) => admission::list_instruments(client, args, output).await,
         Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
         Reinstate { bic } => admission::set_suspended(client, &bic, false, output).await,
