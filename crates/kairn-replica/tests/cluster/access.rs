@@ -83,7 +83,7 @@ async fn member_cannot_submit_another_members_signed_command() {
 
 #[tokio::test(start_paused = true)]
 async fn revoked_auditor_reads_nothing_more_even_on_an_open_stream() {
-    let mut fixture = Fixture::start().await;
+    let fixture = Fixture::start().await;
     let mut stream = fixture.auditor.subscribe(MemberId(0).into(), 0);
     stream.next_page().await.unwrap();
     fixture.operator.execute(&Command::RevokeAuditor { auditor: AuditorId(0) }).await.unwrap();
