@@ -51,6 +51,9 @@ pub struct Tuning {
     pub proposal_interval_ms: u64,
     /// One member's quota of command bytes per second, for each core of the replica.
     pub member_bytes_per_second_per_core: u64,
+    /// The bytes of old history per second that all clients together may read while trades arrive, for
+    /// each core of the replica, less half a core.
+    pub history_bytes_per_second_per_core: u64,
     /// A snapshot is due after this many log bytes, or the last snapshot's size if that is larger.
     pub snapshot_interval_bytes: u64,
     /// A snapshot is also due after this many batches.
@@ -79,6 +82,7 @@ impl Default for Tuning {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
             member_bytes_per_second_per_core: 4 << 20,
+            history_bytes_per_second_per_core: 32 << 20,
             snapshot_interval_bytes: 64 << 20,
             snapshot_interval_batches: 60,
             min_free_disk_bytes: 1 << 30,
@@ -147,6 +151,11 @@ impl Validate for ReplicaConfig {
                 "tuning.member_bytes_per_second_per_core",
                 tuning.member_bytes_per_second_per_core,
                 1 << 10..=1 << 40,
+            ),
+            (
+                "tuning.history_bytes_per_second_per_core",
+                tuning.history_bytes_per_second_per_core,
+                1 << 20..=1 << 40,
             ),
             ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
         ];

@@ -21,6 +21,7 @@ mod peer;
 mod pipeline;
 mod process;
 mod quarantine;
+mod read_pacer;
 mod readiness;
 mod service;
 mod shedding;

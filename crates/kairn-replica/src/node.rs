@@ -17,6 +17,7 @@ use crate::{
     intake::{Intake, ProposalQueue},
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
+    read_pacer::ReadPacer,
     shedding::LoadShedder,
     snapshot::Snapshots,
 };
@@ -37,6 +38,7 @@ pub(crate) struct Node {
     pub directory: RwLock<Arc<Directory>>,
     pub trade_index: RwLock<TradeIndexReader>,
     pub history: HistoryHandle,
+    pub read_pacer: ReadPacer,
     pub snapshots: Snapshots,
     pub batches: RecentBatches,
     pub attestations: Attestations,

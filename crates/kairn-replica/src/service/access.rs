@@ -144,8 +144,28 @@ impl Access {
         &self,
         read: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
+        self.run_read_after(async {}, read).await
+    }
+
+    /// Like [`Self::run_read`], but within the budget of `Node::read_pacer`, which `read` charges.
+    pub async fn run_history_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        let accepted_trade_count = self.node.admission_progress.borrow().accepted_trade_count;
+        self.run_read_after(self.node.read_pacer.wait_for_budget(accepted_trade_count), read).await
+    }
+
+    /// `delay` starts within the principal's own limit, so that one principal cannot fill its queue.
+    async fn run_read_after<T: Send + 'static>(
+        &self,
+        delay: impl Future<Output = ()>,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
         let [own_limit, shared_limit] = self.read_limits.clone();
-        let permits = (own_limit.acquire_owned().await, shared_limit.acquire_owned().await);
+        let own_permit = own_limit.acquire_owned().await;
+        delay.await;
+        let permits = (own_permit, shared_limit.acquire_owned().await);
         self.node
             .run_blocking(move |node| {
                 let _permits = permits;

@@ -52,14 +52,16 @@ async fn answer_request(access: &Access, request: BackupRequest) -> Result<Vec<u
             node.snapshots.extend_retention(snapshot_index);
             let read =
                 move |node: &Node| node.snapshots.store.read_bytes(digest, offset, FILE_READ_BYTES);
-            access.run_read(read).await
+            access.run_history_read(read).await
         }
         BackupRequest::ReadChunk { batch_id, offset } => {
             let read = move |node: &Node| {
                 node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)
             };
-            access.run_read(read).await
+            access.run_history_read(read).await
         }
     };
-    Ok(encode(&Bytes::from(file_bytes.map_err(to_unavailable)?)))
+    let file_bytes = file_bytes.map_err(to_unavailable)?;
+    node.read_pacer.charge_bytes(file_bytes.len());
+    Ok(encode(&Bytes::from(file_bytes)))
 }

@@ -8,10 +8,10 @@ use kairn_protocol::{
     BatchId, BatchReport, CertifiedStatement, Event, FundingCall, LogIndex, MemberId, StreamId,
     decode_events,
 };
-use kairn_storage::HistoryHandle;
 use tonic::Status;
 
 use super::{ResponseStream, access::Access, subscribe::PAGE_BYTES, to_unavailable};
+use crate::node::Node;
 
 /// Streams every stream of one settled batch's chunk.
 pub(super) async fn stream_chunk(
@@ -41,11 +41,12 @@ pub(super) async fn stream_chunk(
             let Some((stream, after_index)) = cursors.pop_front() else { return Ok(None) };
             let reader = chunk.clone();
             let page = access
-                .run_read(move |node| {
+                .run_history_read(move |node| {
                     node.history.read_chunk(&reader, stream, after_index, PAGE_BYTES)
                 })
                 .await
                 .map_err(to_unavailable)?;
+            access.node.read_pacer.charge_bytes(page.frames.len());
             if page.through_index < chunk.get_through_index() {
                 cursors.push_front((stream, page.through_index));
             }
@@ -58,17 +59,29 @@ pub(super) async fn stream_chunk(
     Ok(pages.boxed())
 }
 
+/// Returns the frames of `stream` after `after_index`, and charges for them.
+pub(super) fn read_page(
+    node: &Node,
+    stream: StreamId,
+    after_index: LogIndex,
+    max_bytes: usize,
+) -> Result<kairn_storage::HistoryPage, Status> {
+    let page = node.history.read(stream, after_index, max_bytes).map_err(to_unavailable)?;
+    node.read_pacer.charge_bytes(page.frames.len());
+    Ok(page)
+}
+
 /// Returns the first event of `stream` after `after_index` for which `select` gives a value.
 fn find_event<T>(
-    history: &HistoryHandle,
+    node: &Node,
     stream: StreamId,
     mut after_index: LogIndex,
     last_index: LogIndex,
     mut select: impl FnMut(LogIndex, Event) -> Option<T>,
 ) -> Result<Option<T>, Status> {
-    while after_index < last_index.min(history.get_through_index()) {
+    while after_index < last_index.min(node.history.get_through_index()) {
         let max_bytes = if after_index + 1 == last_index { 1 } else { PAGE_BYTES };
-        let page = history.read(stream, after_index, max_bytes).map_err(to_unavailable)?;
+        let page = read_page(node, stream, after_index, max_bytes)?;
         for event in decode_events(&page.frames) {
             let (index, event) = event.map_err(to_unavailable)?;
             if let Some(value) = select(index, event).filter(|_| index <= last_index) {
@@ -81,31 +94,24 @@ fn find_event<T>(
 }
 
 /// Returns the log index of the `Settle` of `batch_id`, or `None` if it has not settled.
-fn find_settle_index(
-    history: &HistoryHandle,
-    batch_id: BatchId,
-) -> Result<Option<LogIndex>, Status> {
-    if !(BatchId::FIRST..=history.get_sealed_batch()).contains(&batch_id) {
+fn find_settle_index(node: &Node, batch_id: BatchId) -> Result<Option<LogIndex>, Status> {
+    if !(BatchId::FIRST..=node.history.get_sealed_batch()).contains(&batch_id) {
         return Ok(None);
     }
-    Ok(Some(history.open_chunk(batch_id).map_err(to_unavailable)?.get_through_index()))
+    Ok(Some(node.history.open_chunk(batch_id).map_err(to_unavailable)?.get_through_index()))
 }
 
 fn find_settle_event(
-    history: &HistoryHandle,
+    node: &Node,
     stream: StreamId,
     batch_id: BatchId,
 ) -> Result<Option<Event>, Status> {
-    let Some(index) = find_settle_index(history, batch_id)? else { return Ok(None) };
-    find_event(history, stream, index - 1, index, |_, event| Some(event))
+    let Some(index) = find_settle_index(node, batch_id)? else { return Ok(None) };
+    find_event(node, stream, index - 1, index, |_, event| Some(event))
 }
 
-pub(super) fn find_report(
-    history: &HistoryHandle,
-    batch_id: BatchId,
-) -> Result<Option<BatchReport>, Status> {
-    let Some(Event::BatchSettled(report)) =
-        find_settle_event(history, StreamId::NETWORK, batch_id)?
+pub(super) fn find_report(node: &Node, batch_id: BatchId) -> Result<Option<BatchReport>, Status> {
+    let Some(Event::BatchSettled(report)) = find_settle_event(node, StreamId::NETWORK, batch_id)?
     else {
         return Ok(None);
     };
@@ -113,35 +119,34 @@ pub(super) fn find_report(
 }
 
 pub(super) fn find_statement(
-    history: &HistoryHandle,
+    node: &Node,
     member: MemberId,
     batch_id: BatchId,
 ) -> Result<Option<CertifiedStatement>, Status> {
-    let Some(Event::Settled(statement)) = find_settle_event(history, member.into(), batch_id)?
-    else {
+    let Some(Event::Settled(statement)) = find_settle_event(node, member.into(), batch_id)? else {
         return Ok(None);
     };
     Ok(Some(*statement))
 }
 
 pub(super) fn find_funding_call(
-    history: &HistoryHandle,
+    node: &Node,
     member: MemberId,
     batch_id: BatchId,
 ) -> Result<Option<FundingCall>, Status> {
     // Batch N freezes after batch N - 2 has settled, and before it settles itself.
     let earlier_batch = BatchId(batch_id.0.saturating_sub(2));
-    if batch_id < BatchId::FIRST || earlier_batch > history.get_sealed_batch() {
+    if batch_id < BatchId::FIRST || earlier_batch > node.history.get_sealed_batch() {
         return Ok(None);
     }
-    let after_index = find_settle_index(history, earlier_batch)?.unwrap_or(0);
+    let after_index = find_settle_index(node, earlier_batch)?.unwrap_or(0);
     let freeze_index =
-        find_event(history, StreamId::NETWORK, after_index, LogIndex::MAX, |index, event| {
+        find_event(node, StreamId::NETWORK, after_index, LogIndex::MAX, |index, event| {
             matches!(event, Event::BatchFrozen { batch_id: frozen, .. } if frozen == batch_id)
                 .then_some(index)
         })?;
     let Some(index) = freeze_index else { return Ok(None) };
-    find_event(history, member.into(), index - 1, index, |_, event| match event {
+    find_event(node, member.into(), index - 1, index, |_, event| match event {
         Event::FundingCalled(call) => Some(*call),
         _ => None,
     })

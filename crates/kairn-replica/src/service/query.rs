@@ -45,14 +45,13 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             access.check_readable(member.into())?;
             synchronize_unless_settled(access, batch_id).await?;
             let read_statement = move |node: &Node| {
-                let Some(call) = history::find_funding_call(&node.history, member, batch_id)?
-                else {
+                let Some(call) = history::find_funding_call(node, member, batch_id)? else {
                     return Ok(None);
                 };
-                let statement = history::find_statement(&node.history, member, batch_id)?;
+                let statement = history::find_statement(node, member, batch_id)?;
                 Ok::<_, Status>(Some(Box::new(StatementView { call, statement })))
             };
-            Answer::Statement(access.run_read(read_statement).await?)
+            Answer::Statement(access.run_history_read(read_statement).await?)
         }
     })
 }
@@ -89,7 +88,7 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
     let mut view = access.node.batches.get(batch_id);
     if view.as_ref().is_none_or(|view| view.certificate.is_none())
         && let Some(report) =
-            access.run_read(move |node| history::find_report(&node.history, batch_id)).await?
+            access.run_history_read(move |node| history::find_report(node, batch_id)).await?
     {
         let result = &report.certificate.result;
         view = Some(BatchView {
@@ -125,7 +124,8 @@ async fn find_trade(
     };
     // After the lookup, so that `Settlement` has seen the trade that it found.
     access.synchronize_settlement().await?;
-    let status = access.run_read(move |node| find_trade_status(node, party, record.number)).await?;
+    let status =
+        access.run_history_read(move |node| find_trade_status(node, party, record.number)).await?;
     Ok(Some(TradeView {
         number: record.number,
         buyer: record.buyer,
@@ -144,7 +144,7 @@ fn find_trade_status(
         return Ok(TradeStatus::Pending);
     }
     let mut batch_id = number.batch_id();
-    while let Some(certified) = history::find_statement(&node.history, party, batch_id)? {
+    while let Some(certified) = history::find_statement(node, party, batch_id)? {
         let statement = certified.open_statement(party).map_err(to_unavailable)?;
         if statement.cancelled.contains(number) {
             return Ok(TradeStatus::Cancelled(batch_id));

@@ -8,7 +8,7 @@ use kairn_protocol::{LogIndex, StreamId};
 use tokio::{sync::watch, time::Instant};
 use tonic::Status;
 
-use super::{ResponseStream, access::Access, to_unavailable};
+use super::{ResponseStream, access::Access, history::read_page};
 
 /// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
 /// delayed.
@@ -57,11 +57,11 @@ impl Subscription {
             let through_index = history.get_through_index();
             let page = match history.read_recent(stream, cursor, PAGE_BYTES) {
                 Some(page) => page,
-                None => self
-                    .access
-                    .run_read(move |node| node.history.read(stream, cursor, PAGE_BYTES))
-                    .await
-                    .map_err(to_unavailable)?,
+                None => {
+                    self.access
+                        .run_history_read(move |node| read_page(node, stream, cursor, PAGE_BYTES))
+                        .await?
+                }
             };
             // After the read, so that a replaced key gets no event from after its replacement.
             self.access.check_current()?;

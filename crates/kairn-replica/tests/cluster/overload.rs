@@ -55,3 +55,33 @@ async fn flood_of_duplicates_is_throttled_and_other_members_are_served() {
     assert!(flood_time > Duration::from_secs(10), "{flood_time:?}");
     assert!(other_time < Duration::from_millis(1_100), "{other_time:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_reads_are_limited_only_while_trades_arrive() {
+    let mut fixture = Fixture::start().await;
+    let replica = fixture.find_follower().await;
+    let trade_ids: Vec<_> = (0..4_000).map(|index| format!("{index:040}")).collect();
+    fixture.members[0].execute(&build_purchases(&trade_ids)).await.unwrap();
+    let batch_id = fixture.purchase("last").await.batch_id();
+    fixture.check_settled(replica, batch_id, 4_001).await;
+    let auditor = fixture.auditor.with_replica(replica);
+    let measure_bytes_per_second = async || {
+        let (start, mut byte_count) = (tokio::time::Instant::now(), 0);
+        while start.elapsed() < Duration::from_secs(2) {
+            let streams = auditor.read_history(batch_id).await.unwrap().unwrap();
+            byte_count += streams.values().map(Vec::len).sum::<usize>();
+        }
+        byte_count / 2
+    };
+    let trade = async {
+        for index in 0..20 {
+            fixture.purchase(&format!("T{index}")).await;
+            sleep_ms(100).await;
+        }
+    };
+    // These are rates in virtual time, so they do not depend on the machine.
+    let (busy_rate, ()) = tokio::join!(measure_bytes_per_second(), trade);
+    assert!((4 << 20..17 << 20).contains(&busy_rate), "{busy_rate}");
+    measure_bytes_per_second().await;
+    assert!(measure_bytes_per_second().await > 17 << 20);
+}
