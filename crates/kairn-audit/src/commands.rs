@@ -146,7 +146,7 @@ impl Auditor {
                 directory.auditor_count = directory.auditor_count.saturating_add(1);
             }
             Command::RevokeAuditor { auditor } => {
-                directory.keys.remove(&Principal::Auditor(*auditor));
+                directory.remove_key(Principal::Auditor(*auditor));
             }
             Command::ListInstruments { issuer, isins } => {
                 first_id = Some(directory.assets.len());

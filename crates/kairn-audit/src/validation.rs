@@ -81,10 +81,7 @@ impl Auditor {
                 self.validate_assets(std::iter::once(*asset))
             }
             Command::AuthoriseBatch(answer) => self.validate_batch_authorisation(member, answer),
-            Command::Fence => {
-                let last_frozen = BatchId(self.pending.collecting_batch.0 - 1);
-                require_rule(self.schedule.get_rules_version(last_frozen) >= 2, "it needs rules 2")
-            }
+            Command::Fence => self.require_second_rules(),
             Command::ReportReady | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::Hold { trade } | Command::Release { trade } | Command::Cancel { trade } => {
                 let is_party =
@@ -107,6 +104,10 @@ impl Auditor {
                 let are_new = are_all_new(isins, |isin| directory.asset_names.contains(*isin));
                 require_rule(are_new, "an ISIN is already listed")
             }
+            Command::RevokeAuditor { auditor } => {
+                require_rule(auditor.0 < directory.auditor_count, "the auditor does not exist")?;
+                self.require_second_rules()
+            }
             Command::SetSuspended { member, .. } => {
                 require_rule(directory.has_member(*member), "the member does not exist")
             }
@@ -125,6 +126,11 @@ impl Auditor {
             Command::RemoveReplica { .. } | Command::SetSchedule { .. } => Ok(()),
             _ => Err(WRONG_ROLE),
         }
+    }
+
+    fn require_second_rules(&self) -> Validity {
+        let last_frozen = BatchId(self.pending.collecting_batch.0 - 1);
+        require_rule(self.schedule.get_rules_version(last_frozen) >= 2, "it needs rules 2")
     }
 
     fn validate_admissions(&self, admissions: &[MemberAdmission]) -> Validity {

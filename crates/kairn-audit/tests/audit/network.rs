@@ -71,6 +71,8 @@ impl Network {
         for command in [
             Command::AdmitIssuer { key: derive_key(DEPOSITORY).public_key() },
             Command::AdmitAuditor { key: derive_key("auditor").public_key() },
+            Command::RevokeAuditor { auditor: AuditorId(0) },
+            Command::AdmitAuditor { key: derive_key("auditor").public_key() },
             Command::ListInstruments { issuer: IssuerId(1), isins },
             Command::SetSchedule { first_close_ms: TRADE_DATE.to_time_ms() + 10_000 },
         ] {
