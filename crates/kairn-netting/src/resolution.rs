@@ -39,6 +39,7 @@ pub struct Resolution {
     /// In order of round, then of member.
     pub exclusions: Vec<Exclusion>,
     /// `retried_count`, `cancelled_count` and `backlog_count` are 0: only the caller knows them.
+    /// So is `leg_count`, since [`FrozenBatch::count_legs`] may need a pass over the trades.
     pub counts: BatchCounts,
 }
 
@@ -73,7 +74,7 @@ pub fn resolve_batch(
             Resolution { rolled: list_rolled_trades(&causes), ..resolution }
         }
     };
-    let resolution = resolution.add_batch_counts(batch, parallelism);
+    let resolution = resolution.add_batch_counts(batch);
     on_step(Step::Transfers);
     resolution
 }
@@ -85,7 +86,7 @@ pub fn resolve_funded_batch(batch: &FrozenBatch, parallelism: Parallelism) -> Op
     let parallelism = parallelism.limit_to(batch.trades().len());
     let mut nets = batch.shards.iter().flat_map(|shard| &shard.nets);
     nets.all(|net| *net >= -i128::from(MAX_AMOUNT))
-        .then(|| settle_all_trades(batch, parallelism).add_batch_counts(batch, parallelism))
+        .then(|| settle_all_trades(batch, parallelism).add_batch_counts(batch))
 }
 
 fn settle_all_trades(batch: &FrozenBatch, parallelism: Parallelism) -> Resolution {
@@ -162,14 +163,13 @@ fn resolve_all_trades(
 }
 
 impl Resolution {
-    fn add_batch_counts(mut self, batch: &FrozenBatch, parallelism: Parallelism) -> Self {
+    fn add_batch_counts(mut self, batch: &FrozenBatch) -> Self {
         let trades = batch.trades();
         let rolled_amounts =
             self.rolled.iter().map(|rolled| trades[rolled.trade_index as usize].amount);
         self.counts = BatchCounts {
             trade_count: trades.len() as u64,
             edge_count: batch.edge_count(),
-            leg_count: batch.count_legs(parallelism),
             settled_count: (trades.len() - self.rolled.len()) as u64,
             rolled_count: self.rolled.len() as u64,
             value: batch.value(),

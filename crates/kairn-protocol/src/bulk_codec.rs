@@ -8,35 +8,76 @@ use crate::{FundingCall, Position, Statement, encode_into};
 /// The index of [`crate::Event::FundingCalled`] among the variants.
 const FUNDING_CALLED_TAG: u8 = 5;
 
-/// Appends a varint, without a branch on its length if `value` is below 2^56.
-#[inline]
-pub(crate) fn push_varint(value: u64, buffer: &mut Vec<u8>) {
-    if value >> 56 != 0 {
-        return push_long_varint(value.into(), buffer);
+const BLOCK_ROWS: usize = 64;
+/// An `AssetId` and an `i128` take at most 24 bytes, and a write may touch seven more.
+const BLOCK_BYTES: usize = 24 * BLOCK_ROWS + 8;
+
+/// Writes varints into a block on the stack. Its length stays in a register, unlike a vector's.
+struct BlockWriter<'a> {
+    block: &'a mut [u8; BLOCK_BYTES],
+    length: usize,
+}
+
+impl BlockWriter<'_> {
+    /// Has no branch on the length of the varint if `value` is below 2^28.
+    #[inline(always)]
+    fn write_index(&mut self, value: u32) {
+        if value >> 28 != 0 {
+            return self.write_long(value.into());
+        }
+        self.write_groups(spread_groups(value.into()));
     }
-    // Spreads the eight groups of seven bits over eight bytes.
-    let word = (value & 0x0fff_ffff) | ((value & 0x00ff_ffff_f000_0000) << 4);
-    let word = (word & 0x0000_3fff_0000_3fff) | ((word & 0x0fff_c000_0fff_c000) << 2);
-    let word = (word & 0x007f_007f_007f_007f) | ((word & 0x3f80_3f80_3f80_3f80) << 1);
-    let last_index = (word | 1).ilog2() / 8;
-    let continuation_bits = 0x8080_8080_8080_8080 & !(u64::MAX << (8 * last_index));
-    let end = buffer.len() + last_index as usize + 1;
-    buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
-    buffer.truncate(end);
+
+    /// Has no branch on the length of the varint if `value` is below 2^56.
+    #[inline(always)]
+    fn write_unsigned(&mut self, value: u128) {
+        if value >> 56 != 0 {
+            return self.write_long(value);
+        }
+        let value = value as u64;
+        self.write_groups(spread_groups((value & 0x0fff_ffff) | (value >> 28 << 32)));
+    }
+
+    /// Writes a zigzag varint, whose bytes do not depend on the width of the integer type.
+    #[inline(always)]
+    fn write_signed(&mut self, value: i128) {
+        self.write_unsigned(((value << 1) ^ (value >> 127)) as u128);
+    }
+
+    /// `groups` has seven bits of the value in each byte.
+    #[inline(always)]
+    fn write_groups(&mut self, groups: u64) {
+        let last_index = (groups | 1).ilog2() / 8;
+        let continuation_bits = 0x8080_8080_8080_8080 & !(u64::MAX << (8 * last_index));
+        self.block[self.length..][..8].copy_from_slice(&(groups | continuation_bits).to_le_bytes());
+        self.length += last_index as usize + 1;
+    }
+
+    #[inline(always)]
+    fn write_long(&mut self, value: u128) {
+        let output = &mut self.block[self.length..];
+        self.length += postcard::to_slice(&value, output).expect("the block fits its rows").len();
+    }
 }
 
-#[cold]
-fn push_long_varint(value: u128, buffer: &mut Vec<u8>) {
-    encode_into(&value, buffer);
+/// Spreads the low 28 bits of each half of `value` over that half's four bytes.
+#[inline(always)]
+fn spread_groups(value: u64) -> u64 {
+    let value = (value & 0x0000_3fff_0000_3fff) | ((value & 0x0fff_c000_0fff_c000) << 2);
+    (value & 0x007f_007f_007f_007f) | ((value & 0x3f80_3f80_3f80_3f80) << 1)
 }
 
-/// Appends a zigzag varint, whose bytes do not depend on the width of the integer type.
-#[inline]
-fn push_signed_varint(value: i128, buffer: &mut Vec<u8>) {
-    let zigzag = ((value << 1) ^ (value >> 127)) as u128;
-    match u64::try_from(zigzag) {
-        Ok(zigzag) => push_varint(zigzag, buffer),
-        Err(_) => push_long_varint(zigzag, buffer),
+/// Appends a sequence of `rows`, each of at most 24 bytes.
+#[inline(always)]
+fn encode_rows<T>(rows: &[T], buffer: &mut Vec<u8>, write_row: impl Fn(&T, &mut BlockWriter)) {
+    encode_into(&rows.len(), buffer);
+    let mut block = [0; BLOCK_BYTES];
+    for rows in rows.chunks(BLOCK_ROWS) {
+        let mut writer = BlockWriter { block: &mut block, length: 0 };
+        for row in rows {
+            write_row(row, &mut writer);
+        }
+        buffer.extend_from_slice(&writer.block[..writer.length]);
     }
 }
 
@@ -47,11 +88,10 @@ pub struct EncodedPositions(pub(crate) Vec<u8>);
 impl EncodedPositions {
     pub fn new(positions: &[Position]) -> Self {
         let mut buffer = Vec::with_capacity(8 * positions.len() + 16);
-        encode_into(&positions.len(), &mut buffer);
-        for position in positions {
-            push_varint(position.asset.0.into(), &mut buffer);
-            push_signed_varint(position.net, &mut buffer);
-        }
+        encode_rows(positions, &mut buffer, |position, writer| {
+            writer.write_index(position.asset.0);
+            writer.write_signed(position.net);
+        });
         Self(buffer)
     }
 }
@@ -76,17 +116,15 @@ impl Statement {
         let mut buffer = Vec::with_capacity(capacity);
         encode_into(&(self.batch_id, self.member, self.call_digest), &mut buffer);
         self.retried.copy_encoding(&mut buffer);
-        encode_into(&self.transfers.len(), &mut buffer);
-        for transfer in &self.transfers {
-            push_varint(transfer.asset.0.into(), &mut buffer);
-            push_varint(transfer.counterparty.0.into(), &mut buffer);
-            push_signed_varint(transfer.amount.into(), &mut buffer);
-        }
-        encode_into(&self.balances.len(), &mut buffer);
-        for balance in &self.balances {
-            push_varint(balance.asset.0.into(), &mut buffer);
-            push_varint(balance.amount, &mut buffer);
-        }
+        encode_rows(&self.transfers, &mut buffer, |transfer, writer| {
+            writer.write_index(transfer.asset.0);
+            writer.write_index(transfer.counterparty.0.into());
+            writer.write_signed(transfer.amount.into());
+        });
+        encode_rows(&self.balances, &mut buffer, |balance, writer| {
+            writer.write_index(balance.asset.0);
+            writer.write_unsigned(balance.amount.into());
+        });
         encode_into(&(&self.standing_draws, self.rolled.len()), &mut buffer);
         for (reason, numbers) in &self.rolled {
             encode_into(reason, &mut buffer);

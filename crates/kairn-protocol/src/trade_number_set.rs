@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TradeNumber, bulk_codec::push_varint, decode_next, encode_into};
+use crate::{TradeNumber, decode_next, encode_into};
 
 /// Ascending trade numbers, stored as differences: about one or two bytes each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ struct WireSet {
 
 impl TradeNumberSet {
     /// Appends `number`, which must be greater than all earlier ones.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, number: TradeNumber) {
         assert!(number.0 > self.last, "trade number {number} is not above {}", self.last);
         push_varint(number.0 - self.last, &mut self.differences);
@@ -68,6 +68,23 @@ impl TradeNumberSet {
         buffer.extend_from_slice(&self.differences);
         encode_into(&self.last, buffer);
     }
+}
+
+/// Nearly all differences take one or two bytes, and which of the two is unpredictable.
+#[inline(always)]
+fn push_varint(value: u64, buffer: &mut Vec<u8>) {
+    if value >> 14 != 0 {
+        return push_long_varint(value, buffer);
+    }
+    let is_long = value >> 7 != 0;
+    let end = buffer.len() + 1 + usize::from(is_long);
+    buffer.extend_from_slice(&[value as u8 | (u8::from(is_long) << 7), (value >> 7) as u8]);
+    buffer.truncate(end);
+}
+
+#[cold]
+fn push_long_varint(value: u64, buffer: &mut Vec<u8>) {
+    encode_into(&value, buffer);
 }
 
 impl From<WireSet> for TradeNumberSet {

@@ -11,7 +11,7 @@ use kairn_protocol::{
 };
 
 use super::{
-    Progress, Proposal, Settlement, Step,
+    Progress, Proposal, Settlement, SettlementOptions, Step,
     freeze::{Frozen, OpenBatch},
     funding::BatchCover,
     statements::{MemberResult, get_debit},
@@ -29,6 +29,7 @@ pub(super) struct ClosedBatch {
     pub cancelled: Vec<TradeNumber>,
     pub members: Vec<MemberResult>,
     pub tree: MerkleTree,
+    /// Without `leg_count`.
     pub counts: BatchCounts,
     pub exclusions: Vec<Exclusion>,
 }
@@ -37,6 +38,12 @@ impl ClosedBatch {
     pub fn get_debit(&self, member: MemberId, asset: AssetId) -> u64 {
         let nets = self.members.get(member.to_index()).map_or(&[][..], |result| &result.nets);
         get_debit(nets, asset)
+    }
+
+    /// Only the first call does any work.
+    pub fn count_legs(&self, options: &SettlementOptions) -> u64 {
+        let netted = &self.frozen.netted;
+        netted.count_legs(options.choose_parallelism(netted.trades().len()))
     }
 
     /// Returns whether the trade stops being pending when this batch settles.

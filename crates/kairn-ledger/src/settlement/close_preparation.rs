@@ -49,9 +49,12 @@ impl Settlement {
     /// Does one step of the next `CloseFunding`, and returns whether there was one to do. It
     /// affects speed, never a result.
     pub fn prepare_close(&mut self) -> bool {
-        let (Some(batch), None) = (self.open_batches.front_mut(), &self.closed_batch) else {
+        if let Some(batch) = &self.closed_batch {
+            // Only the report needs this, so it waits until the replicas are attesting.
+            batch.count_legs(&self.options);
             return false;
-        };
+        }
+        let Some(batch) = self.open_batches.front_mut() else { return false };
         // The trades that are not withheld will be netted again.
         if batch.has_withheld_trades {
             return false;

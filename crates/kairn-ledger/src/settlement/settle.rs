@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{BatchReport, CertifiedStatement, Event, EventBuffer, StreamId};
+use kairn_protocol::{BatchCounts, BatchReport, CertifiedStatement, Event, EventBuffer, StreamId};
 
 use super::{
     Diverged, Progress, Settlement,
@@ -61,7 +61,7 @@ impl Settlement {
         }
         let report = Box::new(BatchReport {
             certificate,
-            counts: batch.counts,
+            counts: BatchCounts { leg_count: batch.count_legs(&self.options), ..batch.counts },
             exclusions: batch.exclusions.clone(),
         });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));

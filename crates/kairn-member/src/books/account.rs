@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest,
-    Instruction, MemberId, PublicKey, TradeNumber, extend_movements_digest,
+    AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Command, Digest, Instruction,
+    MemberId, PublicKey, TradeNumber, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
-use super::BooksError;
+use super::{Amounts, BooksError};
 
 /// The deposits of one issuer's command, or one withdrawal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,9 +25,10 @@ impl Movement {
         is_reversed: bool,
     ) -> Result<(), BooksError> {
         let sign = if self.is_deposit == is_reversed { -1 } else { 1 };
-        self.amounts
-            .iter()
-            .try_for_each(|item| balances.add(item.asset, sign * i128::from(item.amount)))
+        balances.update_each(&self.amounts, |item, balance| {
+            u64::try_from(i128::from(balance) + sign * i128::from(item.amount))
+                .map_err(|_| BooksError::BalanceOutOfRange(item.asset))
+        })
     }
 }
 
@@ -42,30 +43,6 @@ pub struct PartyInstructions {
 pub struct TradeInstructions {
     pub own: PartyInstructions,
     pub counterparty: PartyInstructions,
-}
-
-/// Non-zero amounts by asset.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Amounts(pub BTreeMap<AssetId, u64>);
-
-impl Amounts {
-    pub fn get(&self, asset: AssetId) -> u64 {
-        self.0.get(&asset).copied().unwrap_or(0)
-    }
-
-    pub fn set(&mut self, asset: AssetId, amount: u64) {
-        match amount {
-            0 => self.0.remove(&asset),
-            _ => self.0.insert(asset, amount),
-        };
-    }
-
-    pub fn add(&mut self, asset: AssetId, difference: i128) -> Result<(), BooksError> {
-        let amount = u64::try_from(i128::from(self.get(asset)) + difference)
-            .map_err(|_| BooksError::BalanceOutOfRange(asset))?;
-        self.set(asset, amount);
-        Ok(())
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -136,7 +113,7 @@ impl Account {
                 self.apply_instruction(*trade, *instruction, false);
             }
             AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
-            AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id),
+            AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
         }
         Ok(())
     }
@@ -158,10 +135,8 @@ impl Account {
                 self.agreements.retain(|_, limit| *limit != AgreementLimit::Revoked);
             }
             Command::Authorise(increments) => {
-                for AssetAmount { asset, amount } in increments {
-                    let cap = self.standing_caps.get(*asset).saturating_add(*amount);
-                    self.standing_caps.set(*asset, cap);
-                }
+                self.standing_caps
+                    .update_each(increments, |item, cap| Ok(cap.saturating_add(item.amount)))?;
             }
             Command::Revoke { asset } => self.standing_caps.set(*asset, 0),
             Command::AuthoriseBatch(authorisation) => {
@@ -197,18 +172,14 @@ impl Account {
         }
     }
 
-    fn close_funding(&mut self, batch_id: BatchId) {
+    fn close_funding(&mut self, batch_id: BatchId) -> Result<(), BooksError> {
         self.missed_batch = self.authorisations.remove(&batch_id).is_none().then_some(batch_id);
         self.closed_movements_digest = self.compute_movements_digest();
         self.movements.clear();
-        let Some(effects) = self.deferred_effects.remove(&batch_id) else { return };
-        for balance in &effects.balances {
-            self.balances.set(balance.asset, balance.amount);
-        }
-        for draw in &effects.standing_draws {
-            let cap = self.standing_caps.get(draw.asset).saturating_sub(draw.amount);
-            self.standing_caps.set(draw.asset, cap);
-        }
+        let Some(effects) = self.deferred_effects.remove(&batch_id) else { return Ok(()) };
+        self.balances.set_ascending(&effects.balances);
+        let subtract = |draw: &AssetAmount, cap: u64| Ok(cap.saturating_sub(draw.amount));
+        self.standing_caps.update_each(&effects.standing_draws, subtract)
     }
 }
 

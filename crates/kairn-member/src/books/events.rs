@@ -9,8 +9,8 @@ use kairn_protocol::{
 };
 
 use super::{
-    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FrozenBatch, Movement,
-    POLICY_HOLD_KEY, RecordedOutcome,
+    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FrozenBatch, Movement, Net,
+    POLICY_HOLD_KEY, RecordedOutcome, RetriedTrades, add_positions,
 };
 use crate::Observer;
 
@@ -244,18 +244,27 @@ impl Books {
         if batch_id != self.collecting_batch {
             return Err(BooksError::UnexpectedBatch(batch_id));
         }
-        let mut period = std::mem::take(&mut self.collecting);
+        let period = std::mem::take(&mut self.collecting);
+        let (mut retried_net, mut indexes) =
+            (Net::default(), Vec::with_capacity(call.retried.len()));
         for location in self.locate_trades(call.retried.iter()) {
             let location = location?;
-            period.net.add_trade(location.table.get_terms(location.index));
+            retried_net.add_trade(location.table.get_terms(location.index));
+            indexes.push(location.index);
         }
-        if period.net.compute_positions() != call.positions {
+        let retried = RetriedTrades {
+            positions: retried_net.compute_positions(),
+            gross_payments: retried_net.gross_payments(),
+            indexes: self.frozen.is_empty().then_some(indexes),
+        };
+        if add_positions(&period.net.compute_positions(), 1, &retried.positions) != call.positions {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
         let call_digest = compute_call_digest(batch_id, self.checkpoint.member, &call.positions);
         self.collecting_batch = batch_id.next();
         self.frozen.push_back(FrozenBatch {
             period,
+            retried,
             call,
             call_digest,
             freeze_index,

@@ -14,6 +14,7 @@
 //! member's assets and backlog, and not on its history or the size of a batch.
 
 mod account;
+mod amounts;
 mod error;
 mod events;
 mod net;
@@ -26,12 +27,13 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use account::{Amounts, chain_movements};
+pub(crate) use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
+pub(crate) use amounts::Amounts;
 pub use error::BooksError;
 use kairn_protocol::{
     AssetId, BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, Outcome, RequestKey, Signature, TradeDate, TradeNumber,
+    MemberId, Outcome, Position, RequestKey, Signature, TradeDate, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use settlement::sum_transfers;
@@ -41,7 +43,7 @@ pub use views::CallState;
 
 use self::{
     account::{Account, AccountChange},
-    net::Net,
+    net::{Net, add_positions},
     trade_table::TradeTable,
 };
 use crate::signers::SignerHistory;
@@ -83,10 +85,20 @@ struct Period {
     changes: Vec<AccountChange>,
 }
 
+/// What the funding call's retried trades contribute, kept so that the statement, which may list a
+/// million of them, can be verified without reading them again.
+#[derive(Debug)]
+struct RetriedTrades {
+    positions: Vec<Position>,
+    gross_payments: u128,
+    /// Each trade's index in its table. `None` if an earlier statement may still move the trades.
+    indexes: Option<Vec<usize>>,
+}
+
 #[derive(Debug)]
 struct FrozenBatch {
-    /// Its `net` includes the retried trades.
     period: Period,
+    retried: RetriedTrades,
     call: Arc<FundingCall>,
     call_digest: Digest,
     freeze_index: LogIndex,

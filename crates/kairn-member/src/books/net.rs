@@ -3,26 +3,13 @@
 use kairn_protocol::{AssetId, Position, Side, TradeTerms};
 use rustc_hash::FxHashMap;
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Flow {
-    net: i128,
-    gross_debit: u128,
-}
-
-impl Flow {
-    #[inline]
-    fn add(&mut self, amount: i128) {
-        self.net += amount;
-        self.gross_debit += amount.min(0).unsigned_abs();
-    }
-}
-
 /// The running net of a set of trades. It is updated as trades arrive, so that answering a funding
 /// call costs O(assets), not O(trades).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Net {
-    cash: Flow,
-    instruments: FxHashMap<AssetId, Flow>,
+    cash: i128,
+    gross_payments: u128,
+    instruments: FxHashMap<AssetId, i128>,
 }
 
 impl Net {
@@ -32,35 +19,39 @@ impl Net {
             Side::Buy => 1,
             Side::Sell => -1,
         };
-        self.cash.add(-sign * i128::from(terms.amount));
-        let flow = self.instruments.entry(terms.instrument).or_default();
-        flow.add(sign * i128::from(terms.quantity));
+        let receipt = -sign * i128::from(terms.amount);
+        self.cash += receipt;
+        self.gross_payments += receipt.min(0).unsigned_abs();
+        *self.instruments.entry(terms.instrument).or_default() += sign * i128::from(terms.quantity);
     }
 
-    fn get_flow(&self, asset: AssetId) -> Flow {
-        match asset {
-            AssetId::CASH => self.cash,
-            _ => self.instruments.get(&asset).copied().unwrap_or_default(),
-        }
-    }
-
-    pub fn get_net(&self, asset: AssetId) -> i128 {
-        self.get_flow(asset).net
-    }
-
-    /// Returns the sum of the member's payments or deliveries of `asset`, before receipts.
-    pub fn get_gross_debit(&self, asset: AssetId) -> u128 {
-        self.get_flow(asset).gross_debit
+    /// Returns the sum of the member's payments, before receipts.
+    pub fn gross_payments(&self) -> u128 {
+        self.gross_payments
     }
 
     /// Returns the non-zero positions, in ascending order of asset.
     pub fn compute_positions(&self) -> Vec<Position> {
-        let flows = std::iter::once((&AssetId::CASH, &self.cash)).chain(&self.instruments);
-        let mut positions: Vec<_> = flows
-            .filter(|(_, flow)| flow.net != 0)
-            .map(|(asset, flow)| Position { asset: *asset, net: flow.net })
+        let nets = std::iter::once((&AssetId::CASH, &self.cash)).chain(&self.instruments);
+        let mut positions: Vec<_> = nets
+            .filter(|(_, net)| **net != 0)
+            .map(|(asset, net)| Position { asset: *asset, net: *net })
             .collect();
         positions.sort_unstable_by_key(|position| position.asset);
         positions
     }
+}
+
+/// Returns the non-zero sums of `left` and `sign` times `right`. All are in ascending order of asset.
+pub(crate) fn add_positions(left: &[Position], sign: i128, right: &[Position]) -> Vec<Position> {
+    let mut sums = Vec::with_capacity(left.len() + right.len());
+    let mut left = left.iter().peekable();
+    for &Position { asset, net } in right {
+        sums.extend(std::iter::from_fn(|| left.next_if(|position| position.asset < asset)));
+        let left_position = left.next_if(|position| position.asset == asset);
+        let net = left_position.map_or(0, |position| position.net) + sign * net;
+        sums.extend((net != 0).then_some(Position { asset, net }));
+    }
+    sums.extend(left);
+    sums
 }

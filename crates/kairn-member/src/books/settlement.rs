@@ -9,7 +9,8 @@ use kairn_protocol::{
 
 use super::{
     Account, AccountChange, BookedTrade, Books, BooksError, BooksUpdate, DayOpening, FrozenBatch,
-    Movement, Net, StatementRecord, TradeTable, account::BatchEffects,
+    Movement, Net, StatementRecord, TradeLocation, TradeTable, account::BatchEffects,
+    add_positions,
 };
 use crate::Observer;
 
@@ -53,7 +54,6 @@ struct Outcomes {
     /// The retried and cancelled trades, with the batch that acknowledged each.
     earlier: Vec<(BatchId, usize, TradeOutcome)>,
     new_rolled: Vec<(usize, RollReason)>,
-    rolled_net: Net,
 }
 
 /// Returns the net of the transfers of `statement` per asset, in its order, without zeros.
@@ -141,13 +141,14 @@ impl Books {
         let batch = (self.frozen.front())
             .filter(|batch| batch.call.batch_id == batch_id && !batch.is_open)
             .ok_or(BooksError::UnexpectedBatch(batch_id))?;
-        if statement.call_digest != batch.call_digest
-            || !statement.retried.iter().eq(batch.call.retried.iter())
-        {
+        if statement.call_digest != batch.call_digest || statement.retried != batch.call.retried {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
-        let outcomes = self.resolve_outcomes(&statement)?;
-        let nets = verify_transfers(batch, &statement, &outcomes.rolled_net)?;
+        let outcomes = self.resolve_outcomes(batch, &statement)?;
+        let nets = sum_transfers(&statement);
+        if nets != self.compute_settled_nets(batch, &outcomes) {
+            return Err(BooksError::TransfersMismatch(batch_id));
+        }
 
         let mut frozen_account = self.checkpoint.account.clone();
         batch.period.changes.iter().try_for_each(|change| frozen_account.apply_change(change))?;
@@ -192,41 +193,92 @@ impl Books {
     }
 
     /// Checks that each listed trade is a pending trade of the batch, and is listed once.
-    fn resolve_outcomes(&self, statement: &Statement) -> Result<Outcomes, BooksError> {
+    fn resolve_outcomes(
+        &self,
+        batch: &FrozenBatch,
+        statement: &Statement,
+    ) -> Result<Outcomes, BooksError> {
         let rolled_sets = statement.rolled.iter();
         let mut rolled: Vec<_> = rolled_sets
             .flat_map(|(reason, numbers)| numbers.iter().map(|number| (number, *reason)))
             .collect();
         rolled.sort();
-        let mut rolled = rolled.into_iter().peekable();
-        let retried = statement.retried.iter().map(|number| {
+        let mut rolled = rolled.iter().peekable();
+        let located_indexes: Vec<_>;
+        let indexes = match &batch.retried.indexes {
+            Some(indexes) => indexes,
+            None => {
+                let locations = self.locate_trades(statement.retried.iter());
+                located_indexes =
+                    locations
+                        .map(|location| Ok(location?.index))
+                        .collect::<Result<_, BooksError>>()?;
+                &located_indexes
+            }
+        };
+        let retried = statement.retried.iter().zip(indexes).map(|(number, index)| {
             let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
-            (number, roll.map_or(TradeOutcome::Settled, |(_, reason)| TradeOutcome::Rolled(reason)))
+            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(*reason));
+            (number.batch_id(), *index, outcome.unwrap_or(TradeOutcome::Settled))
         });
-        let cancelled = statement.cancelled.iter().map(|number| (number, TradeOutcome::Cancelled));
-        let mut listed: Vec<_> = retried.chain(cancelled).collect();
-        listed.sort_by_key(|(number, _)| *number);
-        let earlier_count = listed.len();
-        listed.extend(rolled.map(|(number, reason)| (number, TradeOutcome::Rolled(reason))));
-
         let mut outcomes = Outcomes::default();
-        let locations = self.locate_trades(listed.iter().map(|(number, _)| *number));
-        for (list_index, (location, (number, outcome))) in locations.zip(&listed).enumerate() {
-            let location = location?;
-            match *outcome {
-                _ if list_index < earlier_count && number.batch_id() < statement.batch_id => {
-                    outcomes.earlier.push((number.batch_id(), location.index, *outcome));
-                }
-                TradeOutcome::Rolled(reason) if number.batch_id() == statement.batch_id => {
-                    outcomes.new_rolled.push((location.index, reason));
-                }
-                _ => return Err(BooksError::UnexpectedTrade(*number)),
+        outcomes.earlier.reserve(indexes.len() + statement.cancelled.len());
+        outcomes.earlier.extend(retried);
+
+        for location in self.locate_trades(statement.cancelled.iter()) {
+            let TradeLocation { number, index, .. } = location?;
+            let retried = &outcomes.earlier[..indexes.len()];
+            let key = (number.batch_id(), index);
+            let is_retried = retried.binary_search_by_key(&key, |row| (row.0, row.1)).is_ok();
+            if is_retried || number.batch_id() >= statement.batch_id {
+                return Err(BooksError::UnexpectedTrade(number));
             }
-            if let TradeOutcome::Rolled(_) = outcome {
-                outcomes.rolled_net.add_trade(location.table.get_terms(location.index));
+            outcomes.earlier.push((number.batch_id(), index, TradeOutcome::Cancelled));
+        }
+        if !statement.cancelled.is_empty() {
+            outcomes.earlier.sort_by_key(|row| (row.0, row.1));
+        }
+
+        let locations = self.locate_trades(rolled.clone().map(|(number, _)| *number));
+        for (location, (number, reason)) in locations.zip(rolled) {
+            if number.batch_id() != statement.batch_id {
+                return Err(BooksError::UnexpectedTrade(*number));
             }
+            outcomes.new_rolled.push((location?.index, *reason));
         }
         Ok(outcomes)
+    }
+
+    /// Returns the frozen positions of `batch`, less its rolled trades.
+    fn compute_settled_nets(&self, batch: &FrozenBatch, outcomes: &Outcomes) -> Vec<Position> {
+        let is_rolled = |outcome: TradeOutcome| matches!(outcome, TradeOutcome::Rolled(_));
+        let rolled_count = outcomes.earlier.iter().filter(|row| is_rolled(row.2)).count();
+        // In a default nearly all retried trades roll, so it reads the few that settled instead.
+        let reads_settled = 2 * rolled_count > batch.call.retried.len();
+        let [mut rolled_net, mut settled_net] = [(); 2].map(|()| Net::default());
+        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
+            let table = self.get_table(rows[0].0).expect("the table was located");
+            for &(_, index, outcome) in rows {
+                match outcome {
+                    TradeOutcome::Settled if reads_settled => {
+                        settled_net.add_trade(table.get_terms(index))
+                    }
+                    TradeOutcome::Rolled(_) if !reads_settled => {
+                        rolled_net.add_trade(table.get_terms(index))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for (index, _) in &outcomes.new_rolled {
+            rolled_net.add_trade(batch.period.trades.get_terms(*index));
+        }
+        let nets = add_positions(&batch.call.positions, -1, &rolled_net.compute_positions());
+        if !reads_settled {
+            return nets;
+        }
+        let nets = add_positions(&nets, -1, &batch.retried.positions);
+        add_positions(&nets, 1, &settled_net.compute_positions())
     }
 
     /// Checks that no held trade settled, and that the member agreed to each cancellation.
@@ -300,29 +352,6 @@ impl Books {
     }
 }
 
-/// Checks that the transfers equal the frozen net less the rolled trades, and returns their nets.
-fn verify_transfers(
-    batch: &FrozenBatch,
-    statement: &Statement,
-    rolled_net: &Net,
-) -> Result<Vec<Position>, BooksError> {
-    let rolled_positions = rolled_net.compute_positions();
-    let positions = batch.call.positions.iter().chain(&rolled_positions);
-    let mut assets: Vec<_> = positions.map(|position| position.asset).collect();
-    assets.sort();
-    assets.dedup();
-    let expected = assets.into_iter().map(|asset| Position {
-        asset,
-        net: batch.period.net.get_net(asset) - rolled_net.get_net(asset),
-    });
-    let nets = sum_transfers(statement);
-    if expected.filter(|position| position.net != 0).eq(nets.iter().copied()) {
-        Ok(nets)
-    } else {
-        Err(BooksError::TransfersMismatch(statement.batch_id))
-    }
-}
-
 /// Checks the statement against `account`, which is at the batch's close of funding.
 fn verify_account(
     account: &Account,
@@ -334,11 +363,7 @@ fn verify_account(
     if account.compute_movements_digest() != statement.movements_digest {
         return Err(BooksError::MovementsMismatch(batch_id));
     }
-    let expected_balances = nets.iter().map(|position| {
-        (position.asset, i128::from(account.balances.get(position.asset)) + position.net)
-    });
-    let balances = statement.balances.iter().map(|item| (item.asset, i128::from(item.amount)));
-    if !expected_balances.eq(balances) {
+    if !account.balances.is_changed_to(nets, &statement.balances) {
         return Err(BooksError::BalancesMismatch(batch_id));
     }
     let mut draws = statement.standing_draws.iter();
@@ -349,12 +374,12 @@ fn verify_account(
         .filter(|authorisation| authorisation.call_digest == batch.call_digest);
     for Position { asset, net } in nets.iter().copied().filter(|position| position.net < 0) {
         let batch_cap = authorisation.map_or(0, |authorisation| match asset {
-            AssetId::CASH => u128::from(authorisation.cash_cap),
-            _ => find_amount(&authorisation.delivery_caps, asset)
-                .map_or_else(|| batch.period.net.get_gross_debit(asset), u128::from),
+            AssetId::CASH => authorisation.cash_cap,
+            // `nets` come from the member's own trades, so they are within its gross deliveries.
+            _ => find_amount(&authorisation.delivery_caps, asset).unwrap_or(u64::MAX),
         });
         let standing_draw = find_amount(&statement.standing_draws, asset).unwrap_or(0);
-        if net.unsigned_abs() > batch_cap + u128::from(standing_draw) {
+        if net.unsigned_abs() > u128::from(batch_cap) + u128::from(standing_draw) {
             return Err(BooksError::UnauthorisedDebit { batch_id, asset });
         }
     }

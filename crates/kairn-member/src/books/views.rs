@@ -72,7 +72,7 @@ impl Books {
     /// learn of a debit only from its certified statement.
     pub fn compute_holdings(&self) -> Vec<Holding> {
         let (balances, caps) = (&self.account.balances, &self.account.standing_caps);
-        let assets: BTreeSet<_> = balances.0.keys().chain(caps.0.keys()).copied().collect();
+        let assets: BTreeSet<_> = balances.iter_assets().chain(caps.iter_assets()).collect();
         let to_holding = |asset| Holding {
             asset,
             balance: balances.get(asset),
@@ -97,7 +97,7 @@ impl Books {
                 call: batch.call.clone(),
                 call_digest: batch.call_digest,
                 date,
-                gross_cash: batch.period.net.get_gross_debit(AssetId::CASH),
+                gross_cash: batch.period.net.gross_payments() + batch.retried.gross_payments,
                 is_open: batch.is_open,
                 authorised_cash: open_authorisation
                     .map(|item| item.cash_cap)

@@ -124,7 +124,7 @@ pub(crate) fn build_statement(names: &Names, day: &Day) -> DailyStatement {
     let transfers = day.statements.iter().flat_map(|statement| &statement.transfers);
     let moved =
         records.iter().flat_map(|record| &record.movements).flat_map(|movement| &movement.amounts);
-    let mut assets: BTreeSet<_> = day.opening.0.keys().copied().collect();
+    let mut assets: BTreeSet<_> = day.opening.iter_assets().collect();
     assets.extend(
         moved.map(|item| item.asset).chain(transfers.clone().map(|transfer| transfer.asset)),
     );

@@ -90,10 +90,8 @@ fn apply_batch(
     statement: &Statement,
 ) -> Result<(), BooksError> {
     movements.iter().try_for_each(|movement| movement.apply(balances, false))?;
-    sum_transfers(statement)
-        .iter()
-        .try_for_each(|position| balances.add(position.asset, position.net))?;
-    if statement.balances.iter().all(|item| balances.get(item.asset) == item.amount) {
+    if balances.is_changed_to(&sum_transfers(statement), &statement.balances) {
+        balances.set_ascending(&statement.balances);
         Ok(())
     } else {
         Err(BooksError::BalancesMismatch(statement.batch_id))

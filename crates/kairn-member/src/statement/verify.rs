@@ -157,7 +157,7 @@ pub fn verify_daily_statement(
         balances.set(AssetId(line.asset_id), line.opening.0);
         closing.set(AssetId(line.asset_id), line.closing.0);
     }
-    require(previous.is_some() || balances.0.is_empty(), "opening balances")?;
+    require(previous.is_some() || balances.is_empty(), "opening balances")?;
     let mut stated_movements = daily.movements.iter();
     let (mut certified_assets, mut outcomes) = (BTreeSet::new(), BTreeMap::new());
     for record in &proof.records {

@@ -64,7 +64,7 @@ pub fn check_resolution(problem: &Problem, batch: &FrozenBatch, resolution: &Res
     );
     assert_eq!(counts.excluded_count, exclusions.len() as u64);
     assert!(counts.exclusion_edge_visits <= counts.edge_count);
-    assert!(counts.exclusion_leg_visits <= counts.leg_count);
+    assert!(counts.exclusion_leg_visits <= batch.count_legs(Parallelism::Sequential));
 }
 
 fn sum_value<'a>(trades: impl IntoIterator<Item = &'a Trade>) -> u128 {

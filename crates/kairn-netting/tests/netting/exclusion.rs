@@ -1,6 +1,6 @@
 //! The rounds of exclusion, and the work that they take.
 
-use kairn_netting::{MAX_EXCLUSION_ROUNDS, MemberStatus, Readmission, RollCause};
+use kairn_netting::{MAX_EXCLUSION_ROUNDS, MemberStatus, Parallelism, Readmission, RollCause};
 use kairn_protocol::{AssetId, MemberId, RollReason, Side};
 
 use crate::problem::{CASH, Problem};
@@ -24,8 +24,10 @@ fn build_cascade(trades_per_leg: u64) -> Problem {
 fn ten_times_the_trades_on_the_same_legs_take_the_same_work() {
     let [few, many] = [1, 10].map(|count| build_cascade(count).resolve_checked().counts);
     assert_eq!(many.trade_count, 10 * few.trade_count);
+    let (batch, _) = build_cascade(10).resolve_unchecked(Parallelism::Sequential);
+    assert_eq!(batch.count_legs(Parallelism::Sequential), 27);
     for counts in [few, many] {
-        assert_eq!((counts.exclusion_rounds, counts.edge_count, counts.leg_count), (9, 9, 27));
+        assert_eq!((counts.exclusion_rounds, counts.edge_count), (9, 9));
         // The last member only receives, so it cannot go short and its legs are not visited.
         assert_eq!((counts.exclusion_edge_visits, counts.exclusion_leg_visits), (9, 24));
         assert_eq!(counts.readmission_trade_visits, 0);
