@@ -94,6 +94,6 @@ not run.
 ## A caution about the measure
 
 In two exploratory runs the members reported a lower finality than the replicas logged (105 ms against
-more than 200). The cause was not found; a step of the wall clock against the members' monotonic
-clock would explain it. Those runs were discarded. In the six runs of the first table, each batch's
-slowest member was later than the two replicas whose logs were compared.
+more than 200). Those runs were discarded. In the six runs of the first table, each batch's
+slowest member was later than the two replicas whose logs were compared. The [review](review.md#the-harness)
+found two ways in which the members' clock could understate finality, and closed both.

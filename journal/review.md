@@ -1,8 +1,8 @@
 # Independent review
 
 A reviewer who wrote none of the code read the path of a trade: outbox, client, intake, consensus, log,
-both ledger stages, netting, attestation, snapshots and the trade-id index. The member's books, the
-history files, the auditor and the harnesses were not read. All findings came from reading; none came
+both ledger stages, netting, attestation, snapshots and the trade-id index. A [second review](#the-second-review)
+read the member's books, its API and the harness. All findings came from reading; none came
 from a failing run.
 
 ## Defects fixed
@@ -26,7 +26,7 @@ run with such a backlog. A follower must receive the entry within the 3 s page t
   line with `ed25519_zebra::batch` and with its single verification, it has the same rules: canonical `s`,
   any encoding of `A` and `R`, the original bytes in the challenge, and the cofactor. A new test compares
   both on all 64 combinations of torsion in `A` and `R`. It stays, because the library cannot cache keys.
-  The cache's gain was not measured apart from that of AVX-512; if it is small, return to the library.
+  The cache's own gain is [below](#the-key-cache).
 - **openraft.** Writes are serialised, the vote is durable before `save_vote` returns, and entries are
   readable when `append` returns. The commit index is not stored, so a replica serves only after a read
   barrier, as openraft asks. `try_get_log_entries` omits payloads. That is correct only because 0.10.2
@@ -51,18 +51,63 @@ carries no time. The replacement is accepted.
 
 ## Dependencies and duplication
 
-`cargo deny check advisories` found nothing in 434 packages. That proves little: the available copy of the
-RustSec database was dated 2025-02-24, and many locked versions are newer. Repeat it with a current one.
+`cargo audit -D warnings` found nothing in 436 packages, with the RustSec database of 2027-01-01 (commit 4aa6f0f,
+1,729 advisories). As a control, it reported three advisories for a lock file with h2 0.4.1. It could not check for
+yanked versions offline. The first review had only the database of 2025-02-24.
 
 Two unused dependencies and four unused functions were removed. Of the 60 largest repeated passages, all
-but the two pages' shared HTML header are signatures, imports or field lists.
+but the two pages' HTML header, which is now one template, were signatures, imports or field lists.
+
+## The second review
+
+The fixes to the member node and the connection limit are in [safe-defaults.md](safe-defaults.md). Beyond the known
+weaknesses, reading found these:
+
+| Defect | Consequence | Fix |
+|---|---|---|
+| `GET /v1/events` verified each statement, but not that the page had them all. | One replica could omit a `settled` event, and the back office's cursor passed it for good. | A second replica must serve the same bytes. That doubles the reads of this route. |
+| The owners of holds were only in a file. | With an old disk, the policy released a trade that the back office had held since. | The owners are derived from the stream. |
+| Two reports of the funding switch could apply in either order. | The stream could say "enabled" after a stop, and a rebuilt node would pay. | One task sends them, one at a time. |
+| Books that had gone back to their checkpoint still counted as ready. | The API showed old balances as current. | They are ready again once they reach the log's end. |
+| A replica that sent heartbeats and no events failed no check. | The node never funded again, and logged nothing. | The ledger's last settled batch, which the node reads every 10 s, must be in the stream. |
+| The outbox took the recovery key's sequences for the member's. | It could miscount its sequence window. | It ignores them. |
+
+### The key cache
+
+`examples/signature_cost.rs` verifies the same 20,000 signatures from 320 keys with both verifiers, alternately, with
+the AVX-512 backend. These are the ranges of nine runs, in microseconds per signature, on a machine with other load.
+
+| batch | `ed25519_zebra::batch` | with the cache |
+|--:|---|---|
+| 10 | 16.3 to 21.4 | 11.5 to 15.4 |
+| 20 | 15.8 to 22.8 | 11.7 to 16.3 |
+| 40 | 16.1 to 22.8 | 12.2 to 17.1 |
+| 100 | 18.2 to 22.2 | 14.7 to 16.9 |
+| 200 | 13.9 to 19.4 | 9.2 to 13.5 |
+
+The cache was faster in all 45 pairs, typically by a quarter, so it stays. Three further ideas were dropped without a
+build. Wider tables per key would save about 22 of 79 point additions, but curve25519-dalek cannot combine a subset of
+precomputed tables. Shorter coefficients would weaken the check. Decompressing four commitments at once needs our own
+field arithmetic.
+
+### The harness
+
+Each variant of `CheckFailure` but `Audit` has a test that plants its defect. Latency counts from a trade's scheduled time,
+and finality from the scheduled close, so a stall or a late `Freeze` counts in full.
+
+Finality could be understated. The members read the wall clock once and then used the monotonic one, but the leader closes
+batches by the wall clock. A forward step of it, or a preemption between the two first readings, lowered every later sample by
+that much. A sample is now the larger of the two clocks' values. That would explain the [low figures](peak.md#a-caution-about-the-measure),
+but it is not proof: in 45 minutes on the same kind of machine, the wall clock made no step of 20 ms or more.
+
+Three figures follow their definitions and can still mislead:
+
+- `finality_ms` counts the empty batches of a scenario's drain. `batches` has each batch's slowest member.
+- `longest_ack_gap_ms` ends at any member's acknowledgement. `ack_ms.max` shows a member that waited longer.
+- A workload with a default passes its progress check once one trade has settled, so read `settled` and `pending`.
 
 ## Known weaknesses, not fixed
 
-- A party without a registered key can still fill the connection limit and keep new connections out.
-  Restrict the replicas' port to the network's participants.
-- A network of one replica accepts `AddReplica` without proof that the new one runs. A mistyped key then
-  stops settlement for good.
 - Trade ids are one namespace per date, so a member can learn that an id is in use, or take it first.
-- The index compares terms by a 64-bit xxh3 hash. A counterparty that submits first could construct other
-  terms with the same hash, and the member would get `duplicate`. Its stream still shows the true terms.
+- A stranger's TLS handshakes cost CPU time, and a flood from thousands of addresses could still displace a handshake.
+- Under rules 1, and for ids accepted before rules 2, terms are still compared by xxh3.

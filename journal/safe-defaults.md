@@ -19,12 +19,46 @@ Two alternatives were dropped. Starting every rebuilt node with funding off woul
 into a default until somebody noticed. A table of idempotency keys in the ledger would grow every
 snapshot, and the stream already holds each command.
 
+## Changed in the second review
+
+**A command in flight from a failed node** applied beside its retry. The replacement now [fences](../crates/kairn-member/src/outbox/fence.rs)
+the old sequences before it sends a keyed command, and reads its stream up to the fence.
+
+| option | verdict |
+|---|---|
+| Evict the ledger's window with 257 commands without effect | It needs no new rule, and serves networks founded under rules 1. For 1,000 members it is 257,000 signatures on every replica. |
+| Any command invalidates the sequences 65,536 below it | Built, and failed in the simulation: `Client::execute` starts at a random gap of up to 2^19, so two operator processes fenced each other. |
+| A `Fence` command, in rules 2 | Chosen: one command, and only when a start first needs it. |
+
+The simulation used to abandon a request when the member's disk was lost. It now repeats it with the same key, and requires one application.
+
+**Trade terms** were compared by a 64-bit xxh3 with a public seed. One chosen quantity makes it ignore the amount, as the test shows.
+Rules 2 use 64 bits of SHA-256 over the id's key and the terms. The attacker needs a second preimage of a trade that is already agreed, so
+2^64 attempts for each trade. The index keeps its format. The hash takes 64 to 69 ns a trade, against 4, in `prepare`, which runs ahead of
+`Admission`. Storing the terms would have added 12 bytes to each 36-byte entry. A genesis now names its first rules, because a fix that waits
+for `activate-rules` is not a default. The auditor compares by a hash with a random key.
+
+**A `funding stop` without a network** was confirmed, and then lost with the disk. Nothing can preserve it, because no copy has left the machine.
+So it is no longer confirmed: it applies on the node at once, and the request reports an unknown outcome until the network has recorded it.
+
+**The holds of `requires_own_record`** carry a marker in their signed payload, so a rebuilt node finds and releases them. It fences first, because
+a hold by the back office may be in flight.
+
+**One replica that omitted an event** could stop a node. An omitted standing cap was the worse case: it entered the checkpoint, and then every
+replica's later statement failed. The node now rebuilds its books from each replica's whole stream in turn, and stops only if none helps. That
+takes as long as recovery from a lost disk, and the node does not fund meanwhile. Keeping several checkpoints would be faster, but nothing
+bounds how far back the omission lies.
+
+**Strangers could fill the connection limit.** A full table now closes the oldest connection of the address with the most unregistered ones. A
+separate small pool for handshakes was dropped, because after a failover the members' own handshakes would displace each other.
+
+**An auditor's key could not be revoked**, so a stolen one read every trade for ever. Rules 2 add `RevokeAuditor`.
+
 ## Kept
 
 | Default | Why |
 |---|---|
 | A member that reports ready and never answers delays batches | The delay is at most `funding_timeout_ms`, no result changes, and the operator can suspend it. |
-| A node stops if a verified statement passes an acknowledged group that its stream lacks | That is also the evidence of a lost acknowledgement. Stopping books nothing wrong. An omission that changes the member's net fails verification first, and is read again from another replica. |
 | `Query::Status`, trade numbers and log indexes show network-wide counts | They name no member, instrument or amount, and certified trade numbers need one order. With three members, a count does show how often the other two traded. |
 | `ConflictingTerms` shows that a trade id is taken | One id space per date is what de-duplicates both parties' submissions. It shows no terms or parties. |
 | `bench --workload ordinary` played 300 trades/s | Changed later. The rate was its only difference from `peak`, but the fixed contract gives `--rate` one default, 40,000, and other programs can rely only on that. It now differs by having no bursts. |
@@ -32,10 +66,10 @@ snapshot, and the stream already holds each command.
 
 ## Remaining limits
 
-- A command that a failed node had sent can still be in flight when its replacement has caught up, for
-  example on a paused replica. If the retry then gets another sequence, both apply.
-- A `funding stop` made without a network is lost if the disk is lost before the node has sent it.
-- A rebuilt node does not release the holds that `requires_own_record` made earlier. They stay held.
+- After a lost disk, the idempotency keys are one replica's word. If that replica omits a withdrawal, and the back office retries it before
+  the next statement fails verification, it applies twice. Waiting for that statement would delay the first command of every start by a batch.
+- A rebuilt node does not release the holds that the policy of release 0.1.0 made. They stay held.
+- `allow_lost_majority` stays in force until the operator unsets it. It is off by default.
 
 ## Input files
 

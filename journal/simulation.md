@@ -45,8 +45,8 @@ other changes, before their cause was known, so each bug has a direct test inste
 Each of these is a property of the system that an operator should know.
 
 - `lost_replicas` is read at start. A replica that already waits for a dead one needs a restart.
-- A member that loses its disk forgets which holds its policy placed, and releases none of them. The back
-  office must. It also forgets idempotency keys, so a command that is sent again applies again.
+- A member that lost its disk forgot its idempotency keys and which holds its policy had placed. Both are now
+  [in its stream](safe-defaults.md), and the workload no longer allows for either.
 - A flipped bit in an index file can stay unread. The replica is damaged until it reads that file, and then
   discards its snapshot and its log. Nothing scrubs those files.
 - A replica that was rebuilt from a snapshot serves before it has copied the older history. We count it as

@@ -24,10 +24,6 @@ impl ApplyPoint {
         self.log_id.index
     }
 
-    pub fn get_term(&self) -> u64 {
-        self.log_id.ballot.term
-    }
-
     /// Returns the voters, of both halves if the membership is joint.
     pub fn get_voters(&self) -> BTreeSet<ReplicaId> {
         self.membership.collect_voters()

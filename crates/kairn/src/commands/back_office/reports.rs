@@ -1,10 +1,14 @@
 //! What the member's node knows: trades, balances and funding calls.
 
-use kairn_member::api::{ApiClient, types::PendingTradeView};
+use anyhow::Context;
+use kairn_member::api::{ApiClient, ApiClientError, types::PendingTradeView};
 use kairn_protocol::TradeDate;
 use serde_json::json;
 
-use crate::output::{Output, format_fields, format_flag, format_optional, format_table};
+use crate::{
+    exit::OutcomeUnknown,
+    output::{Output, format_fields, format_flag, format_optional, format_table},
+};
 
 /// The most trades that one request asks for.
 const PAGE_SIZE: usize = 10_000;
@@ -125,7 +129,12 @@ pub async fn show_funding(
     output: Output,
 ) -> anyhow::Result<()> {
     if let Some(action) = args.action {
-        client.set_funding_enabled(action == FundingAction::Resume).await?;
+        match client.set_funding_enabled(action == FundingAction::Resume).await {
+            Err(error @ ApiClientError::Response { status: 504, .. }) => {
+                return Err(error).context(OutcomeUnknown("the same arguments".to_owned()));
+            }
+            result => result?,
+        }
     }
     let node = client.get_status().await?;
     // A node that is catching up refuses to list its calls, and its state is still of use.
