@@ -70,3 +70,66 @@ emptied disk.
 | 2dde56c, after the last fix | 10 s | 4,236,400 | 10.3 s | 0 |
 
 A first attempt was void: the replicas' configuration files had not been synced, and the power loss took them.
+
+## One record per member machine
+
+**Problem.** The recorder runs every member in one process, so it says nothing about a run with a machine per member, or about
+members that restart. Its checker held the whole record, at 1.1 GB per million trades, and those runs have up to 120 million.
+
+| option | verdict |
+|---|---|
+| A second live subscription on each member machine | Not built. It doubles the event traffic of a run that is also a benchmark. |
+| Each member reads its stream from two replicas after the load, and stores it | Not built. An estimated 95 more bytes a trade would have to be gathered and kept: 11 GB for 120 million. |
+| Members record what they sent, the answers, and checksums of calls and statements; the checker reads the streams | Chosen. 35 to 47 bytes a trade. The replicas must still run, and a page that a node discarded goes unseen. |
+
+Both paths use one checker. It now replays a stream at a time, and keeps a 48-byte entry per trade, sorted by a hash of its id. On
+the dealer at 40,000 trades/s, `perf` gave 1.2% of the process's samples to encoding, hashing and compressing its record.
+
+| run, on one shared 32-core machine | trades | record | `load verify` on 8 cores | result |
+|---|--:|--:|--:|---|
+| `dealer-default`; leader killed, disk emptied, leader paused, 32 members crashed | 2,400,000 | 116 MB | 6.8 s, 1.2 GB | passed |
+| `delivery-fails`; the same, and two replicas isolated for 13 s, all five killed, the dealer crashed | 5,200,000 | 243 MB | 7.2 and 8.5 s, 2.0 GB | passed |
+| three replicas, overloaded by 500,000/s: acknowledgements took up to 164 s, and trades rolled 9.6 million times | 60,000,000 | 2.1 GB | 55 and 61 s, 8.9 GB | passed |
+
+As a control, the second run failed when a replica of the majority was declared isolated.
+
+**Promises that had no check.** Rereading the requirements and the documents added these, each with a corruption that fails it:
+no trade binds a member without an agreement; delivery caps are the ones that the member chose; round 1 excludes exactly the
+short members (before, excluding a funded member passed); the network's backlog equals the members'; closes lie on the grid; a
+statement is for its funding call; streams have the same bytes on each replica; a node booked every batch.
+
+**A wrong check.** A restarted node sends a `Fence` by itself, which the checker first reported as a command that nobody sent.
+
+## 1,000 member processes on one machine
+
+Five replicas, 6,000 instruments, 5,000 trades/s, 8 s batches. The members shared 20 cores with compilers, at a load average of
+up to 450, so the times are upper bounds. One run.
+
+| measure | result |
+|---|--:|
+| from the last process's launch until the schedule is set, with 1.5 million opening balances | 28 s |
+| a member process's proportional set size | 19 MB |
+| close to funding call, and to verified statement: medians over members and batches | 50 ms, 274 ms |
+| the slowest statement of a batch without a fault | 298 to 905 ms |
+| the leader and a follower killed 90 ms before a close: the last of 1,000 statements of that batch | 1.08 s |
+| all five killed and restarted at once: the connection count is back, and the last statement | 1.2 s, 4.0 s |
+
+In the last row the replicas replayed their logs for 2.3 s. Connections grow with the members: 4.4 each, and 6.2 after the full
+restart. The agreements grow with their square, 999,000 here, but are sent once; `provision` reads them back one account at a time.
+
+A first attempt put the replicas on the members' saturated cores. It settled 621 trades in four batches: members missed the funding
+timeout, reads timed out, and connections rose to 8,300. A read that times out discards its connection, so handshakes may have
+added to the overload; that was not isolated. The run above gave the replicas 12 cores of their own.
+
+## A second run with the same keys
+
+One such run had never started its load. The same keys give the same network id, so no node can tell what is left over.
+
+| left over | before | now |
+|---|---|---|
+| the data of two of five replicas | `provision` waited 180 s: the three empty ones rightly wait, as after a lost majority | fails after 10 s, and names them |
+| a member's data | the member retried for 30 s, and `provision` waited out its timeout (600 s by default) | the member fails at once; `provision` names it every 15 s |
+| every replica's data | the members played their trades again on the finished network, and exited 0 | they fail at once |
+| a member process | it joined the new run with the same key | the new process fails, if the old one has already signed |
+
+Either of the first two fits the report; its logs no longer exist.

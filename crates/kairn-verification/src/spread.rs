@@ -143,7 +143,7 @@ fn list_unchecked(run: &SpreadRun, has_probes: bool, replica_count: usize) -> Ve
     let gaps = [
         (!has_probes, "reads during the run (no record of `load probe`)"),
         (run.isolations.is_empty(), "MinorityRefusal (no --isolated period)"),
-        (!run.is_drained, "that every trade settles (the workload's shortages never end)"),
+        (!run.is_drained, "that every trade settles (the workload's cash stays scarce)"),
         (replica_count < 2, "IdenticalStreams (one replica)"),
         (
             true,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
+use kairn_verification::{Exchange, RecordFile, RecordSink, read_records};
 use serde_json::Value;
 
 use crate::fixture::{Workspace, allocate_address};
@@ -142,6 +143,20 @@ fn demo_shows_a_default_and_its_recovery() {
     }
 }
 
+/// Rewrites the record in `directory`, as if the network had changed what its member sent.
+fn forge_trade_amounts(directory: &Path) {
+    let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension().is_some_and(|name| name == "bin")).unwrap();
+    let (records, file) = (read_records(&path).unwrap(), RecordFile::create(&path).unwrap());
+    for mut record in records {
+        if let Exchange::Trades { trades, .. } = &mut record.exchange {
+            trades[0].1.amount += 1;
+        }
+        file.write_record(record);
+    }
+    file.close().unwrap();
+}
+
 #[test]
 fn spread_out_run_passes_only_with_every_summary_and_record() {
     let mut workspace = Workspace::new();
@@ -177,6 +192,8 @@ fn spread_out_run_passes_only_with_every_summary_and_record() {
     assert_eq!(verdict["counts"]["trades_settled"], 1600);
     let error = "violated guarantees: {TradeDurability, Authorisation, CommandsOnce, Liveness}";
     workspace.expect_error("load verify summaries/b", 1, error);
+    forge_trade_amounts(&workspace.get_path("summaries/a"));
+    workspace.expect_error("load verify summaries", 1, "violated guarantees: {TradeDurability}");
 
     // Whatever is left of this run fails the next one with the same keys.
     let rerun = format!("load members {} --output rerun", directories[0]);
