@@ -38,6 +38,8 @@ pub(crate) struct FailureDetector {
 struct State {
     /// The last evidence that a leader, which may be this replica, had a majority.
     leader_contact: Option<(Ballot, Instant)>,
+    /// That leader has since reported that its own contact with a majority is not fresh.
+    is_leader_stale: bool,
     /// When a majority last answered a poll.
     poll_time: Option<Instant>,
     /// The longest recent delay, and when it was observed.
@@ -49,7 +51,12 @@ impl FailureDetector {
         let delay = (Duration::ZERO, Instant::now());
         Self {
             base_timeout: Duration::from_millis(tuning.election_timeout_ms),
-            state: Mutex::new(State { leader_contact: None, poll_time: None, delay }),
+            state: Mutex::new(State {
+                leader_contact: None,
+                is_leader_stale: false,
+                poll_time: None,
+                delay,
+            }),
         }
     }
 
@@ -59,12 +66,19 @@ impl FailureDetector {
         let previous = state.leader_contact;
         if previous.is_none_or(|(_, last_time)| time > last_time + CLOCK_TOLERANCE) {
             state.leader_contact = Some((ballot, time));
+            state.is_leader_stale = false;
             drop(state);
             // The time between two leaders is an election, and says nothing about the load.
             if let Some((_, last_time)) = previous.filter(|&(last, _)| last == ballot) {
                 self.record_delay(last_time.elapsed());
             }
         }
+    }
+
+    /// Records a message in which the leader of `ballot` reports no fresh contact with a majority.
+    pub fn record_stale_leader(&self, ballot: Ballot) {
+        let mut state = self.state.lock();
+        state.is_leader_stale |= state.leader_contact.is_some_and(|(last, _)| last == ballot);
     }
 
     /// Records a silence after which the leader was still alive, or a stall of this process.
@@ -100,18 +114,20 @@ impl FailureDetector {
         self.get_election_timeout() * 3 / 8
     }
 
-    /// Returns whether a leader may tell its followers that it has a majority. The limit is short
-    /// because the followers' own timeout adds to it.
+    /// Returns whether a leader may tell its followers that it has a majority.
     pub fn is_fresh(&self) -> bool {
         self.get_silence() < self.get_freshness_limit()
     }
 
-    /// By default, a cut-off leader loses this after 0.7 s and its followers after 0.9 s. At the
-    /// longest timeouts they take 1.1 and 1.7 s.
+    /// A cut-off replica loses this after 0.7 s by default, and after 1.1 s at the longest timeouts.
     pub fn has_majority(&self) -> bool {
-        let timeout = self.get_freshness_limit() + self.base_timeout * 7 / 8;
-        let is_polled = self.state.lock().poll_time.is_some_and(|time| time.elapsed() < timeout);
-        self.get_silence() < timeout || (is_polled && self.is_awaiting_leader())
+        let stale_timeout = self.base_timeout * 7 / 8;
+        let timeout = self.get_freshness_limit() + stale_timeout;
+        let State { poll_time, is_leader_stale, .. } = *self.state.lock();
+        let is_polled = poll_time.is_some_and(|time| time.elapsed() < timeout);
+        // A stale leader's last fresh message was already a freshness limit after its contact.
+        self.get_silence() < if is_leader_stale { stale_timeout } else { timeout }
+            || (is_polled && self.is_awaiting_leader())
     }
 
     fn is_awaiting_leader(&self) -> bool {

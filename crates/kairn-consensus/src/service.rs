@@ -136,6 +136,8 @@ fn accept_append(
     // A deposed leader's message may arrive late, and then proves no contact with a majority.
     if has_majority && ballot >= node.log.get_vote() {
         node.detector.record_leader_contact(ballot, tokio::time::Instant::now());
+    } else if !has_majority {
+        node.detector.record_stale_leader(ballot);
     }
     Ok(request)
 }

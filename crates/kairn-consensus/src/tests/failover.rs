@@ -68,12 +68,26 @@ async fn minority_loses_its_majority_flag_and_fails_waiting_proposals() {
         *cluster.replicas[&id].peers.blocked.lock() = to_replica_ids(followers[1..].to_vec());
     }
     let proposal = cluster.get_consensus(leader).propose(Bytes::new());
-    sleep_ms(950).await;
+    sleep_ms(750).await;
     assert!(futures::FutureExt::now_or_never(proposal).unwrap().is_err());
     for _ in 0..100 {
         assert!(![leader, followers[0]].iter().any(|&id| cluster.get_status(id).has_majority));
         sleep_ms(50).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_loses_its_majority_flag_soon_at_the_longest_timeouts() {
+    let cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let followers = cluster.list_followers(leader);
+    let minority = [leader, followers[0]];
+    for id in minority {
+        cluster.get_consensus(id).node.detector.record_delay(Duration::from_secs(1));
+        *cluster.replicas[&id].peers.blocked.lock() = to_replica_ids(followers[1..].to_vec());
+    }
+    sleep_ms(1150).await;
+    assert!(!minority.iter().any(|&id| cluster.get_status(id).has_majority));
 }
 
 #[tokio::test(start_paused = true)]
