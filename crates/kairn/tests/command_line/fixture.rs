@@ -169,14 +169,13 @@ impl Workspace {
 
     /// Starts three replicas with one instrument and two admitted members, whose nodes do not run.
     pub fn start_network() -> Self {
-        Self::start_configured_network("")
+        Self::start_configured_network(|_| {})
     }
 
-    /// `settings` are added to each `replica.toml`.
-    fn start_configured_network(settings: &str) -> Self {
+    fn start_configured_network(configure: impl FnOnce(&Self)) -> Self {
         let mut workspace = Self::new();
         workspace.create_network(3);
-        (1..=3).for_each(|id| workspace.prepend_config(id, settings));
+        configure(&workspace);
         (1..=3).for_each(|id| workspace.start_replica(id));
         workspace.wait_for_replicas(3);
         let depository = workspace.generate_key("depository");
@@ -196,9 +195,16 @@ impl Workspace {
     }
 
     /// Also starts both member nodes, and admits an auditor. The buyer has 10,000 in cash and the
-    /// seller 100 units. No batch closes yet.
+    /// seller 100 units. No batch closes yet. `settings` are added to each `replica.toml`.
     pub fn start_trading_network(settings: &str) -> Self {
-        let mut workspace = Self::start_configured_network(settings);
+        Self::start_configured_trading_network(|workspace| {
+            (1..=3).for_each(|id| workspace.prepend_config(id, settings))
+        })
+    }
+
+    /// `configure` can edit the network's files before any node starts.
+    pub fn start_configured_trading_network(configure: impl FnOnce(&Self)) -> Self {
+        let mut workspace = Self::start_configured_network(configure);
         workspace.start_member(BUYER);
         workspace.start_member(SELLER);
         let auditor = workspace.generate_key("auditor");

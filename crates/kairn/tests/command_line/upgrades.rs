@@ -21,29 +21,37 @@ fn a_rolling_restart_under_load_loses_nothing() {
 
 #[test]
 fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
-    let mut workspace =
-        Workspace::start_trading_network("fault_injection = { control_file = 'faults.toml' }");
+    let mut workspace = Workspace::start_configured_trading_network(|workspace| {
+        // The genesis and the replicas are those of the first release.
+        let network = workspace.read_file("network/network.toml");
+        workspace.write_file("network/network.toml", &network.replace("rules_version = 2\n", ""));
+        for id in 1..=3 {
+            workspace.prepend_config(id, "fault_injection = { control_file = 'faults.toml' }");
+            workspace
+                .write_file(&format!("network/replicas/{id}/faults.toml"), "rules_version = 1");
+        }
+    });
     let install_build = |workspace: &mut Workspace, id: usize, rules_version: u32| {
         workspace.kill_node(&format!("replicas/{id}"));
         let faults = format!("rules_version = {rules_version}");
         workspace.write_file(&format!("network/replicas/{id}/faults.toml"), &faults);
         workspace.start_replica(id);
     };
-    let activate = "operator activate-rules 3 --first-batch 3";
+    let activate = "operator activate-rules 2 --first-batch 3";
     for id in 1..=3 {
-        workspace.expect_error(activate, 1, "has not reported support for version 3");
-        install_build(&mut workspace, id, 3);
+        workspace.expect_error(activate, 1, "has not reported support for version 2");
+        install_build(&mut workspace, id, 2);
         workspace.wait_for_replicas(3);
     }
     workspace.wait_until(activate, |_| true);
 
     // A replica that is downgraded stops at the first batch under the new rules.
-    install_build(&mut workspace, 3, 2);
+    install_build(&mut workspace, 3, 1);
     workspace.submit_purchases(&["T1"]);
     workspace.start_batches();
-    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 3");
+    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 2");
     assert!(!workspace.wait_for_exit("replicas/3").success());
-    for (batch_id, expected_version) in [(2, 2), (3, 3)] {
+    for (batch_id, expected_version) in [(2, 1), (3, 2)] {
         let is_settled = |batch: &Value| !batch["certificate"].is_null();
         let batch = workspace.wait_until(&format!("batch {batch_id}"), is_settled);
         assert_eq!(batch["certificate"]["result"]["rules_version"], expected_version);
