@@ -31,7 +31,7 @@ mod signers;
 mod statement;
 
 pub use books::{
-    BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
+    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
     PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
 };
 pub use config::{ApiConfig, MemberConfig};

@@ -8,7 +8,7 @@ use crate::{
     exclusion::exclude_members,
     liquidity::Liquidity,
     readmission::readmit_trades,
-    rolled::{explain_rolled_trades, list_rolled_trades},
+    rolled::{Explanation, explain_rolled_trades, list_rolled_trades},
     slots::Shard,
     transfers::{Transfers, build_transfers},
 };
@@ -91,7 +91,9 @@ pub fn resolve_funded_batch(batch: &FrozenBatch, parallelism: Parallelism) -> Op
 
 fn settle_all_trades(batch: &FrozenBatch, parallelism: Parallelism) -> Resolution {
     let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
-    Resolution::from_transfers(build_transfers(batch, get_net, parallelism))
+    let mut resolution = Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
+    resolution.counts.settled_value = batch.value();
+    resolution
 }
 
 /// Returns, by trade index, the causes that do not depend on cover, or `None` if there are none.
@@ -120,7 +122,8 @@ fn find_withheld_causes<C>(
     Some(causes)
 }
 
-/// Resolves a batch in which every trade may settle. It sets only the counts of its own work.
+/// Resolves a batch in which every trade may settle. It sets only `settled_value` and the counts of
+/// its own work.
 fn resolve_all_trades(
     batch: &FrozenBatch,
     funding: &Funding<impl Cover>,
@@ -157,23 +160,21 @@ fn resolve_all_trades(
         readmission_trade_visits: selection.trade_visits,
         ..resolution.counts
     };
-    let (rolled, shortfalls) =
+    let Explanation { rolled, rolled_value, shortfalls } =
         explain_rolled_trades(batch, selection, &exclusion.by_member, statuses);
+    let counts = BatchCounts { settled_value: batch.value() - rolled_value, ..counts };
     Resolution { rolled, shortfalls, exclusions: exclusion.exclusions, counts, ..resolution }
 }
 
 impl Resolution {
     fn add_batch_counts(mut self, batch: &FrozenBatch) -> Self {
         let trades = batch.trades();
-        let rolled_amounts =
-            self.rolled.iter().map(|rolled| trades[rolled.trade_index as usize].amount);
         self.counts = BatchCounts {
             trade_count: trades.len() as u64,
             edge_count: batch.edge_count(),
             settled_count: (trades.len() - self.rolled.len()) as u64,
             rolled_count: self.rolled.len() as u64,
             value: batch.value(),
-            settled_value: batch.value() - rolled_amounts.map(u128::from).sum::<u128>(),
             ..self.counts
         };
         self

@@ -96,21 +96,32 @@ impl Absence {
     }
 }
 
-/// Returns the rolled trades, and each member's shortfalls: the deficits that it would have if the
-/// trades that rolled for its own cover settled too. `exclusions` and `statuses` are by member.
+pub(crate) struct Explanation {
+    pub rolled: Vec<RolledTrade>,
+    /// The sum of the cash amounts of `rolled`.
+    pub rolled_value: u128,
+    /// By member: the deficits that it would have if the trades that rolled for its own cover
+    /// settled too.
+    pub shortfalls: Vec<Vec<(AssetId, u128)>>,
+}
+
+/// `exclusions` and `statuses` are by member.
 pub(crate) fn explain_rolled_trades(
     batch: &FrozenBatch,
     selection: Selection,
     exclusions: &[Option<Exclusion>],
     statuses: &[MemberStatus],
-) -> (Vec<RolledTrade>, Vec<Vec<(AssetId, u128)>>) {
+) -> Explanation {
     let Selection { graph, liquidity, states, roles, .. } = selection;
     let members = roles.iter().zip(exclusions).zip(statuses);
     let absences: Vec<_> = members
         .map(|((role, exclusion), status)| Absence::new(*role, *exclusion, *status))
         .collect();
+    let mut rolled_value = 0;
     let causes = batch.trades().iter().map(|trade| {
         let (buyer, seller) = (absences[trade.buyer.to_index()], absences[trade.seller.to_index()]);
+        let has_rolled = buyer.round.min(seller.round) != u32::MAX;
+        rolled_value += u128::from(select_unpredictable(has_rolled, trade.amount, 0));
         select_unpredictable(buyer.round <= seller.round, buyer.purchase_cause, seller.sale_cause)
     });
     let mut causes: Vec<_> = causes.collect();
@@ -121,6 +132,7 @@ pub(crate) fn explain_rolled_trades(
     let mut slacks = liquidity.slacks;
     for (trade, cause) in dropped {
         causes[trade.trade_index as usize] = Some(cause);
+        rolled_value += u128::from(trade.amount);
         let (member, slot, sign) = match cause {
             RollCause::BuyerCash => (trade.buyer, trade.buyer_slot, 1),
             _ => (trade.seller, trade.seller_slot, -1),
@@ -129,7 +141,11 @@ pub(crate) fn explain_rolled_trades(
         slacks[member.to_index()] -= sign * i128::from(trade.amount);
     }
     add_absent_edges(batch, graph, &absences, &mut slacks);
-    (list_rolled_trades(&causes), list_shortfalls(batch, &slacks))
+    Explanation {
+        rolled: list_rolled_trades(&causes),
+        rolled_value,
+        shortfalls: list_shortfalls(batch, &slacks),
+    }
 }
 
 /// Later drops may have repaired the slot for which the trade was dropped.

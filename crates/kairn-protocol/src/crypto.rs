@@ -85,6 +85,13 @@ impl Digest {
 
     /// Hashes `domain` and the concatenation of `parts`. Each purpose has its own `domain`.
     pub fn hash_parts(domain: &str, parts: &[&[u8]]) -> Self {
+        // BLAKE3 hashes 16 KiB at once, but in parts only after the first 16 KiB. In this range, a
+        // copy costs less than that start.
+        const CONTIGUOUS_BYTES: std::ops::Range<usize> = 2 << 10..256 << 10;
+        if CONTIGUOUS_BYTES.contains(&parts.iter().map(|part| part.len()).sum()) {
+            let message = [&[domain.as_bytes(), &[0]], parts].concat().concat();
+            return Self(blake3::hash(&message).into());
+        }
         let mut hasher = blake3::Hasher::new();
         hasher.update(domain.as_bytes()).update(&[0]);
         for part in parts {

@@ -63,7 +63,7 @@ pub struct Tuning {
     /// The number of recent batches whose history stays out of the archive.
     pub local_history_batches: u64,
     /// The most heap memory that is touched ahead of use, so that a first large batch does not wait
-    /// for page faults.
+    /// for page faults. It also limits, per core, the free memory kept resident for the next batch.
     pub prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,

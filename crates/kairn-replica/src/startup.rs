@@ -221,6 +221,10 @@ pub(crate) async fn run_replica_with_console(
             "prefault",
             supervisor.supervise(memory::prefault_heap(node.clone())),
         );
+        node.environment.spawn_background_worker(
+            "headroom",
+            supervisor.supervise(memory::maintain_headroom(node.clone())),
+        );
     }
 
     if let Some(client_runtime) = client_runtime {

@@ -37,7 +37,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use settlement::sum_transfers;
-pub use settlement::{SettledBatch, TradeOutcome};
+pub use settlement::{BatchTrades, SettledBatch, TradeOutcome};
 pub use trade_table::{BookedTrade, PendingTrade};
 pub use views::CallState;
 

@@ -1,6 +1,6 @@
 //! Verifies a certified statement against the member's own records, and books it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_protocol::{
     AssetAmount, AssetId, BatchId, CertifiedStatement, Digest, FundingCall, LogIndex, Position,
@@ -10,7 +10,7 @@ use kairn_protocol::{
 use super::{
     Account, AccountChange, BookedTrade, Books, BooksError, BooksUpdate, DayOpening, FrozenBatch,
     Movement, Net, StatementRecord, TradeLocation, TradeTable, account::BatchEffects,
-    add_positions,
+    add_positions, trade_table::Rows,
 };
 use crate::Observer;
 
@@ -26,23 +26,35 @@ pub struct SettledBatch<'a> {
     pub call: &'a FundingCall,
     pub certified: &'a CertifiedStatement,
     pub statement: &'a Statement,
-    books: &'a Books,
-    outcomes: &'a Outcomes,
+    pub trades: BatchTrades,
 }
 
 impl SettledBatch<'_> {
-    /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
+    /// See [`BatchTrades::iter`].
     pub fn iter_trades(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
-        let get_table = |batch_id| self.books.get_table(batch_id).expect("the table was located");
-        let earlier = self.outcomes.earlier.iter().map(move |(batch_id, index, outcome)| {
-            (get_table(*batch_id).get_pending(*index).trade, *outcome)
+        self.trades.iter()
+    }
+}
+
+/// The trades of a settled batch. A clone copies none, so an observer can read them later.
+#[derive(Clone)]
+pub struct BatchTrades {
+    backlog_rows: BTreeMap<BatchId, Arc<Rows>>,
+    new_rows: Arc<Rows>,
+    outcomes: Arc<Outcomes>,
+}
+
+impl BatchTrades {
+    /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
+    pub fn iter(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
+        let earlier = self.outcomes.earlier.iter().map(|(batch_id, index, outcome)| {
+            (self.backlog_rows[batch_id].get_trade(*index), *outcome)
         });
         let mut rolled = self.outcomes.new_rolled.iter().peekable();
-        let new_trades = get_table(self.call.batch_id).iter_pending(TradeNumber(0));
-        earlier.chain(new_trades.enumerate().map(move |(index, pending)| {
+        earlier.chain((0..self.new_rows.row_count()).map(move |index| {
             let roll = rolled.next_if(|(rolled_index, _)| *rolled_index == index);
             let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(*reason));
-            (pending.trade, outcome.unwrap_or(TradeOutcome::Settled))
+            (self.new_rows.get_trade(index), outcome.unwrap_or(TradeOutcome::Settled))
         }))
     }
 }
@@ -77,7 +89,7 @@ struct VerifiedBatch {
     statement: Statement,
     digest: Digest,
     date: TradeDate,
-    outcomes: Outcomes,
+    outcomes: Arc<Outcomes>,
     cash_paid: u64,
     /// The account at the batch's freeze, for the checkpoint.
     frozen_account: Account,
@@ -100,14 +112,19 @@ impl Books {
         if let Some(observer) = observer {
             let VerifiedBatch { statement, outcomes, .. } = &verified;
             let (call, certified) = (&*self.frozen[0].call, &certified);
-            observer.on_settled(
-                log_index,
-                &SettledBatch { call, certified, statement, books: self, outcomes },
-            );
+            let backlog = self.checkpoint.backlog.0.iter();
+            let trades = BatchTrades {
+                backlog_rows: backlog
+                    .map(|(batch_id, table)| (*batch_id, table.share_rows()))
+                    .collect(),
+                new_rows: self.frozen[0].period.trades.share_rows(),
+                outcomes: outcomes.clone(),
+            };
+            observer.on_settled(log_index, &SettledBatch { call, certified, statement, trades });
         }
         let has_earlier_trades = !verified.outcomes.earlier.is_empty();
         let batch = self.frozen.pop_front().expect("the batch was verified");
-        self.update_backlog(batch.call.batch_id, batch.period.trades, verified.outcomes);
+        self.update_backlog(batch.call.batch_id, batch.period.trades, &verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
             account.instructions.retain(|number, _| self.find_pending(*number).is_some());
         }
@@ -183,7 +200,7 @@ impl Books {
             statement,
             digest,
             date,
-            outcomes,
+            outcomes: Arc::new(outcomes),
             cash_paid,
             frozen_account,
             account,
@@ -332,7 +349,7 @@ impl Books {
         &mut self,
         batch_id: BatchId,
         mut new_trades: TradeTable,
-        outcomes: Outcomes,
+        outcomes: &Outcomes,
     ) {
         let tables = &mut self.checkpoint.backlog.0;
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {

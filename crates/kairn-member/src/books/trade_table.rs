@@ -36,9 +36,24 @@ struct Row {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Rows {
+pub(crate) struct Rows {
     rows: Vec<Row>,
     trade_ids: Vec<u8>,
+}
+
+impl Rows {
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    #[inline]
+    pub fn get_trade(&self, index: usize) -> BookedTrade {
+        let Row { number, terms, id_end, trade_date, is_own_submission } = self.rows[index];
+        let id_start = index.checked_sub(1).map_or(0, |previous| self.rows[previous].id_end);
+        let trade_id = TradeId::new(&self.trade_ids[id_start as usize..id_end as usize])
+            .expect("the table holds valid trade ids");
+        BookedTrade { number, trade_date, trade_id, terms, is_own_submission }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -106,14 +121,12 @@ impl TradeTable {
 
     #[inline]
     pub fn get_pending(&self, index: usize) -> PendingTrade {
-        let Rows { rows, trade_ids } = &*self.rows;
-        let Row { number, terms, id_end, trade_date, is_own_submission } = rows[index];
-        let id_start = index.checked_sub(1).map_or(0, |previous| rows[previous].id_end);
-        let trade_id = TradeId::new(&trade_ids[id_start as usize..id_end as usize])
-            .expect("the table holds valid trade ids");
         let RowState { roll_reason, has_own_record, .. } = self.states[index];
-        let trade = BookedTrade { number, trade_date, trade_id, terms, is_own_submission };
-        PendingTrade { trade, roll_reason, has_own_record }
+        PendingTrade { trade: self.rows.get_trade(index), roll_reason, has_own_record }
+    }
+
+    pub fn share_rows(&self) -> Arc<Rows> {
+        self.rows.clone()
     }
 
     /// Returns the pending trades whose numbers are above `after`.

@@ -22,6 +22,8 @@ use crate::{
 const FREEZE_STEP_PAUSE_FACTOR: u32 = 8;
 /// Small batches gain nothing from more frequent steps.
 const MIN_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(50);
+/// A step that page faults made slow must not postpone the others beyond the `Freeze`.
+const MAX_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(250);
 
 /// What `Admission` hands to `Settlement`, in log order.
 pub(super) enum Admitted {
@@ -100,7 +102,8 @@ impl SettlementStage {
             let max_retry_trades = self.node.get_directory().parameters().max_retry_trades;
             settlement.prepare_freeze(max_retry_trades as usize);
             let pause = start.elapsed() * FREEZE_STEP_PAUSE_FACTOR;
-            self.next_freeze_step = Instant::now() + pause.max(MIN_FREEZE_STEP_PAUSE);
+            self.next_freeze_step =
+                Instant::now() + pause.clamp(MIN_FREEZE_STEP_PAUSE, MAX_FREEZE_STEP_PAUSE);
         }
         false
     }

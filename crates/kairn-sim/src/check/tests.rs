@@ -76,8 +76,8 @@ fn summarise_view(member: MemberId, view: &MemberView, result: &BatchResult) -> 
     let mut stream = StreamRecord::new(member, None);
     stream.record_deposits(&[AssetId::CASH, BOND].map(|asset| AssetAmount { asset, amount: 1000 }));
     view.received.iter().for_each(|trade| stream.record_received_trade(trade));
-    let outcomes = view.outcomes.iter().copied();
-    let batch = stream.record_statement(BATCH, &view.positions, &view.transfers, outcomes);
+    stream.record_outcomes(BATCH, view.outcomes.iter().copied());
+    let batch = stream.record_statement(BATCH, &view.positions, &view.transfers);
     batch.digests =
         Some((compute_call_digest(BATCH, member, &view.positions), result.compute_digest()));
     let mut summary = MemberSummary::new(result.network_id, Digest::ZERO, member);

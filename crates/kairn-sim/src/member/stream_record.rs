@@ -1,8 +1,9 @@
 //! Folds what a member's node sees of its event stream into per-batch digests.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, mpsc};
 
-use kairn_member::{BookedTrade, Observer, SettledBatch, TradeOutcome};
+use kairn_member::{BatchTrades, BookedTrade, Observer, SettledBatch, TradeOutcome};
+use kairn_platform::Environment;
 use kairn_protocol::{
     AssetAmount, BatchId, Command, Event, FundingCall, LogIndex, MemberId, Outcome, Position,
     Receipt, RecordedCommand, StatementTransfer, TradeAck,
@@ -19,6 +20,18 @@ use crate::{
 
 pub type SharedStreamRecord = Arc<Mutex<StreamRecord>>;
 
+/// Hashing a statement's trades takes longer than verifying it. On the members' threads it would
+/// delay the statements of the other members of this process, which in a deployment have their own
+/// machines. So one thread of low priority does it afterwards.
+static CHECK_QUEUE: LazyLock<mpsc::Sender<SharedStreamRecord>> = LazyLock::new(|| {
+    let (sender, records) = mpsc::channel::<SharedStreamRecord>();
+    std::thread::spawn(move || {
+        Environment::lower_thread_priority();
+        records.iter().for_each(|record| record.lock().record_queued_trades());
+    });
+    sender
+});
+
 /// An event's log index, and its index among the member's events of that entry.
 type StreamPosition = (LogIndex, u32);
 
@@ -29,6 +42,8 @@ pub struct StreamRecord {
     pub(super) own_numbers: NumberRanges,
     pub(super) has_own_command: bool,
     batches: Vec<BatchSummary>,
+    /// The trades of verified statements that `batches` does not include yet.
+    queued_trades: Vec<(BatchId, BatchTrades)>,
     movements: AssetDigest,
     events: Option<EventSender>,
     last_position: StreamPosition,
@@ -57,6 +72,7 @@ impl StreamRecord {
             own_numbers: NumberRanges::default(),
             has_own_command: false,
             batches: Vec::new(),
+            queued_trades: Vec::new(),
             movements: AssetDigest::default(),
             events,
             last_position: (0, 0),
@@ -93,14 +109,12 @@ impl StreamRecord {
         }
     }
 
-    /// Records a verified statement, and returns the summary of its batch.
-    pub fn record_statement(
+    /// Records the outcomes of the trades of a verified statement.
+    pub fn record_outcomes(
         &mut self,
         batch_id: BatchId,
-        positions: &[Position],
-        transfers: &[StatementTransfer],
         trades: impl Iterator<Item = (BookedTrade, TradeOutcome)>,
-    ) -> &mut BatchSummary {
+    ) {
         let member = self.member;
         for (booked, outcome) in trades {
             let trade = booked.terms.to_trade(member, booked.number);
@@ -121,6 +135,22 @@ impl StreamRecord {
             }
             get_batch_summary(&mut self.batches, trade.number.batch_id()).finalised.insert(hash);
         }
+    }
+
+    fn record_queued_trades(&mut self) {
+        for (batch_id, trades) in std::mem::take(&mut self.queued_trades) {
+            self.record_outcomes(batch_id, trades.iter());
+        }
+    }
+
+    /// Records a verified statement without its trades, and returns the summary of its batch.
+    pub fn record_statement(
+        &mut self,
+        batch_id: BatchId,
+        positions: &[Position],
+        transfers: &[StatementTransfer],
+    ) -> &mut BatchSummary {
+        let member = self.member;
         let batch = get_batch_summary(&mut self.batches, batch_id);
         batch.positions = positions.iter().map(|item| (item.asset, item.net)).collect();
         for transfer in transfers {
@@ -143,9 +173,10 @@ impl StreamRecord {
 
     /// Returns the batches, completed with the books' `pending` trades, and the movements.
     pub fn summarise(
-        &self,
+        &mut self,
         pending: impl Iterator<Item = BookedTrade>,
     ) -> (Vec<BatchSummary>, AssetDigest) {
+        self.record_queued_trades();
         let mut batches = self.batches.clone();
         for booked in pending {
             let batch = get_batch_summary(&mut batches, booked.number.batch_id());
@@ -224,12 +255,13 @@ impl Observer for StreamObserver {
                 result.batch_id,
                 &settled.call.positions,
                 &settled.statement.transfers,
-                settled.iter_trades(),
             );
             batch.digests = Some((settled.statement.call_digest, result.compute_digest()));
             batch.statement_salt = settled.statement.salt;
             batch.final_time_us = final_time_us;
             batch.finality_us = finality_us;
+            record.queued_trades.push((result.batch_id, settled.trades.clone()));
+            CHECK_QUEUE.send(self.record.clone()).expect("the checking thread never ends");
             record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
         });
         self.recorder.iter().for_each(|recorder| recorder.on_settled(log_index, settled));
