@@ -3,7 +3,7 @@
 
 Each interface has its own pair of members. The buyer stops funding, so that all its trades are
 pending while they are read, and then resumes. Prints the seconds of each step as one line of JSON.
-With --submit-runs, it times only the submissions, and the buyers keep funding.
+With --submit-runs, the buyers keep funding, and it times only the submissions and an audit of them.
 """
 
 import argparse
@@ -213,6 +213,12 @@ def time_submissions(session: Session, bics: list[str], run_count: int) -> None:
             buyer, seller = bics[2 * index : 2 * index + 2]
             with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
                 submit_rows(session, client, generate_rows(session, buyer, seller))
+    with kairn.MemberClient.from_config(session.get_config_path(bics[0])) as client:
+        wait_until_rolled(client)
+    for _ in range(run_count):
+        with session.measure("cli audit"):
+            output = session.run_kairn("audit", "--json")
+        session.check_count(json.loads(output)["accepted"] // (run_count * len(INTERFACES)))
 
 
 def time_interfaces(session: Session, bics: list[str]) -> None:

@@ -2,6 +2,7 @@
 
 import itertools
 import ssl
+import time
 import tomllib
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
@@ -11,6 +12,8 @@ from datetime import date
 from os import PathLike
 from pathlib import Path
 from typing import Any, Literal, Self
+
+import msgspec
 
 from .errors import (
     ApiError,
@@ -39,6 +42,7 @@ from .transport import Transport, iterate_attempts
 
 # Large enough to hide the round trip, and small enough that a retry repeats little.
 REQUEST_TRADES = 50_000
+YIELD_TRADES = 500
 LONG_POLL_SECONDS = 20
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7300"
 
@@ -48,16 +52,35 @@ class _SubmitResponse:
     results: list[TradeResult]
 
 
-def _encode_trade(trade: Trade) -> dict[str, object]:
-    return {
-        "trade_id": trade.trade_id,
-        "trade_date": trade.trade_date,
-        "buyer": trade.buyer,
-        "seller": trade.seller,
-        "isin": trade.isin,
-        "quantity": str(trade.quantity),
-        "amount": str(trade.amount),
-    }
+class _EncodedTrade(msgspec.Struct, gc=False):
+    trade_id: str
+    trade_date: date
+    buyer: str
+    seller: str
+    isin: str
+    quantity: str
+    amount: str
+
+
+def _encode_trade(trade: Trade) -> _EncodedTrade:
+    return _EncodedTrade(
+        trade.trade_id,
+        trade.trade_date,
+        trade.buyer,
+        trade.seller,
+        trade.isin,
+        str(trade.quantity),
+        str(trade.amount),
+    )
+
+
+def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
+    request: list[_EncodedTrade] = []
+    while part := list(itertools.islice(trades, min(YIELD_TRADES, REQUEST_TRADES - len(request)))):
+        request += part
+        # Otherwise the thread that sends waits 5 ms for the interpreter lock after each socket call.
+        time.sleep(0)
+    return request
 
 
 def _encode_limit(limit: AgreementLimit) -> object:
@@ -118,13 +141,13 @@ class MemberClient:
         """
         results: list[TradeResult] = []
         encoded = map(_encode_trade, trades)
-        request = list(itertools.islice(encoded, REQUEST_TRADES))
+        request = _take_request(encoded)
         # This thread builds the next request while the node handles the current one. Only one is
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
             while request:
                 response = executor.submit(self._submit_until_answered, request)
-                request = list(itertools.islice(encoded, REQUEST_TRADES))
+                request = _take_request(encoded)
                 try:
                     results += response.result()
                 except (ApiError, UnavailableError) as error:
@@ -136,7 +159,7 @@ class MemberClient:
                     ) from error
         return results
 
-    def _submit_until_answered(self, trades: list[dict[str, object]]) -> list[TradeResult]:
+    def _submit_until_answered(self, trades: list[_EncodedTrade]) -> list[TradeResult]:
         results: dict[int, TradeResult] = {}
         unanswered = list(range(len(trades)))
         for remaining_seconds in iterate_attempts(self._timeout_seconds):
@@ -150,6 +173,9 @@ class MemberClient:
                     raise
                 break
             answers = decode_json(response, _SubmitResponse).results
+            statuses = {answer.status for answer in answers}
+            if len(answers) == len(trades) and statuses.isdisjoint(("queued", "unknown")):
+                return answers
             results.update(zip(unanswered, answers, strict=True))
             unanswered = [
                 index for index in unanswered if results[index].status in ("queued", "unknown")

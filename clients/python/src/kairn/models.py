@@ -27,8 +27,9 @@ def check_amount(name: str, value: int, minimum: int = 1) -> int:
     return value
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
-class Trade:
+# `Trade` and `TradeResult` come in millions. As structs that the garbage collector does not track,
+# they take a fraction of the time of a dataclass; see journal/interfaces.md.
+class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """A trade to submit. `trade_date` and `trade_id` identify it; `amount` is the total cash."""
 
     trade_id: str
@@ -46,8 +47,7 @@ class Trade:
         check_amount("amount", self.amount)
 
 
-@dataclass(frozen=True, slots=True)
-class TradeResult:
+class TradeResult(msgspec.Struct, frozen=True, gc=False):
     trade_id: str
     # `MemberClient.submit_trades` retries `queued` and `unknown`, and never returns them.
     status: Literal["accepted", "duplicate", "rejected", "queued", "unknown"]

@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
 use kairn_api::load_secret;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{commands::IDEMPOTENCY_KEY_HEADER, types::*};
 use crate::MemberConfig;
@@ -149,13 +150,28 @@ impl ApiClient {
         struct Body<'a> {
             trades: &'a [TradeRequest],
         }
-        // One request at a time keeps the order, which decides between rows with the same id.
-        let responses = futures::stream::iter(trades.chunks(TRADES_PER_REQUEST)).then(|trades| {
-            receive_json::<SubmitResponse>(
-                self.create_request(Method::POST, &["trades"]).json(&Body { trades }),
-            )
-        });
-        responses.map_ok(|response| response.results).try_concat().await
+        let mut requests = (trades.chunks(TRADES_PER_REQUEST))
+            .map(|trades| self.create_request(Method::POST, &["trades"]).json(&Body { trades }));
+        let mut results = Vec::with_capacity(trades.len());
+        let mut decode_results = |body: &[u8]| {
+            let response = serde_json::from_slice::<SubmitResponse>(body);
+            let response = response.map_err(|error| ApiClientError::Transport(error.to_string()));
+            response.map(|response| results.extend(response.results))
+        };
+        // One request at a time keeps the order, which decides between rows with the same id. While
+        // it is in flight, this task encodes the next request and decodes the previous response.
+        let (mut next_request, mut previous_body) = (requests.next(), None::<Bytes>);
+        while let Some(request) = next_request {
+            let exchange = AbortOnDropHandle::new(tokio::spawn(async {
+                Ok::<_, ApiClientError>(send_request(request).await?.bytes().await?)
+            }));
+            next_request = requests.next();
+            previous_body.as_deref().map_or(Ok(()), &mut decode_results)?;
+            let body = exchange.await.map_err(|error| ApiClientError::Transport(error.to_string()));
+            previous_body = Some(body??);
+        }
+        previous_body.as_deref().map_or(Ok(()), decode_results)?;
+        Ok(results)
     }
 
     pub async fn get_trade(

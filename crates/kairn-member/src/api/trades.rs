@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Json,
     body::HttpBody,
-    extract::{Request, State},
+    extract::{Request, State, rejection::JsonRejection},
+    http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
 use futures::future::try_join_all;
@@ -68,9 +69,8 @@ pub(super) async fn submit_trades(
     }
     let _budget = state.submission_budget.acquire_many((body_bytes >> 20) as u32).await;
     let body = axum::body::to_bytes(body, MAX_SUBMISSION_BYTES).await.map_err(ApiError::invalid)?;
-    let request =
-        environment.run_blocking(move || Json::<SubmitRequest>::from_bytes(&body)).await?;
-    let requests = Arc::new(request.0.trades);
+    let requests =
+        Arc::new(environment.run_blocking(move || parse_submission(&body)).await?.trades);
     if requests.len() > MAX_REQUEST_TRADES {
         return Err(too_large());
     }
@@ -93,9 +93,18 @@ pub(super) async fn submit_trades(
         for (trade_index, request_index) in request_indexes.into_iter().enumerate() {
             fill_result(&mut results[request_index], &progress, trade_index);
         }
-        Json(SubmitResponse { results }).into_response()
+        // `Json` would write each token through `io::Write` for `BytesMut`, which is slower.
+        let body = serde_json::to_vec(&SubmitResponse { results }).expect("all keys are strings");
+        ([(CONTENT_TYPE, "application/json")], body).into_response()
     };
     Ok(environment.run_blocking(respond).await)
+}
+
+/// `Json` tracks the path of every field for its error message, which doubles the time. So it parses
+/// only a body that has an error.
+fn parse_submission(body: &[u8]) -> Result<SubmitRequest, JsonRejection> {
+    let request = str::from_utf8(body).ok().and_then(|text| serde_json::from_str(text).ok());
+    request.map_or_else(|| Json::from_bytes(body).map(|Json(request)| request), Ok)
 }
 
 async fn submit_with_timeout(
@@ -155,18 +164,27 @@ struct Resolved {
 }
 
 fn resolve_trades(names: &Names, requests: &[TradeRequest]) -> Resolved {
-    let (mut resolved, mut errors) = (Vec::with_capacity(requests.len()), Vec::new());
-    for (index, request) in requests.iter().enumerate() {
-        let trade_date = request.trade_date.parse::<TradeDate>().map_err(|error| error.to_string());
-        match trade_date
-            .and_then(|date| resolve_trade(names, request, date).map_err(|error| error.to_string()))
-        {
-            Ok(trade) => resolved.push((index, trade)),
-            Err(reason) => errors.push((index, reason)),
+    let mut trades = Vec::with_capacity(requests.len());
+    let (mut request_indexes, mut errors) = (Vec::with_capacity(requests.len()), Vec::new());
+    for run in requests.chunk_by(|left, right| left.trade_date == right.trade_date) {
+        let trade_date = run[0].trade_date.parse::<TradeDate>().map_err(|error| error.to_string());
+        for request in run {
+            let index = trades.len() + errors.len();
+            let resolve = |date| resolve_trade(names, request, date).map_err(|it| it.to_string());
+            match trade_date.clone().and_then(resolve) {
+                Ok(trade) => {
+                    trades.push(trade);
+                    request_indexes.push(index);
+                }
+                Err(reason) => errors.push((index, reason)),
+            }
         }
     }
-    resolved.sort_by_key(|(_, trade)| trade.trade_date);
-    let (request_indexes, trades) = resolved.into_iter().unzip();
+    if !trades.is_sorted_by_key(|trade| trade.trade_date) {
+        let mut resolved: Vec<_> = request_indexes.into_iter().zip(trades).collect();
+        resolved.sort_by_key(|(_, trade)| trade.trade_date);
+        (request_indexes, trades) = resolved.into_iter().unzip();
+    }
     Resolved { trades, request_indexes, errors }
 }
 

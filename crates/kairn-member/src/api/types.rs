@@ -1,15 +1,29 @@
 //! The JSON bodies of the API. Members are BICs, and assets are ISINs or the currency code.
 
-use std::{fmt, num::ParseIntError};
+use std::{fmt, marker::PhantomData, num::ParseIntError, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
+
+/// Parses a JSON string without copying it.
+struct IntegerVisitor<T>(PhantomData<T>);
+
+impl<T: FromStr<Err = ParseIntError>> de::Visitor<'_> for IntegerVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
+}
 
 macro_rules! define_integer_string {
     ($name:ident($integer:ty), $pattern:literal) => {
         /// A decimal integer in a string, since a JSON number loses precision above 2^53.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-        #[serde(try_from = "String", into = "String")]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
         #[schema(value_type = String, pattern = $pattern)]
         pub struct $name(pub $integer);
 
@@ -19,17 +33,15 @@ macro_rules! define_integer_string {
             }
         }
 
-        impl TryFrom<String> for $name {
-            type Error = ParseIntError;
-
-            fn try_from(text: String) -> Result<Self, Self::Error> {
-                text.parse().map(Self)
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(itoa::Buffer::new().format(self.0))
             }
         }
 
-        impl From<$name> for String {
-            fn from(value: $name) -> Self {
-                value.0.to_string()
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_str(IntegerVisitor(PhantomData)).map(Self)
             }
         }
     };

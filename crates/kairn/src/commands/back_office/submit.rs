@@ -8,7 +8,7 @@ use kairn_member::api::{
     types::{SubmissionStatus, TradeRequest, TradeResult, U64},
 };
 use kairn_protocol::TradeDate;
-use kairn_scenario::{InputError, Table};
+use kairn_scenario::{InputError, Row, Table};
 use serde::Serialize;
 
 use super::instructions::check_node_is_reachable;
@@ -79,25 +79,33 @@ fn read_trades(
     default_date: Option<TradeDate>,
 ) -> Result<(Vec<u64>, Vec<TradeRequest>), InputError> {
     let columns = ["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
-    let mut table = Table::open(path, &columns, &["trade_date"])?;
+    let table = Table::open(path, &columns, &["trade_date"])?;
     let (mut lines, mut trades) = (Vec::new(), Vec::new());
-    while let Some(row) = table.read_row()? {
-        let trade_date = match row.get_text(6)? {
-            "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
-            text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?,
-        };
-        lines.push(row.get_line());
-        trades.push(TradeRequest {
-            trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
-            trade_date: trade_date.to_string(),
-            buyer: row.get_text(1)?.to_owned(),
-            seller: row.get_text(2)?.to_owned(),
-            isin: row.get_text(3)?.to_owned(),
-            quantity: U64(row.parse_amount(4)?),
-            amount: U64(row.parse_amount(5)?),
-        });
+    for block in
+        table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_trade(row, default_date)?)))
+    {
+        for (line, trade) in block.error.map_or(Ok(block.values), Err)? {
+            lines.push(line);
+            trades.push(trade);
+        }
     }
     Ok((lines, trades))
+}
+
+fn parse_trade(row: Row, default_date: Option<TradeDate>) -> Result<TradeRequest, InputError> {
+    let trade_date = match row.get_text(6)? {
+        "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
+        text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?,
+    };
+    Ok(TradeRequest {
+        trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
+        trade_date: trade_date.to_string(),
+        buyer: row.get_text(1)?.to_owned(),
+        seller: row.get_text(2)?.to_owned(),
+        isin: row.get_text(3)?.to_owned(),
+        quantity: U64(row.parse_amount(4)?),
+        amount: U64(row.parse_amount(5)?),
+    })
 }
 
 /// Lists every row of a short file, and of a long one only the rows that need attention.
