@@ -166,3 +166,17 @@ impl fmt::Debug for SecretKey {
         write!(formatter, "SecretKey({})", self.public_key())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digest_of_parts_is_that_of_their_concatenation_at_every_size() {
+        for length in [0, 100, 3000, 300_000] {
+            let part: Vec<_> = (0..length).map(|index| index as u8).collect();
+            let expected = blake3::hash(&[b"domain\0ab", &part[..]].concat());
+            assert_eq!(Digest::hash_parts("domain", &[b"ab", &part]), Digest(expected.into()));
+        }
+    }
+}

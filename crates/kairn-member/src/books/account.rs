@@ -81,6 +81,9 @@ pub(crate) struct Account {
     pub movements: Vec<Movement>,
     /// The digest of all movements before `movements`.
     pub closed_movements_digest: Digest,
+    /// Caches [`Self::compute_movements_digest`], so that a large deposit is hashed as it arrives.
+    #[serde(skip)]
+    movements_digest: Option<Digest>,
     /// A statement describes the account at `FundingClosed`, so its effects apply at that change.
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
@@ -100,6 +103,7 @@ impl Account {
             missed_batch: None,
             movements: Vec::new(),
             closed_movements_digest: Digest::ZERO,
+            movements_digest: None,
             deferred_effects: BTreeMap::new(),
         }
     }
@@ -119,11 +123,15 @@ impl Account {
     }
 
     pub fn compute_movements_digest(&self) -> Digest {
-        chain_movements(self.closed_movements_digest, &self.movements)
+        self.movements_digest
+            .unwrap_or_else(|| chain_movements(self.closed_movements_digest, &self.movements))
     }
 
     fn apply_movement(&mut self, movement: Movement) -> Result<(), BooksError> {
         movement.apply(&mut self.balances, false)?;
+        let previous_digest = self.compute_movements_digest();
+        self.movements_digest =
+            Some(chain_movements(previous_digest, std::slice::from_ref(&movement)));
         self.movements.push(movement);
         Ok(())
     }

@@ -1,7 +1,5 @@
 //! A member's balances or standing caps.
 
-use std::collections::BTreeMap;
-
 use kairn_protocol::{AssetAmount, AssetId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -78,13 +76,15 @@ impl Amounts {
         items: &[AssetAmount],
         change: impl Fn(&AssetAmount, u64) -> Result<u64, BooksError>,
     ) -> Result<(), BooksError> {
-        let mut changed = BTreeMap::new();
-        for item in items {
-            let amount = changed.entry(item.asset).or_insert_with(|| self.get(item.asset));
-            *amount = change(item, *amount)?;
-        }
-        let changed = changed.into_iter().map(|(asset, amount)| AssetAmount { asset, amount });
-        self.set_ascending(&changed.collect::<Vec<_>>());
+        let mut items = items.to_vec();
+        items.sort_by_key(|item| item.asset);
+        let changed = items.chunk_by(|left, right| left.asset == right.asset).map(|items| {
+            let asset = items[0].asset;
+            let amount =
+                items.iter().try_fold(self.get(asset), |amount, item| change(item, amount));
+            amount.map(|amount| AssetAmount { asset, amount })
+        });
+        self.set_ascending(&changed.collect::<Result<Vec<_>, _>>()?);
         Ok(())
     }
 
@@ -95,6 +95,8 @@ impl Amounts {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use kairn_protocol::encode;
     use rand::{RngExt, SeedableRng};
 

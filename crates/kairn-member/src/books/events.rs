@@ -265,6 +265,7 @@ impl Books {
         self.frozen.push_back(FrozenBatch {
             period,
             retried,
+            account: self.frozen.is_empty().then(|| self.account.clone()),
             call,
             call_digest,
             freeze_index,

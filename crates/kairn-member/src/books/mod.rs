@@ -99,6 +99,8 @@ struct RetriedTrades {
 struct FrozenBatch {
     period: Period,
     retried: RetriedTrades,
+    /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
+    account: Option<Account>,
     call: Arc<FundingCall>,
     call_digest: Digest,
     freeze_index: LogIndex,

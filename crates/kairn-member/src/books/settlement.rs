@@ -167,8 +167,14 @@ impl Books {
             return Err(BooksError::TransfersMismatch(batch_id));
         }
 
-        let mut frozen_account = self.checkpoint.account.clone();
-        batch.period.changes.iter().try_for_each(|change| frozen_account.apply_change(change))?;
+        let mut frozen_account = batch.account.as_ref().unwrap_or(&self.checkpoint.account).clone();
+        if batch.account.is_none() {
+            batch
+                .period
+                .changes
+                .iter()
+                .try_for_each(|change| frozen_account.apply_change(change))?;
+        }
         let later_periods = self.frozen.iter().skip(1).map(|batch| &batch.period);
         let mut later_changes =
             later_periods.chain([&self.collecting]).flat_map(|period| &period.changes).peekable();
