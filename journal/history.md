@@ -45,7 +45,7 @@ threads with their summaries prefetched. Run 3 also restarted on a much quieter 
 The restarted replicas of runs 1 and 2 reported 9 GB resident. That was the driver's size: `getrusage`
 keeps the maximum across `fork` and `exec`. The replica now reads `VmHWM`.
 
-## Memory: missed by 7%
+## Memory: first missed by 7%
 
 Memory stops growing once the window has its six dates, but at 2,190 MiB. The index adds about 100 MiB a
 date. The rest is the high-water mark of a heap that is never purged (`memory.md`), at 20 times the peak

@@ -21,11 +21,53 @@ Rejected without a measurement: touching memory in step with the collecting batc
 takes 4 ms or more and the kernel was not preemptible, so it would move the stall from finality to the
 acknowledgements.
 
+## The allocator
+
+Never purging makes resident memory the high-water mark, and with mimalloc ten days of history reached
+2,190 MiB (`history.md`). A heap profile on day one had 758 MiB live in a process of about 1,450 MiB. In
+mimalloc's source each thread starts its search at another 32 MiB chunk. The likely mechanism is that
+long-lived objects come to pin every chunk, so that each buffer of several megabytes opens a new one. No
+option changes that search. jemalloc takes the oldest, lowest range that fits.
+
+Peak MiB of `kairn bench-history`, one run each, with only the allocator changed, at load averages of 40 to 120:
+
+| allocator, with huge pages | day 1 | day 3 | day 5 | day 7 |
+|---|--:|--:|--:|--:|
+| mimalloc, never purged (the run in `history.md`) | 1,488 | | | 2,190 on day 10 |
+| jemalloc, never purged, 8 arenas and a shared one from 64 KiB | 1,170 | 1,635 | 1,953 | stopped |
+| jemalloc, never purged, one arena | 1,094 | 1,391 | 1,709 | 2,032 |
+| **the same, with `lg_extent_max_active_fit:40`** | 1,058 | 1,375 | 1,587 | 1,660 |
+| jemalloc, one arena, purged after 60 s | 1,006 | 1,269 | 1,481 | 1,590 |
+
+**Wrong guess:** that one arena would be enough. It looked flat for 48 batches, and then grew by 160 MiB a
+day for about 100 MiB of data. By default jemalloc does not split a free range for a request that is 64
+times smaller, and takes fresh memory instead, expecting to purge the range.
+
+Purging after 60 s saves another 70 MiB. It was not chosen, because the first batch after a quiet minute
+would pay the faults again.
+
+One arena could have made threads wait for each other. `kairn bench --replicas 1 --replica-cores 8 --rate
+1000000 --batches 4`, three alternating runs on a quiet 32-core machine:
+
+| | ack p99, ms | finality p99, ms | replica CPU, s | peak resident, GB |
+|---|---|---|---|---|
+| mimalloc | 50, 42, 40 | 1,427, 573, 530 | 155, 142, 138 | 2.06, 2.11, 2.04 |
+| jemalloc | 40, 43, 40 | 597, 664, 624 | 145, 147, 142 | 2.31, 2.32, 2.52 |
+
+So acknowledgements are the same, and at this rate it costs about 15% of memory and of finality. mimalloc
+gives a vector that grows beyond 32 MiB its own mapping, which it extends without a copy and unmaps when
+it is freed, whatever the purge setting.
+
+Three smaller changes followed, and were measured only together: a snapshot releases each account once
+it is written (copies on write had been up to 200 MiB), the history cache's buffers grow by a quarter (they
+held 146 to 159 MiB for 64 MiB of events), and a member's array of balances has its exact size.
+
 ## Choice
 
-The binary tells mimalloc never to purge. Resident memory is then the high-water mark, which is what an
-operator must provide anyway. A replica touches 32 bytes per (member, asset), up to `prefault_bytes`, on a
-low-priority thread: a test network of four members touches nothing, and the association's gets 512 MiB.
+jemalloc with one arena, never purged (`crates/kairn/src/allocator.rs`). A replica touches 32 bytes per
+(member, asset), up to `prefault_bytes`, on a low-priority thread: a test network of four members touches
+nothing, and the association's gets 512 MiB.
 
-Not done: the page cache also needs fresh pages, for 150 MB/s of writes at 1,000,000 trades/s.
-Dropping history from it after each sync would recycle them.
+The page cache needs fresh pages too. History leaves it 48 spans after it is written, so that its pages
+are reused. The index's runs must stay: at 120 million keys a date, one new key in 1,100 matches a
+fingerprint and makes `Admission` read a block.

@@ -51,6 +51,10 @@ The log measurement above, while a second process writes history at 1,000,000 tr
 The worst case improves; the p99 is within the noise. There is no rate limiter, because history and runs are produced at the trade rate and
 delaying them only grows memory. Snapshot downloads and archiving are the bursts that one could help; they were not measured.
 
+A later change replaced these syncs. Three background files could each have 2 MiB in the disk's queue, which is 27 ms at 230 MB/s, and
+each sync also committed the file system's journal. Now `sync_file_range` waits for the previous 512 KiB and starts the next, which also
+overlaps compression with the disk. `capacity.md` has the measurement.
+
 ## History
 
 Events are sorted by stream on append, so that a subscriber's read is a binary search and a copy. With 1,000 streams (one with 30% of the
