@@ -19,7 +19,7 @@ These are single runs, and neither change was isolated, so they show a direction
 
 Rejected without a measurement: touching memory in step with the collecting batch. A huge-page fault
 takes 4 ms or more and the kernel was not preemptible, so it would move the stall from finality to the
-acknowledgements.
+acknowledgements. It was built later, with a pause after each fault: see [finality.md](finality.md).
 
 ## The allocator
 

@@ -1,7 +1,7 @@
 # Peak load on one core
 
 Target A asks for 40,000 trades/s on five one-core replicas, with ack p99 within 50 ms and finality p99
-within 250 ms. **Acknowledgement now meets it. Finality misses by 27 to 55 ms.**
+within 250 ms. This work met the first, and missed the second by 27 to 55 ms; [finality.md](finality.md) continues it.
 
 All runs are `kairn bench --replica-cores 1 --audit never` on an otherwise idle 32-core virtual machine
 (AMD EPYC), with the replicas and 320 members on one disk unless "tmpfs" is stated. The members'
