@@ -66,5 +66,4 @@ With 320 members on their own machines, five 1-core replicas have no idle time a
 kinds of fault in two minutes kept every promise and settled all 5,200,000 trades, but went through 35
 terms, with acknowledgements up to 98 s late. A saturated replica answers heartbeats late, the election
 makes 320 members reconnect and resend, and that saturates the next leader. It recovered once the load
-ended. An election timeout that backs off, and refusing on an open stream instead of closing it, should
-break the cycle. Neither is built.
+ended. `consensus.md` has the causes and their fixes.
