@@ -36,16 +36,20 @@ pub struct LogOptions {
     pub segment_bytes: u64,
     /// The most purged segments that are kept for reuse.
     pub max_spare_segments: usize,
+    /// The most spares beyond that which one purge removes. Removing 64 MiB can take 50 ms, and the
+    /// caller may be the thread that appends.
+    pub max_removed_segments: usize,
 }
 
 impl LogOptions {
     /// For a process that holds many logs.
-    pub const SMALL: Self = Self { segment_bytes: 1 << 20, max_spare_segments: 1 };
+    pub const SMALL: Self =
+        Self { segment_bytes: 1 << 20, max_spare_segments: 1, max_removed_segments: usize::MAX };
 }
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { segment_bytes: 64 << 20, max_spare_segments: 16 }
+        Self { segment_bytes: 64 << 20, max_spare_segments: 16, max_removed_segments: 1 }
     }
 }
 
@@ -323,7 +327,9 @@ impl Shared {
         let sequences = std::mem::replace(&mut state.start, start).sequence..start.sequence;
         state.segments.retain(|segment| segment.file.sequence >= start.sequence);
         state.spare_sequences.extend(sequences);
-        let spare_count = state.spare_sequences.len().min(self.options.max_spare_segments);
+        let LogOptions { max_spare_segments, max_removed_segments, .. } = self.options;
+        let surplus_count = state.spare_sequences.len().saturating_sub(max_spare_segments);
+        let spare_count = state.spare_sequences.len() - surplus_count.min(max_removed_segments);
         let surplus_sequences = state.spare_sequences.split_off(spare_count);
         drop(state);
         for sequence in surplus_sequences {

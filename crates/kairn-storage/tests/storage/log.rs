@@ -10,7 +10,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::faults::{crash_at_every_operation, create_environment, damage_files, flip_bits};
 
-const OPTIONS: LogOptions = LogOptions { segment_bytes: 2000, max_spare_segments: 2 };
+const OPTIONS: LogOptions =
+    LogOptions { segment_bytes: 2000, max_spare_segments: 2, ..LogOptions::SMALL };
 
 pub fn open_log(environment: &Environment) -> Result<Log> {
     Log::open(environment, Path::new("/log"), OPTIONS)
@@ -200,4 +201,17 @@ fn reads_and_syncs_run_concurrently_with_appends_and_removals() {
         }
         is_done.store(true, Ordering::Relaxed);
     });
+}
+
+#[test]
+fn each_purge_removes_a_bounded_number_of_surplus_segments() {
+    let (disk, environment) = create_environment(0);
+    let options = LogOptions { segment_bytes: 1, max_spare_segments: 2, max_removed_segments: 3 };
+    let log = Log::open(&environment, Path::new("/log"), options).unwrap();
+    (0..13).for_each(|index| log.append(index, &[b"record"]).unwrap());
+    let file_counts = [10, 11, 12, 13].map(|index| {
+        log.purge_prefix(index).unwrap();
+        disk.list_files().iter().filter(|path| !path.ends_with("start")).count()
+    });
+    assert_eq!(file_counts, [10, 7, 4, 3]);
 }
