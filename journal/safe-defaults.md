@@ -32,6 +32,16 @@ the old sequences before it sends a keyed command, and reads its stream up to th
 
 The simulation used to abandon a request when the member's disk was lost. It now repeats it with the same key, and requires one application.
 
+**After a lost disk, the idempotency keys were one replica's word.** If it omitted a withdrawal, and the back office retried before the next
+statement, the test withdrew 14 instead of 7. The fence now reads the stream again, from the last index that an earlier fence covered, and two
+replicas must agree on each page.
+
+| option | verdict |
+|---|---|
+| Wait for the next statement | It delays the first command of every start by a batch, and a statement does not cover caps or holds. |
+| Confirm every page that the books read | It doubles every member's stream, and a member could not fund while one replica is wrong and another down. |
+| Confirm at the fence | Chosen. A node fences by itself after an hour, which bounds what a request waits for. |
+
 **Trade terms** were compared by a 64-bit xxh3 with a public seed. One chosen quantity makes it ignore the amount, as the test shows.
 Rules 2 use 64 bits of SHA-256 over the id's key and the terms. The attacker needs a second preimage of a trade that is already agreed, so
 2^64 attempts for each trade. The index keeps its format. The hash takes 64 to 69 ns a trade, against 4, in `prepare`, which runs ahead of
@@ -66,8 +76,6 @@ separate small pool for handshakes was dropped, because after a failover the mem
 
 ## Remaining limits
 
-- After a lost disk, the idempotency keys are one replica's word. If that replica omits a withdrawal, and the back office retries it before
-  the next statement fails verification, it applies twice. Waiting for that statement would delay the first command of every start by a batch.
 - A rebuilt node does not release the holds that the policy of release 0.1.0 made. They stay held.
 - `allow_lost_majority` stays in force until the operator unsets it. It is off by default.
 

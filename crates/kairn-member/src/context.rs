@@ -73,7 +73,7 @@ pub(crate) struct Context {
     /// The newest answer of [`crate::continuity::check_continuity`].
     pub identity: Mutex<Identity>,
     pub fence: Fence,
-    /// Notified when a batch freezes or closes, or funding is switched on.
+    /// Notified when a batch freezes or closes, funding is switched on, or the fence is placed.
     pub funding_changed: Notify,
     pub hold_owners: Arc<HoldOwners>,
     pub messages: mpsc::UnboundedSender<Message>,

@@ -88,6 +88,8 @@ impl MemberNode {
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
         let (outbox, recovered) = OutboxLog::open(&disk, books.settled_batch()).await?;
         let progress = Progress::new(&books, held, identity.log_index);
+        let rules_version = config.network.genesis.rules_version;
+        let fence = Fence::open(&disk, progress.checkpoint_cursor, identity.next_sequence, rules_version).await?;
         let (messages, message_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             member,
@@ -100,7 +102,7 @@ impl MemberNode {
             progress: watch::Sender::new(progress),
             archived_batch: watch::Sender::new(progress.settled_batch),
             identity: Mutex::new(identity),
-            fence: Fence::new(identity.next_sequence, config.network.genesis.rules_version),
+            fence,
             funding_changed: Notify::new(),
             hold_owners: HoldOwners::new(policy_holds, recovered.list_requested_holds()),
             messages,

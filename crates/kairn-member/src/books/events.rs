@@ -58,7 +58,7 @@ impl Books {
             }
             Event::CommandRecorded(recorded) => {
                 let was_funding_enabled = self.account.is_funding_enabled;
-                let request_key = self.apply_recorded_command(&recorded, update)?;
+                self.apply_recorded_command(&recorded, update)?;
                 update.has_funding_changed |=
                     self.account.is_funding_enabled != was_funding_enabled;
                 observer.inspect(|observer| observer.on_command_recorded(log_index, &recorded));
@@ -66,9 +66,7 @@ impl Books {
                 let SignedCommand { signer, sequence, signature, .. } = command;
                 // The recovery key has its own sequences.
                 if signer == Principal::Member(self.checkpoint.member) {
-                    let request_key = request_key.filter(|key| *key != POLICY_HOLD_KEY);
-                    let recorded = RecordedOutcome { sequence, signature, request_key, outcome };
-                    update.recorded.push(recorded);
+update.recorded.push(RecordedOutcome { sequence, signature, outcome });
                 }
             }
             Event::Deposited(amounts) => {
@@ -129,23 +127,18 @@ impl Books {
         Ok(())
     }
 
-    /// Returns the command's idempotency key, if it has one.
     fn apply_recorded_command(
         &mut self,
         recorded: &RecordedCommand,
         update: &mut BooksUpdate,
-    ) -> Result<Option<RequestKey>, BooksError> {
-        let payload = recorded.command.decode_payload();
-        let Outcome::Applied(receipt) = &recorded.outcome else {
-            // The ledger also records its rejection of a malformed payload.
-            return Ok(payload.ok().and_then(|(_, request_key)| request_key));
-        };
-        let (command, request_key) = payload?;
+    ) -> Result<(), BooksError> {
+        let Outcome::Applied(receipt) = &recorded.outcome else { return Ok(()) };
+        let (command, request_key) = recorded.command.decode_payload()?;
         let hold = self.find_hold_change(&command, request_key);
         self.apply_command(&recorded.command, command, receipt)?;
         update.has_funding_changed |= hold.is_some();
         update.holds.extend(hold);
-        Ok(request_key)
+        Ok(())
     }
 
     /// See [`BooksUpdate::holds`].

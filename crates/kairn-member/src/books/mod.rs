@@ -139,7 +139,6 @@ pub(crate) const POLICY_HOLD_KEY: RequestKey =
 pub(crate) struct RecordedOutcome {
     pub sequence: u64,
     pub signature: Signature,
-    pub request_key: Option<RequestKey>,
     pub outcome: Outcome,
 }
 

@@ -171,8 +171,12 @@ impl Funder {
         if hold_owners.list_releasable(&*books.read().await).is_empty() {
             return Ok(());
         }
-        // An earlier process may have had a hold by the back office in flight.
-        fence.wait_until_placed().await;
+        // An earlier process may have had a hold by the back office in flight. Funding continues
+        // while the fence reads the stream.
+        if !fence.is_placed() {
+            fence.request_placement();
+            return Ok(());
+        }
         let _guard = hold_owners.release_lock.lock().await;
         let trades = hold_owners.list_releasable(&*books.read().await);
         self.execute_commands(trades.iter().map(|&trade| Command::Release { trade }).collect())

@@ -23,8 +23,8 @@ pub(super) enum Attempt {
     /// The sequence was rejected. Once the books have read this log index without finding the
     /// command, it is known not to have applied.
     AwaitingStream(LogIndex),
-    /// The command has an idempotency key, which an earlier process may also have sent. It is signed
-    /// again after the fence, unless the stream shows that key by then.
+    /// An earlier process may have applied the command, or another with its idempotency key. It is
+    /// signed again after the fence, unless the stream shows that by then.
     AwaitingFence,
 }
 
@@ -41,6 +41,8 @@ pub(super) struct OpenCommand {
     /// `None` for a command that is not durable.
     pub record_index: Option<u64>,
     pub attempt: Attempt,
+    /// Whether an earlier process stored the command.
+    pub is_recovered: bool,
     /// Set for a group that this process signed.
     pub signed_at: Option<tokio::time::Instant>,
     pub group_waiters: GroupWaiters,
@@ -61,6 +63,7 @@ impl OpenCommand {
             stored,
             record_index,
             attempt: Attempt::Displaced,
+            is_recovered: false,
             signed_at: None,
             group_waiters,
             replies,

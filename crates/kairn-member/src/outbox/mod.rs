@@ -13,17 +13,21 @@
 //! for the local disk would add latency and no safety. Every other command of the back office is
 //! stored first: a withdrawal has no identity but its sequence.
 
+mod acknowledged;
 mod attempt;
 mod fence;
 mod log;
+mod message;
 mod pacing;
 mod queue;
 mod requests;
 mod sender;
+mod window;
 
 pub(crate) use fence::{Fence, place_fence};
 pub(crate) use log::{OutboxLog, RecoveredOutbox};
 pub(crate) use queue::QueuedTrades;
 pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
 pub use requests::MAX_IDEMPOTENCY_KEYS;
-pub(crate) use sender::{CommandRequest, Message, Sender};
+pub(crate) use sender::Sender;
+pub(crate) use message::{CommandRequest, Message};

@@ -1,15 +1,12 @@
 //! The task that owns the member's sequence numbers and its unfinished commands.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
     BatchId, Command, LogIndex, Outcome, Principal, Receipt, Rejection, RequestKey, SignedCommand,
-    TradeAcks, limits::SEQUENCE_WINDOW,
+    TradeAcks,
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -17,67 +14,25 @@ use tokio::{
 };
 
 use super::{
-    QueuedTrades, RecoveredOutbox,
-    attempt::{Attempt, AttemptFuture, AttemptResult, CommandReply, OpenCommand},
+    CommandRequest, Message, RecoveredOutbox,
+    acknowledged::{AcknowledgedGroups, get_accepted_batch},
+    attempt::{Attempt, AttemptFuture, AttemptResult, OpenCommand},
     log::{Record, StoredCommand},
     pacing::Pacer,
     queue::TradeQueue,
     requests::{FinishedRequest, RequestTable},
+    window::{OpenCommands, Sequences, displace_groups, has_room_for_group, list_resumable},
 };
 use crate::{MemberError, books::RecordedOutcome, context::Context};
-
-/// Trades use half of the sequence window, which leaves the rest to funding commands.
-const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
-
-pub(crate) struct CommandRequest {
-    /// See [`SignedCommand::payload`].
-    pub payload: Bytes,
-    pub key: Option<RequestKey>,
-    /// False for the node's own commands, which it derives from its books again after a restart.
-    pub is_durable: bool,
-    pub reply: CommandReply,
-}
-
-pub(crate) enum Message {
-    Trades(QueuedTrades),
-    Command(Box<CommandRequest>),
-    /// The books have read the stream up to `cursor`.
-    Stream {
-        recorded: Vec<RecordedOutcome>,
-        cursor: LogIndex,
-    },
-    /// The books have verified this batch. The reply is the sequence of a group that was
-    /// acknowledged for it or an earlier one, and that the stream has not shown.
-    Settled(BatchId, oneshot::Sender<Option<u64>>),
-    SkipToSequence(u64),
-    /// The stream has shown every command of an earlier process that will ever apply.
-    Fenced,
-    /// Answered once all earlier messages are handled.
-    Barrier(oneshot::Sender<()>),
-    /// Dropped once the books hold every command with an idempotency key that has an outcome now.
-    BooksBarrier(Arc<oneshot::Sender<()>>),
-}
-
-/// A group with accepted trades, whose batch has not settled.
-struct AcknowledgedGroup {
-    batch_id: BatchId,
-    record_index: Option<u64>,
-    /// `None` after a restart.
-    outcome: Option<Outcome>,
-    is_in_stream: bool,
-}
 
 pub(crate) struct Sender {
     context: Arc<Context>,
     queue: TradeQueue,
     pacer: Pacer,
-    next_sequence: u64,
+    sequences: Sequences,
     cursor: LogIndex,
-    /// The highest `SEQUENCE_WINDOW` sequences that the stream has shown since the start.
-    recorded_sequences: BTreeSet<u64>,
-    /// By sequence, like `acknowledged`.
-    open: BTreeMap<u64, OpenCommand>,
-    acknowledged: BTreeMap<u64, AcknowledgedGroup>,
+    open: OpenCommands,
+    acknowledged: AcknowledgedGroups,
     requests: RequestTable,
     is_fenced: bool,
     /// The answered commands with an idempotency key that the stream has not shown yet.
@@ -91,11 +46,10 @@ impl Sender {
             context,
             queue: TradeQueue::default(),
             pacer: Pacer::default(),
-            next_sequence: next_sequence.max(recovered.highest_sequence + 1),
+            sequences: Sequences::new(next_sequence.max(recovered.highest_sequence + 1)),
             cursor: 0,
-            recorded_sequences: BTreeSet::new(),
-            open: BTreeMap::new(),
-            acknowledged: BTreeMap::new(),
+            open: OpenCommands::new(),
+            acknowledged: AcknowledgedGroups::default(),
             requests: recovered.requests,
             is_fenced: false,
             unbooked: BTreeMap::new(),
@@ -105,16 +59,11 @@ impl Sender {
             let sequence = command.stored.command.sequence;
             let record_index = Some(command.record_index);
             if let Some(batch_id) = command.batch_id {
-                let group = AcknowledgedGroup {
-                    batch_id,
-                    record_index,
-                    outcome: None,
-                    is_in_stream: false,
-                };
-                sender.acknowledged.insert(sequence, group);
+                sender.acknowledged.insert_group(sequence, batch_id, record_index, None);
                 sender.context.note_applied_sequence(sequence);
             } else {
                 let mut open = OpenCommand::new(command.stored, record_index);
+                open.is_recovered = true;
                 sender.defer_until_fenced(&mut open);
                 sender.open.insert(sequence, open);
             }
@@ -127,7 +76,7 @@ impl Sender {
         mut messages: mpsc::UnboundedReceiver<Message>,
     ) -> Result<(), MemberError> {
         loop {
-            self.resume_displaced();
+            list_resumable(&mut self.open).for_each(|open| open.send(&self.context, &self.attempts));
             self.sign_groups();
             self.context.metrics.set_outbox_size(self.queue.trade_count(), self.open.len());
             let group_deadline = self.get_group_deadline();
@@ -157,13 +106,14 @@ impl Sender {
             }
             Message::Command(request) => self.handle_request(*request),
             Message::Stream { recorded, cursor } => {
-                recorded.into_iter().for_each(|recorded| self.handle_recorded(recorded));
+                recorded.iter().for_each(|recorded| self.handle_recorded(recorded));
                 self.cursor = cursor;
                 self.sign_rejected_again();
             }
             Message::Settled(batch_id, reply) => _ = reply.send(self.release_settled(batch_id)),
-            Message::SkipToSequence(sequence) => {
-                self.next_sequence = self.next_sequence.max(sequence);
+            Message::SkipToSequence(sequence) => self.sequences.skip_to(sequence),
+            Message::Confirmed(commands) => {
+                commands.into_iter().for_each(|(recorded, key)| self.handle_confirmed(recorded, key));
             }
             Message::Fenced => {
                 self.is_fenced = true;
@@ -176,14 +126,9 @@ impl Sender {
         }
     }
 
-    fn has_room_for_group(&self) -> bool {
-        let oldest = self.open.first_key_value();
-        oldest.is_none_or(|(oldest, _)| self.next_sequence - oldest < TRADE_WINDOW)
-    }
-
     /// Returns when the next group is due, if there is one and the sequence window has room.
     fn get_group_deadline(&self) -> Option<Instant> {
-        self.pacer.get_deadline(self.queue.trade_count()).filter(|_| self.has_room_for_group())
+        self.pacer.get_deadline(self.queue.trade_count()).filter(|_| has_room_for_group(&self.open, &self.sequences))
     }
 
     fn sign_groups(&mut self) {
@@ -229,13 +174,7 @@ impl Sender {
     }
 
     fn sign_next(&mut self, payload: Bytes) -> SignedCommand {
-        // A process that lost its disk may have had the same command in flight under this sequence.
-        // Signing it again would return that outcome, whose event the stream has already passed.
-        while self.recorded_sequences.contains(&self.next_sequence) {
-            self.next_sequence += 1;
-        }
-        let sequence = self.next_sequence;
-        self.next_sequence += 1;
+        let sequence = self.sequences.take_next();
         let Context { client, member, .. } = &*self.context;
         let signer = Principal::Member(*member);
         SignedCommand::sign_payload(client.network_id(), signer, sequence, payload, client.key())
@@ -258,71 +197,46 @@ impl Sender {
             open.record_index =
                 Some(self.context.outbox.append(Record::Signed(open.stored.clone())));
         }
-        // The client does not send past the window of its oldest unanswered command, and a group
-        // can be refused for as long as the member does not fund.
-        let outside_window =
-            self.open.range_mut(..=sequence.saturating_sub(SEQUENCE_WINDOW as u64));
-        for (_, older) in outside_window.filter(|(_, older)| older.stored.command.is_trade_group())
-        {
-            if let Attempt::Sending(_) = older.attempt {
-                older.attempt = Attempt::Displaced;
-            }
-        }
+        displace_groups(&mut self.open, sequence);
         if !self.defer_until_fenced(&mut open) {
             open.send(&self.context, &self.attempts);
         }
         self.open.entry(sequence).insert_entry(open).into_mut()
     }
 
-    /// Sends the displaced and recovered commands, unless that would hold back a later one.
-    fn resume_displaced(&mut self) {
-        if !self.open.values().any(|open| matches!(open.attempt, Attempt::Displaced)) {
-            return;
-        }
-        let mut newest_first = self.open.iter().rev();
-        let newest_command = newest_first.find(|(_, open)| {
-            !open.stored.command.is_trade_group() && matches!(open.attempt, Attempt::Sending(_))
-        });
-        let first_sequence = newest_command
-            .map_or(0, |(sequence, _)| (sequence + 1).saturating_sub(SEQUENCE_WINDOW as u64));
-        for (_, open) in self.open.range_mut(first_sequence..) {
-            if let Attempt::Displaced = open.attempt {
-                open.send(&self.context, &self.attempts);
-            }
-        }
-    }
-
     fn handle_attempt(&mut self, sequence: u64, result: AttemptResult) {
         match result {
-            AttemptResult::Final(outcome) => self.complete_command(sequence, outcome, false),
+            AttemptResult::Final(outcome) => self.complete_command(sequence, &outcome, false),
             AttemptResult::SequenceRejected(identity) => {
-                self.next_sequence = self.next_sequence.max(identity.next_sequence);
+                self.sequences.skip_to(identity.next_sequence);
                 if let Some(open) = self.open.get_mut(&sequence) {
                     open.attempt = Attempt::AwaitingStream(identity.log_index);
+                    // An earlier process may have applied it, and one replica's stream may omit that.
+                    if open.is_recovered && !open.stored.command.is_trade_group() && !self.is_fenced {
+                        open.attempt = Attempt::AwaitingFence;
+                        self.context.fence.request_placement();
+                    }
                 }
                 self.sign_rejected_again();
             }
         }
     }
 
-    fn handle_recorded(&mut self, recorded: RecordedOutcome) {
-        let RecordedOutcome { sequence, signature, request_key, outcome } = recorded;
+    fn handle_recorded(&mut self, recorded: &RecordedOutcome) {
+        let RecordedOutcome { sequence, signature, ref outcome } = *recorded;
         self.unbooked.remove(&sequence);
-        self.recorded_sequences.insert(sequence);
-        if self.recorded_sequences.len() > SEQUENCE_WINDOW {
-            self.recorded_sequences.pop_first();
-        }
-        if let Some(group) = self.acknowledged.get_mut(&sequence) {
-            group.is_in_stream |= match &group.outcome {
-                Some(acknowledged) => *acknowledged == outcome,
-                None => get_accepted_batch(&outcome) == Some(group.batch_id),
-            };
-        }
+        self.sequences.note_recorded(sequence);
         if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
             self.complete_command(sequence, outcome, true);
-        } else if let Some(key) = request_key
+        }
+        self.acknowledged.note_recorded(sequence, outcome);
+    }
+
+    fn handle_confirmed(&mut self, recorded: RecordedOutcome, request_key: Option<RequestKey>) {
+        self.handle_recorded(&recorded);
+        if let Some(key) = request_key
             && self.requests.get(&key.key).is_none()
-            && let Some(result) = to_final_result(&outcome)
+            && let Some(result) = to_final_result(&recorded.outcome)
         {
             let request = FinishedRequest { key, result };
             self.requests.insert(request.clone());
@@ -331,16 +245,13 @@ impl Sender {
     }
 
     fn sign_rejected_again(&mut self) {
-        let cursor = self.cursor;
-        let is_window_full = self.recorded_sequences.len() == SEQUENCE_WINDOW;
-        let window_start = self.recorded_sequences.first().copied().filter(|_| is_window_full);
         let is_unapplied = |sequence: &u64, open: &mut OpenCommand| match open.attempt {
-            Attempt::AwaitingStream(log_index) => log_index <= cursor,
+            Attempt::AwaitingStream(log_index) => log_index <= self.cursor,
             // The ledger would reject this sequence, and while other commands keep overlapping
             // the group is never resumed to learn that.
             Attempt::Displaced => {
                 open.stored.command.is_trade_group()
-                    && window_start.is_some_and(|start| *sequence < start)
+                    && self.sequences.is_below_window(*sequence)
             }
             Attempt::AwaitingFence => self.is_fenced,
             Attempt::Sending(_) => false,
@@ -362,12 +273,12 @@ impl Sender {
         }
     }
 
-    fn complete_command(&mut self, sequence: u64, outcome: Outcome, is_in_stream: bool) {
-        let Some(result) = to_final_result(&outcome) else { return };
+    fn complete_command(&mut self, sequence: u64, outcome: &Outcome, is_in_stream: bool) {
+        let Some(result) = to_final_result(outcome) else { return };
         let Some(open) = self.open.remove(&sequence) else { return };
         let OpenCommand { stored, record_index, group_waiters, replies, signed_at, .. } = open;
         signed_at.into_iter().for_each(|start| self.pacer.note_round_trip(start.elapsed()));
-        let batch_id = get_accepted_batch(&outcome);
+        let batch_id = get_accepted_batch(outcome);
         let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
         request.iter().for_each(|request| self.requests.insert(request.clone()));
         if request.is_some() && !is_in_stream {
@@ -378,9 +289,7 @@ impl Sender {
         }
         self.context.note_applied_sequence(sequence);
         if let Some(batch_id) = batch_id {
-            let group =
-                AcknowledgedGroup { batch_id, record_index, outcome: Some(outcome), is_in_stream };
-            self.acknowledged.insert(sequence, group);
+            self.acknowledged.insert_group(sequence, batch_id, record_index, Some(outcome.clone()));
         }
         match &result {
             Ok(Receipt::Trades(acks)) => {
@@ -404,15 +313,13 @@ impl Sender {
         }
     }
 
-    /// Drops the groups that a certified statement covers, unless the stream lacks one of them,
-    /// whose sequence it then returns.
+    /// See [`AcknowledgedGroups::release_settled`].
     fn release_settled(&mut self, settled_batch: BatchId) -> Option<u64> {
-        self.acknowledged.retain(|_, group| group.batch_id > settled_batch || !group.is_in_stream);
-        let missing = self.acknowledged.iter().find(|(_, group)| group.batch_id <= settled_batch);
-        let open = self.open.values().map(|open| open.record_index);
-        let acknowledged = self.acknowledged.values().map(|group| group.record_index);
-        self.context.outbox.purge(open.chain(acknowledged).flatten().min(), &self.requests);
-        missing.map(|(sequence, _)| *sequence)
+        let missing_sequence = self.acknowledged.release_settled(settled_batch);
+        let open = self.open.values().filter_map(|open| open.record_index);
+        let oldest_needed = open.chain(self.acknowledged.list_record_indexes()).min();
+        self.context.outbox.purge(oldest_needed, &self.requests);
+        missing_sequence
     }
 }
 
@@ -424,13 +331,3 @@ fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
     }
 }
 
-fn get_accepted_batch(outcome: &Outcome) -> Option<BatchId> {
-    match outcome {
-        Outcome::Applied(Receipt::Trades(acks))
-            if acks.row_count as usize > acks.exceptions.len() =>
-        {
-            Some(acks.first_number.batch_id())
-        }
-        _ => None,
-    }
-}

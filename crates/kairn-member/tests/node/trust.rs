@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use kairn_member::{BooksError, MemberError, Rollback, read_confirmed_page};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
@@ -80,6 +81,64 @@ async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down
     submit_trades(&seller, 0..4).await;
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 40, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_after_a_lost_disk_applies_once_although_a_replica_omits_the_first_attempt() {
+    let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
+    let mut fixture = Fixture::start(10, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = MemoryFileSystem::new(9);
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        omit_command(event, |command| matches!(command, Command::Withdraw(_)))
+    });
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_does_not_repeat_a_withdrawal_without_a_key_that_a_replica_omits() {
+    let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
+    let mut fixture = Fixture::start(12, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.set_isolated(BUYER, true);
+    buyer.execute_command(create_withdrawal(7), None).now_or_never();
+    sleep(BATCH_INTERVAL).await;
+    let old_disk = fixture.disks[0].clone_image();
+    fixture.set_isolated(BUYER, false);
+    for _ in 0..limits::SEQUENCE_WINDOW + 10 {
+        buyer.execute_command(Command::ReportReady, None).await.unwrap();
+    }
+    fixture.cut_power(buyer);
+    fixture.disks[0] = old_disk;
+    falsify_streams(&mut fixture, BUYER, 1, |event| {
+        omit_command(event, |command| matches!(command, Command::Withdraw(_)))
+    });
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fence() {
+    let mut fixture = Fixture::start(11, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = MemoryFileSystem::new(9);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 5).await;
+    fixture.cut_power(buyer);
+    let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 7, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
