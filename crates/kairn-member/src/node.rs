@@ -89,7 +89,9 @@ impl MemberNode {
         let (outbox, recovered) = OutboxLog::open(&disk, books.settled_batch()).await?;
         let progress = Progress::new(&books, held, identity.log_index);
         let rules_version = config.network.genesis.rules_version;
-        let fence = Fence::open(&disk, progress.checkpoint_cursor, identity.next_sequence, rules_version).await?;
+        let fence =
+            Fence::open(&disk, progress.checkpoint_cursor, identity.next_sequence, rules_version)
+                .await?;
         let (messages, message_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             member,

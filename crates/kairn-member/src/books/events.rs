@@ -66,7 +66,7 @@ impl Books {
                 let SignedCommand { signer, sequence, signature, .. } = command;
                 // The recovery key has its own sequences.
                 if signer == Principal::Member(self.checkpoint.member) {
-update.recorded.push(RecordedOutcome { sequence, signature, outcome });
+                    update.recorded.push(RecordedOutcome { sequence, signature, outcome });
                 }
             }
             Event::Deposited(amounts) => {

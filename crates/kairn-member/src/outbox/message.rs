@@ -39,4 +39,3 @@ pub(crate) enum Message {
     /// Dropped once the books hold every command with an idempotency key that has an outcome now.
     BooksBarrier(Arc<oneshot::Sender<()>>),
 }
-

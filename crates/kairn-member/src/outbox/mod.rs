@@ -26,8 +26,8 @@ mod window;
 
 pub(crate) use fence::{Fence, place_fence};
 pub(crate) use log::{OutboxLog, RecoveredOutbox};
+pub(crate) use message::{CommandRequest, Message};
 pub(crate) use queue::QueuedTrades;
 pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
 pub use requests::MAX_IDEMPOTENCY_KEYS;
 pub(crate) use sender::Sender;
-pub(crate) use message::{CommandRequest, Message};

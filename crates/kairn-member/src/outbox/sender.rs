@@ -76,7 +76,8 @@ impl Sender {
         mut messages: mpsc::UnboundedReceiver<Message>,
     ) -> Result<(), MemberError> {
         loop {
-            list_resumable(&mut self.open).for_each(|open| open.send(&self.context, &self.attempts));
+            list_resumable(&mut self.open)
+                .for_each(|open| open.send(&self.context, &self.attempts));
             self.sign_groups();
             self.context.metrics.set_outbox_size(self.queue.trade_count(), self.open.len());
             let group_deadline = self.get_group_deadline();
@@ -113,7 +114,9 @@ impl Sender {
             Message::Settled(batch_id, reply) => _ = reply.send(self.release_settled(batch_id)),
             Message::SkipToSequence(sequence) => self.sequences.skip_to(sequence),
             Message::Confirmed(commands) => {
-                commands.into_iter().for_each(|(recorded, key)| self.handle_confirmed(recorded, key));
+                commands
+                    .into_iter()
+                    .for_each(|(recorded, key)| self.handle_confirmed(recorded, key));
             }
             Message::Fenced => {
                 self.is_fenced = true;
@@ -128,7 +131,9 @@ impl Sender {
 
     /// Returns when the next group is due, if there is one and the sequence window has room.
     fn get_group_deadline(&self) -> Option<Instant> {
-        self.pacer.get_deadline(self.queue.trade_count()).filter(|_| has_room_for_group(&self.open, &self.sequences))
+        self.pacer
+            .get_deadline(self.queue.trade_count())
+            .filter(|_| has_room_for_group(&self.open, &self.sequences))
     }
 
     fn sign_groups(&mut self) {
@@ -212,7 +217,8 @@ impl Sender {
                 if let Some(open) = self.open.get_mut(&sequence) {
                     open.attempt = Attempt::AwaitingStream(identity.log_index);
                     // An earlier process may have applied it, and one replica's stream may omit that.
-                    if open.is_recovered && !open.stored.command.is_trade_group() && !self.is_fenced {
+                    if open.is_recovered && !open.stored.command.is_trade_group() && !self.is_fenced
+                    {
                         open.attempt = Attempt::AwaitingFence;
                         self.context.fence.request_placement();
                     }
@@ -250,8 +256,7 @@ impl Sender {
             // The ledger would reject this sequence, and while other commands keep overlapping
             // the group is never resumed to learn that.
             Attempt::Displaced => {
-                open.stored.command.is_trade_group()
-                    && self.sequences.is_below_window(*sequence)
+                open.stored.command.is_trade_group() && self.sequences.is_below_window(*sequence)
             }
             Attempt::AwaitingFence => self.is_fenced,
             Attempt::Sending(_) => false,
@@ -330,4 +335,3 @@ fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
         Outcome::Refused(_) => None,
     }
 }
-
