@@ -26,7 +26,7 @@ queues each signature with its key, and the queue is then verified in parallel b
 
 **Keep trade ids exactly.** An entry has 33 bytes with its control byte, in tables that are 44 to 87%
 full. A 64-bit key would be smaller, but a billion ids collide with a probability of 2.7%, and a false
-violation is not acceptable. Sorted runs on disk would bound memory; they are not built.
+violation is not acceptable. That table grew without bound, and was replaced; see below.
 
 ## Evidence
 
@@ -65,3 +65,68 @@ large groups, it kept up with 1.5 to 1.9 million trades/s for three days while t
 A wrong guess: a binary search for each transfer in its counterparty's statement looked cheap. It was
 35% of the samples on the worker threads. Scattering the opposite transfers and sorting them replaced
 it. One pair of runs gave 633,000 to 911,000 before and 693,000 to 858,000 after: within the noise.
+
+## Review
+
+A reading against the ledger's code, by someone who wrote neither, found histories that passed wrongly. Each
+now has a tampering test.
+
+| history that passed | check now |
+|---|---|
+| A valid `Revoke`, `Withdraw`, `Hold` or authorisation is rejected | Validation is separate from application, and runs for rejected commands too |
+| One held trade excused every roll of its batch | Cover is checked on the trades that are not withheld |
+| The two parties are told different shortages | The reasons must mirror each other |
+| A BIC, ISIN or key is registered twice, or `AddReplica` replaces a signer's key | Identities must be new |
+| Any close time or rules version, if all statements agree | Both are recomputed from the operator's commands |
+| More retries than `max_retry_trades` | Counted |
+| A command below a `Fence` | The fence raises the floor of the sequences |
+
+The cost of the first: a new rejection rule in the ledger must be mirrored in `validation.rs`, or the audit
+reports a violation. The random histories show a mismatch if they draw the command.
+
+Still unchecked: that a backlog above `max_retry_trades` makes progress, since one slice may rightly be empty.
+
+## Bounded memory
+
+Five days of 25 million ids would take 5 to 9 GB. Reusing the replicas' index on disk would share the code that is under
+audit. But an auditor needs no answer at once: the history *claims* one for each row. So the replay takes the
+claim, and appends it to one of 256 partitions, which spill to a temporary file. When a date expires or the audit
+ends, each partition is verified in log order against a table of its own, in several passes if it is too large.
+This is as exact as before. It costs 56 bytes of disk a trade, and a wrong claim is reported later. Any other
+violation first triggers the verification, so the earliest one is still the one reported.
+
+## Speed, second round
+
+Roofline: `kairn bench` at 40,000 trades/s leaves 332,000 signatures for 2.4 million trades. The audit takes 2.9 to
+5.1 us of CPU a trade there, depending on the machine, and signatures are the largest part. At 5.1 us, eight cores
+allow 1,570,000 trades/s. With large groups it takes 1.7 us.
+
+Twelve reserved cores of a busy machine. The small history ran alternately, three times. The large one is an
+overloaded run with 20 million trades in 28 batches, many of them rolled and retried; each figure is one run.
+
+| version | 2.4 million (s) | 20 million (s) |
+|---|--:|--:|
+| f735e81 | 2.25, 2.29, 2.49 | 23.5 |
+| Deferred claims; `TradeReceived` compared on the pool and not decoded; the next chunk read ahead; the new checks | 1.89, 1.86, 2.08 | 22.0 |
+| Also: those checks run beside the replay; rolled trades in a sorted list | 1.76, 1.52, 1.61 | 11.9 |
+
+The changes within a row were measured only together. In the profile, finding each group's rows for each of the 16
+old partitions was 14% of the CPU with small groups, and the hash table of rolled trades about a quarter of the
+serial thread in the large history.
+
+An idle 32-core machine, f735e81 and e590439 alternately, three runs each, on histories that f735e81 wrote:
+
+| history | cores | before (s) | after (s) | million trades/s |
+|---|--:|--:|--:|--:|
+| 2.4 million at 40,000/s | 32 | 2.52 to 2.95 | 2.18 to 2.29 | 1.05 to 1.10 |
+| the same | 8 | 3.11 to 3.46 | 2.41 to 2.58 | 0.93 to 1.00 |
+| 15 million at 500,000/s | 32 | 6.78 to 7.47 | 5.02 to 5.77 | 2.60 to 2.99 |
+| the same | 8 | 7.61 to 8.26 | 5.00 to 5.52 | 2.72 to 3.00 |
+
+So the old code already exceeded 1,000,000 trades/s with large groups, and the earlier figures owed much to a busy
+machine. From a running cluster on the same twelve cores as the auditor, 9 million trades in large groups took 3.60, 1.88
+and 1.91 s (`time_interfaces.py --submit-runs 3`). `--audit auto` now covers 50 million trades.
+
+Tried and dropped: jobs of 1,024 commands instead of 2,048, with the decoded commands freed on the pool. On eight
+cores it took 2.20, 2.05 and 2.77 s against 2.42, 2.21 and 2.26 s, which is within the noise. What remains serial there
+is the replay itself, and each chunk's decoding does not overlap the previous chunk's replay.

@@ -81,3 +81,31 @@ instruments, so trades in the others rolled without end. It now trades what the 
 The amount is exact in the events, the transfer and the statement, and so is a balance above 2^59. An
 amount sent as a JSON number is refused. The only JSON numbers in the API are batch, member and asset ids,
 counts, times and the format version.
+
+## Bulk submission at 300,000 trades/s
+
+`time_interfaces.py --submit-runs 3`, with five replicas, six member nodes and the client on twelve reserved cores
+of a busy machine, and data in memory. Every run has new random ids, and instruments with Zipf popularity.
+"Before" is f735e81, two runs, half an hour earlier. The runs are in order; the first meets cold processes.
+
+| interface | 10 trades (ms) | 1,000,000 before (s) | 1,000,000 after (s) | trades/s, median |
+|---|--:|--:|--:|--:|
+| `kairn submit` | 17, 39, 38 | 5.83, 3.79 | 3.33, 2.96, 2.50 | 338,000 |
+| HTTP, one request | 18, 39, 39 | 4.14, 4.48 | 3.93, 2.34, 1.78 | 428,000 |
+| Python | 8, 28, 29 | 6.48, 6.10 | 3.08, 2.87, 2.66 | 348,000 |
+
+Ten trades wait 20 ms for others unless the node was idle, which explains the first run of each.
+
+A request passes its stages in turn: parsing, the cluster's answer, the response. At the cluster's 1,000,000
+trades/s and about 1 us of JSON work, that allows about 500,000 trades/s for one request in flight. Clients
+keep to one, because the order decides between rows with the same id.
+
+- **Node.** axum's `Json` tracks the path of every field for its error message, and each amount was copied into a
+  `String`. A body is now parsed without tracking, and again with it only after an error. The HTTP row shows the
+  gain of the node's changes alone.
+- **Command line.** It parses the file on all cores, and encodes the next request and decodes the last response
+  while one is in flight. Not measured apart from the node's gain.
+- **Python** was the worst gap, and its own CPU was the limit. The earlier choice of dataclasses is reversed for
+  `Trade` and `TradeResult`, which are now structs that the garbage collector does not track. Per trade, building
+  fell from 2.91 to 0.59 us and decoding from 2.23 to 0.36 us, and a request without retries skips 0.3 us of
+  merging. The building thread also yields the interpreter lock every 500 trades; that was not measured alone.

@@ -33,3 +33,57 @@ With that file repeated to 24 million trades, six runs under load averages of 25
 2.21, 2.14, 1.74 and 1.90 million trades/s, in 3.0 GB. An idle machine was not available. With batches of
 3,000 trades it does 340,000 to 400,000 trades/s (two runs), since every batch has a call, an
 authorisation and a statement for each of 320 members.
+
+## Taking the ledger's thread off the pool
+
+### Roofline
+
+`generate_scenario.py --batches 6` has 2.4 million trades in 230 MB, and gives 384 MB of results. The whole
+command takes 1.6 to 2.3 us of CPU a trade, so two cores allow about 1,100,000 trades/s and eight about
+4,000,000. The ledger's thread is serial: 0.73 s of CPU in the profile, set-up included, which allows 3,300,000.
+
+### Changes
+
+Twelve reserved cores of a machine whose other cores were compiling. Each row is the previous one plus its
+change, and the two ran alternately. The rows were measured at different times, so compare within a row.
+
+| change | before (s) | after (s) |
+|---|--:|--:|
+| CSV in blocks of 256 KiB on the pool; names read with two loads | 1.90, 2.25, 1.77 | 1.77, 2.29, 1.51 |
+| Groups packed, events decoded and statements opened on the pool | 1.83, 2.11, 1.84 | 2.10, 1.90, 1.98 |
+| The trade-id index on its own thread; the planner also plans the set-up; shorter queues | 1.65, 1.67 | 1.11, 1.50 |
+
+The guess that the single CSV thread was the limit was wrong again: the first two changes gained nothing
+measurable by themselves. The ledger's thread was idle half the time. For each entry it gave its sharded index
+to the pool twice, and those jobs queued behind the parsing and hashing. Now one thread ahead of the ledger
+probes the table once per id and hands on a slot number, and the ledger only appends records to a list. The
+phase that admits trades fell from 0.96 s to 0.39 and 0.68 s.
+
+A block ends at the last line feed outside quotes. Finding it visits only the quotes, so the `csv` crate still
+does all parsing, and `variants` of all five scenario files are read as before. A hand-written splitter for
+blocks without quotes was not built: the crate takes about 160 ns a trade, under a tenth of the CPU.
+
+### Result
+
+An idle 32-core machine, f735e81 and e590439 alternately, three runs each, results on its disk. The second
+commit also has that day's changes to netting, a second SHA-256 per trade and another allocator. The larger
+input is the same file ten times, with new ids. Its six large result files have the same checksum in all runs.
+
+| trades | cores | before (s) | after (s) | million trades/s |
+|--:|--:|--:|--:|--:|
+| 2,400,000 | 32 | 1.85 to 1.88 | 1.06 to 1.17 | 2.05 to 2.26 |
+| 2,400,000 | 8 | 1.54 to 1.67 | 0.98 to 1.05 | 2.30 to 2.46 |
+| 2,400,000 | 2 | 2.18 to 2.35 | 2.03 to 2.39 | 1.01 to 1.18 |
+| 24,000,000 | 32 | 11.9 to 12.4 | 6.99 to 7.50 | 3.20 to 3.43 |
+| 24,000,000 | 8 | 9.5 to 10.3 | 6.56 to 7.07 | 3.40 to 3.66 |
+
+Two cores are bound by CPU and gained nothing. 32 cores are slower than eight, with four times the system time. A
+third of a short run is set-up, whose largest part is the ledger crediting the opening balances.
+
+## The contract
+
+A separate Python model checked the result files against the contract: every acknowledgement, position,
+transfer, account event, cap and closing balance. It ran on six random scenarios with repeated and invalid ids,
+amounts of 2^63 - 1 and events on batch boundaries, through `replay` with and without readmission, and on two
+through `simulate`, one with faults. It found no deviation. The contract does not say what happens when a standing
+cap would exceed 2^63 - 1; the event is refused.

@@ -307,3 +307,16 @@ fn mutated_scenario_is_replayed_or_refused_as_input() {
     }
     assert!((100..400).contains(&error_count), "{error_count} scenarios were refused");
 }
+
+#[test]
+fn row_out_of_time_order_is_refused_at_the_start_of_a_parsed_block() {
+    // Each row exceeds a block, so the later ones are parsed by different jobs.
+    let trade_id = "x".repeat(600_000);
+    let rows = [5, 6, 7, 8, 7].map(|time_ms| format!("{time_ms},{trade_id},$A,$A,$B,$X,1,1"));
+    let fixture = Fixture::new();
+    fixture.write_trades(&rows.join("\n"));
+    let result =
+        replay_scenario(fixture.0.path(), &fixture.get_output_directory(), true, &mut |_| {});
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("line 6: time_ms \"7\" is below the previous row's 8"), "{error}");
+}
