@@ -125,7 +125,9 @@ An idle 32-core machine, f735e81 and e590439 alternately, three runs each, on hi
 
 So the old code already exceeded 1,000,000 trades/s with large groups, and the earlier figures owed much to a busy
 machine. From a running cluster on the same twelve cores as the auditor, 9 million trades in large groups took 3.60, 1.88
-and 1.91 s (`time_interfaces.py --submit-runs 3`). `--audit auto` now covers 50 million trades.
+and 1.91 s (`time_interfaces.py --submit-runs 3`). With small groups it misses the goal: the audit at the end of one `bench`
+run of 1.6 million trades took 2.5 s on those cores, provisioning included, or 630,000 trades/s. The download was not
+profiled. `--audit auto` now covers 50 million trades.
 
 Tried and dropped: jobs of 1,024 commands instead of 2,048, with the decoded commands freed on the pool. On eight
 cores it took 2.20, 2.05 and 2.77 s against 2.42, 2.21 and 2.26 s, which is within the noise. What remains serial there
