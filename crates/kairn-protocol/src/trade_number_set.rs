@@ -1,23 +1,24 @@
 //! Sets of trade numbers, which a default makes millions long.
 
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{SeqAccess, Visitor},
+};
 
 use crate::{TradeNumber, decode_next, encode_into};
 
 /// Ascending trade numbers, stored as differences: about one or two bytes each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "WireSet", into = "WireSet")]
 pub struct TradeNumberSet {
-    /// The elements of [`WireSet::differences`], encoded, so that encoding the set is a copy.
-    differences: Vec<u8>,
-    count: usize,
+    differences: Varints,
     last: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct WireSet {
-    differences: Vec<u64>,
-    last: u64,
+/// A sequence of integers that is stored encoded, so that encoding it is a copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Varints {
+    bytes: Vec<u8>,
+    count: usize,
 }
 
 impl TradeNumberSet {
@@ -25,14 +26,13 @@ impl TradeNumberSet {
     #[inline(always)]
     pub fn push(&mut self, number: TradeNumber) {
         assert!(number.0 > self.last, "trade number {number} is not above {}", self.last);
-        push_varint(number.0 - self.last, &mut self.differences);
-        self.count += 1;
+        self.differences.push(number.0 - self.last);
         self.last = number.0;
     }
 
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = TradeNumber> + '_ {
-        self.iter_differences().scan(0u64, |number, difference| {
+        self.differences.iter().scan(0u64, |number, difference| {
             *number = number.saturating_add(difference);
             Some(TradeNumber(*number))
         })
@@ -43,16 +43,38 @@ impl TradeNumberSet {
     }
 
     pub fn len(&self) -> usize {
-        self.count
+        self.differences.count
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.len() == 0
+    }
+
+    /// Appends the same bytes as [`encode_into`].
+    pub(crate) fn copy_encoding(&self, buffer: &mut Vec<u8>) {
+        encode_into(&self.differences.count, buffer);
+        buffer.extend_from_slice(&self.differences.bytes);
+        encode_into(&self.last, buffer);
+    }
+}
+
+impl Varints {
+    /// Nearly all values take one or two bytes, and which of the two is unpredictable.
+    #[inline(always)]
+    fn push(&mut self, value: u64) {
+        self.count += 1;
+        if value >> 14 != 0 {
+            return push_long_varint(value, &mut self.bytes);
+        }
+        let is_long = value >> 7 != 0;
+        let end = self.bytes.len() + 1 + usize::from(is_long);
+        self.bytes.extend_from_slice(&[value as u8 | (u8::from(is_long) << 7), (value >> 7) as u8]);
+        self.bytes.truncate(end);
     }
 
     #[inline]
-    fn iter_differences(&self) -> impl Iterator<Item = u64> + '_ {
-        let mut bytes = &self.differences[..];
+    fn iter(&self) -> impl Iterator<Item = u64> + '_ {
+        let mut bytes = &self.bytes[..];
         (0..self.count).map(move |_| match bytes {
             [byte @ ..0x80, remainder @ ..] => {
                 bytes = remainder;
@@ -61,25 +83,6 @@ impl TradeNumberSet {
             _ => decode_next(&mut bytes).expect("the set holds `count` varints"),
         })
     }
-
-    /// Appends the same bytes as [`encode_into`].
-    pub(crate) fn copy_encoding(&self, buffer: &mut Vec<u8>) {
-        encode_into(&self.count, buffer);
-        buffer.extend_from_slice(&self.differences);
-        encode_into(&self.last, buffer);
-    }
-}
-
-/// Nearly all differences take one or two bytes, and which of the two is unpredictable.
-#[inline(always)]
-fn push_varint(value: u64, buffer: &mut Vec<u8>) {
-    if value >> 14 != 0 {
-        return push_long_varint(value, buffer);
-    }
-    let is_long = value >> 7 != 0;
-    let end = buffer.len() + 1 + usize::from(is_long);
-    buffer.extend_from_slice(&[value as u8 | (u8::from(is_long) << 7), (value >> 7) as u8]);
-    buffer.truncate(end);
 }
 
 #[cold]
@@ -87,17 +90,30 @@ fn push_long_varint(value: u64, buffer: &mut Vec<u8>) {
     encode_into(&value, buffer);
 }
 
-impl From<WireSet> for TradeNumberSet {
-    fn from(wire: WireSet) -> Self {
-        let mut differences = Vec::with_capacity(wire.differences.len());
-        wire.differences.iter().for_each(|difference| push_varint(*difference, &mut differences));
-        Self { differences, count: wire.differences.len(), last: wire.last }
+impl Serialize for Varints {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
     }
 }
 
-impl From<TradeNumberSet> for WireSet {
-    fn from(set: TradeNumberSet) -> Self {
-        Self { differences: set.iter_differences().collect(), last: set.last }
+impl<'de> Deserialize<'de> for Varints {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Varints {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a sequence of integers")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut values: A) -> Result<Self, A::Error> {
+        while let Some(value) = values.next_element()? {
+            self.push(value);
+        }
+        Ok(self)
     }
 }
 

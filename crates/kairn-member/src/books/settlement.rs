@@ -78,6 +78,19 @@ pub(crate) fn sum_transfers(statement: &Statement) -> Vec<Position> {
     positions.filter(|position| position.net != 0).collect()
 }
 
+/// Returns the rolled trades of `statement` in ascending order, without a copy of a million rows.
+fn merge_rolled(statement: &Statement) -> impl Iterator<Item = (TradeNumber, RollReason)> {
+    let sets =
+        statement.rolled.iter().map(|(reason, numbers)| (numbers.iter().peekable(), *reason));
+    let mut sets: Vec<_> = sets.collect();
+    std::iter::from_fn(move || {
+        let heads = sets.iter_mut().enumerate();
+        let (_, index) = heads.filter_map(|(index, set)| Some((*set.0.peek()?, index))).min()?;
+        let (numbers, reason) = &mut sets[index];
+        Some((numbers.next()?, *reason))
+    })
+}
+
 fn find_amount(ascending_amounts: &[AssetAmount], asset: AssetId) -> Option<u64> {
     let index = ascending_amounts.binary_search_by_key(&asset, |item| item.asset).ok()?;
     Some(ascending_amounts[index].amount)
@@ -221,12 +234,7 @@ impl Books {
         batch: &FrozenBatch,
         statement: &Statement,
     ) -> Result<Outcomes, BooksError> {
-        let rolled_sets = statement.rolled.iter();
-        let mut rolled: Vec<_> = rolled_sets
-            .flat_map(|(reason, numbers)| numbers.iter().map(|number| (number, *reason)))
-            .collect();
-        rolled.sort();
-        let mut rolled = rolled.iter().peekable();
+        let mut rolled = merge_rolled(statement).peekable();
         let located_indexes: Vec<_>;
         let indexes = match &batch.retried.indexes {
             Some(indexes) => indexes,
@@ -241,7 +249,7 @@ impl Books {
         };
         let retried = statement.retried.iter().zip(indexes).map(|(number, index)| {
             let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
-            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(*reason));
+            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(reason));
             (number.batch_id(), *index, outcome.unwrap_or(TradeOutcome::Settled))
         });
         let mut outcomes = Outcomes::default();
@@ -262,8 +270,9 @@ impl Books {
             outcomes.earlier.sort_by_key(|row| (row.0, row.1));
         }
 
-        let locations = self.locate_trades(rolled.clone().map(|(number, _)| *number));
-        for (location, (number, reason)) in locations.zip(rolled) {
+        let rolled: Vec<_> = rolled.collect();
+        let locations = self.locate_trades(rolled.iter().map(|(number, _)| *number));
+        for (location, (number, reason)) in locations.zip(&rolled) {
             if number.batch_id() != statement.batch_id {
                 return Err(BooksError::UnexpectedTrade(*number));
             }
