@@ -16,6 +16,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a replica that failed, or was busy, ranks below the others.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(30);
 const SHUN_DURATION: Duration = Duration::from_secs(60);
+/// How long commands avoid a replica that lagged. It doubles while the lag recurs.
+const FIRST_LAG_DURATION: Duration = Duration::from_secs(2);
+const MAX_LAG_DURATION: Duration = Duration::from_secs(64);
+/// From this duration on the lag is persistent, and worth new connections to another replica.
+const PERSISTENT_LAG_DURATION: Duration = Duration::from_secs(8);
 
 pub(crate) type SettlementClient = settlement_client::SettlementClient<Channel>;
 
@@ -36,6 +41,8 @@ struct ReplicaState {
     /// Expires, because only an open `Submit` stream reports a change of role.
     busy_until: Option<Instant>,
     shunned_until: Option<Instant>,
+    /// Until when the replica counts as lagging, and for how long it last did.
+    lag: Option<(Instant, Duration)>,
     failure: Option<Failure>,
 }
 
@@ -56,12 +63,33 @@ impl Replica {
         self.state.lock().busy_until = is_busy.then(|| Instant::now() + OBSERVATION_LIFETIME);
     }
 
+    /// Records that another replica answered the same command clearly earlier.
+    pub fn record_lag(&self) {
+        let (lag, now) = (&mut self.state.lock().lag, Instant::now());
+        let duration = match *lag {
+            Some((end, last)) if now < end + FIRST_LAG_DURATION => (last * 2).min(MAX_LAG_DURATION),
+            _ => FIRST_LAG_DURATION,
+        };
+        *lag = Some((now + duration, duration));
+    }
+
+    pub fn end_lag(&self) {
+        self.state.lock().lag = None;
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.state.lock().lag.is_some_and(|(end, _)| end > Instant::now())
+    }
+
     /// Returns why a working replica is still a poor choice: whether it is shunned, and whether it
-    /// is busy. Lower is better.
+    /// is busy or lags persistently. Lower is better.
     pub fn get_penalty(&self) -> (bool, bool) {
         let state = self.state.lock();
         let is_current = |end: Option<Instant>| end.is_some_and(|end| end > Instant::now());
-        (is_current(state.shunned_until), is_current(state.busy_until))
+        let persistent_lag = state.lag.filter(|(_, duration)| *duration >= PERSISTENT_LAG_DURATION);
+        let is_slow =
+            is_current(state.busy_until) || is_current(persistent_lag.map(|(end, _)| end));
+        (is_current(state.shunned_until), is_slow)
     }
 
     /// Makes the next call connect anew. After a partition, TCP's retransmission timer can keep the

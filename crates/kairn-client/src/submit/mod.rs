@@ -3,8 +3,9 @@
 //! One task owns both streams and the unanswered commands. When the active stream fails or goes
 //! silent, the standby becomes active and every unanswered command is sent again, so failover costs
 //! no handshake. The same happens when the standby's replica is the better one, as when the active
-//! one leads.
+//! one leads or lags.
 
+mod hedge;
 mod pending;
 mod stream;
 
@@ -20,12 +21,13 @@ use kairn_api::proto::SubmitResponse;
 use kairn_protocol::{Outcome, Refusal, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior},
+    time::{Instant, MissedTickBehavior, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::{ClientError, error::convert_decode_error, replica_set::ReplicaSet};
+use hedge::{Action, Hedger};
 use pending::{NewCommand, PendingCommands, Waiter};
 use stream::SubmitStream;
 
@@ -55,8 +57,12 @@ pub(crate) struct SubmitterHandle {
 impl SubmitterHandle {
     pub fn spawn(replicas: Arc<ReplicaSet>) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
-        let submitter =
-            Submitter { replicas, streams: [None, None], pending: PendingCommands::default() };
+        let submitter = Submitter {
+            replicas,
+            streams: [None, None],
+            pending: PendingCommands::default(),
+            hedger: Hedger::default(),
+        };
         Self { commands, _task: AbortOnDropHandle::new(tokio::spawn(submitter.run(receiver))) }
     }
 
@@ -85,6 +91,7 @@ struct Submitter {
     replicas: Arc<ReplicaSet>,
     streams: [Option<SubmitStream>; 2],
     pending: PendingCommands,
+    hedger: Hedger,
 }
 
 impl Submitter {
@@ -94,12 +101,18 @@ impl Submitter {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut new_commands = Vec::new();
         loop {
+            let hedge_deadline = self.get_hedge_deadline();
             let [active, standby] = &mut self.streams;
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),
                 result = receive_response(active) => self.handle_response(ACTIVE, result),
                 result = receive_response(standby) => self.handle_response(STANDBY, result),
+                Some(action) = async {
+                    let (deadline, action) = hedge_deadline?;
+                    sleep_until(deadline).await;
+                    Some(action)
+                } => self.handle_hedge_action(action),
                 count = commands.recv_many(&mut new_commands, usize::MAX) => {
                     if count == 0 {
                         return;
@@ -109,6 +122,29 @@ impl Submitter {
             }
             if let Some(active) = self.streams[ACTIVE].as_ref().filter(|stream| stream.is_open()) {
                 active.send_commands(self.pending.take_sendable());
+            }
+        }
+    }
+
+    fn get_hedge_deadline(&self) -> Option<(Instant, Action)> {
+        self.streams[STANDBY].as_ref().filter(|standby| standby.is_open())?;
+        self.hedger.get_deadline(self.pending.find_first_sent().map(|(_, _, time)| time))
+    }
+
+    fn handle_hedge_action(&mut self, action: Action) {
+        let [Some(active), Some(standby)] = &self.streams else { return };
+        match action {
+            Action::HedgeOldestCommand => {
+                if let Some((sequence, bytes, _)) = self.pending.find_first_sent() {
+                    standby.send_commands(vec![bytes.clone()]);
+                    self.hedger.note_hedge(sequence);
+                }
+            }
+            Action::LeaveActiveReplica => {
+                active.replica.record_lag();
+                standby.replica.end_lag();
+                self.hedger.cancel_hedge();
+                self.arrange_streams();
             }
         }
     }
@@ -140,19 +176,27 @@ impl Submitter {
     }
 
     fn handle_response(&mut self, index: usize, result: Result<SubmitResponse, Status>) {
-        if let Err(status) = result.and_then(|response| self.handle_replies(response)) {
+        if let Err(status) = result.and_then(|response| self.handle_replies(index, response)) {
             self.close_stream(index, &status);
         }
         self.arrange_streams();
     }
 
     /// Returns an error if the replica should be left.
-    fn handle_replies(&mut self, response: SubmitResponse) -> Result<(), Status> {
+    fn handle_replies(&mut self, index: usize, response: SubmitResponse) -> Result<(), Status> {
         let mut result = Ok(());
         for reply in response.replies {
             let outcome = decode(&reply.outcome).map_err(convert_decode_error)?;
             if let Outcome::Refused(refusal @ (Refusal::NoMajority | Refusal::DiskFull)) = outcome {
                 result = Err(Status::unavailable(refusal.to_string()));
+            }
+            if index == ACTIVE {
+                self.hedger.note_active_reply(reply.sequence);
+            } else if matches!(outcome, Outcome::Refused(_)) {
+                // The command still waits at the active replica.
+                continue;
+            } else {
+                self.hedger.note_standby_reply(reply.sequence);
             }
             self.pending.record_outcome(reply.sequence, outcome);
         }
@@ -161,6 +205,7 @@ impl Submitter {
 
     fn close_stream(&mut self, index: usize, status: &Status) {
         let Some(stream) = self.streams[index].take() else { return };
+        self.hedger.cancel_hedge();
         if let Err(error) = self.replicas.record_failure(&stream.replica, status) {
             self.replicas.record_unavailable(&stream.replica);
             self.pending.fail_all(&error);
@@ -174,10 +219,15 @@ impl Submitter {
     fn arrange_streams(&mut self) {
         let [active, standby] = self.streams.each_ref().map(|stream| {
             let replica = stream.as_ref().filter(|it| it.is_open()).map(|it| &it.replica);
-            (stream.is_none(), replica.is_none(), replica.map(|it| (it.get_penalty(), it.rank)))
+            (
+                stream.is_none(),
+                replica.is_none(),
+                replica.map(|it| (it.get_penalty(), it.is_lagging(), it.rank)),
+            )
         });
         if standby < active {
             self.streams.swap(ACTIVE, STANDBY);
+            self.hedger.cancel_hedge();
             self.pending.resend_all(None);
         }
         for (index, other_index) in [(ACTIVE, STANDBY), (STANDBY, ACTIVE)] {

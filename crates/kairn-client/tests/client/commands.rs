@@ -10,12 +10,12 @@ use tonic::Code;
 
 use crate::fixture::*;
 
-fn create_receipt(sequence: u64) -> Outcome {
+pub fn create_receipt(sequence: u64) -> Outcome {
     Outcome::Applied(Receipt::Revoked { amount: sequence })
 }
 
 /// Returns a client whose streams are open, and the replica of its active stream.
-async fn connect_client(fixture: &Fixture) -> (Client, ReplicaId) {
+pub async fn connect_client(fixture: &Fixture) -> (Client, ReplicaId) {
     let client = fixture.create_client();
     client.submit(sign_command(&client, 1)).await.unwrap();
     sleep_ms(50).await;
@@ -23,7 +23,7 @@ async fn connect_client(fixture: &Fixture) -> (Client, ReplicaId) {
 }
 
 /// Submits `sequence`, and returns how long its receipt took.
-async fn time_submission(client: &Client, sequence: u64) -> Duration {
+pub async fn time_submission(client: &Client, sequence: u64) -> Duration {
     let start = Instant::now();
     let outcome = client.submit_without_timeout(sign_command(client, sequence)).await;
     assert_eq!(outcome, Ok(create_receipt(sequence)));
@@ -68,7 +68,7 @@ async fn resends_the_same_bytes_when_a_reply_is_lost() {
     let (client, active) = connect_client(&fixture).await;
     fixture.network.set_link_blocked(&get_host(active), "client", true);
     let elapsed_ms = time_submission(&client, 2).await.as_millis();
-    assert!((400..=510).contains(&elapsed_ms), "{elapsed_ms}");
+    assert!((50..=60).contains(&elapsed_ms), "{elapsed_ms}");
     let state = fixture.state.lock();
     let [_, (first_replica, first), (second_replica, second)] = &state.received[..] else {
         panic!("expected three commands: {:?}", state.received);

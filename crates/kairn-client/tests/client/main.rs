@@ -3,5 +3,6 @@
 mod commands;
 mod events;
 mod fixture;
+mod hedging;
 mod reads;
 mod scripted_replica;

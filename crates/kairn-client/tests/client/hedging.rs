@@ -1,0 +1,57 @@
+//! A late command goes to the standby too, and a lagging replica is left. Durations are virtual.
+
+use std::time::Duration;
+
+use kairn_protocol::ReplicaId;
+
+use crate::{
+    commands::{connect_client, time_submission},
+    fixture::*,
+};
+
+fn set_reply_delay(fixture: &Fixture, replica: ReplicaId, delay_ms: u64) {
+    let delay = Duration::from_millis(delay_ms);
+    fixture.network.set_link_delay(&get_host(replica), "client", Some(delay..=delay));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_lagging_replica_after_one_command_and_returns_later() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    set_reply_delay(&fixture, active, 300);
+    assert!(time_submission(&client, 2).await < Duration::from_millis(60));
+    sleep_ms(20).await;
+    assert!(time_submission(&client, 3).await <= Duration::from_millis(4));
+    set_reply_delay(&fixture, active, 1);
+    sleep_ms(2_500).await;
+    time_submission(&client, 4).await;
+    assert_eq!(fixture.get_last_receiver(), active);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stays_and_rarely_hedges_while_every_replica_is_slow() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    list_replica_ids().for_each(|id| set_reply_delay(&fixture, id, 150));
+    for sequence in 2..=500 {
+        time_submission(&client, sequence).await;
+    }
+    let state = fixture.state.lock();
+    let hedge_count = state.received.iter().filter(|(replica, _)| *replica != active).count();
+    assert_eq!(state.received.len() - hedge_count, 500);
+    assert!((1..=25).contains(&hedge_count), "{hedge_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_silent_replica_within_five_ticks_if_the_standby_drops_the_hedge() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    fixture.network.set_link_blocked(&get_host(active), "client", true);
+    fixture.state.lock().dropping_replicas = list_replica_ids().collect();
+    let repair = async {
+        sleep_ms(100).await;
+        fixture.state.lock().dropping_replicas.clear();
+    };
+    let (elapsed, ()) = tokio::join!(time_submission(&client, 2), repair);
+    assert!((400..=510).contains(&elapsed.as_millis()), "{elapsed:?}");
+}
