@@ -18,4 +18,6 @@ pub use format::{Format, read_value, write_value};
 pub use history::{Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage};
 pub use log::{Log, LogOptions};
 pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
-pub use trade_index::{IndexCheckpoint, TradeIndex, TradeIndexOptions, TradeIndexReader};
+pub use trade_index::{
+    IndexCheckpoint, PartialLookup, TradeIndex, TradeIndexOptions, TradeIndexReader,
+};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kairn_consensus::ApplyPoint;
 use kairn_ledger::{Admission, PreparedEntry};
-use kairn_protocol::{LogIndex, TradeRecord};
-use kairn_storage::TradeIndex;
+use kairn_protocol::LogIndex;
+use kairn_storage::{PartialLookup, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{Prepared, settlement::Admitted};
@@ -26,7 +26,6 @@ pub(super) struct AdmissionStage {
     trade_index: TradeIndex,
     settlement: mpsc::UnboundedSender<Admitted>,
     backlog: Arc<Semaphore>,
-    matches: Vec<Option<TradeRecord>>,
 }
 
 impl AdmissionStage {
@@ -38,7 +37,7 @@ impl AdmissionStage {
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
-        Self { node, trade_index, settlement, backlog, matches: Vec::new() }
+        Self { node, trade_index, settlement, backlog }
     }
 
     pub async fn run(mut self, mut input: mpsc::Receiver<Prepared>) -> Result<(), ReplicaError> {
@@ -67,10 +66,10 @@ impl AdmissionStage {
     async fn apply_entry(
         &mut self,
         point: ApplyPoint,
-        entry: Option<PreparedEntry>,
+        entry: Option<(PreparedEntry, PartialLookup)>,
     ) -> Result<(), ReplicaError> {
         let (node, index) = (&self.node, point.get_index());
-        let Some(entry) = entry else {
+        let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
             let _ = self.settlement.send(Admitted::Blank { index });
@@ -84,15 +83,15 @@ impl AdmissionStage {
             .await
             .expect("the semaphore is never closed");
 
-        self.trade_index.lookup(entry.lookups(), &mut self.matches)?;
+        let matches = self.trade_index.finish_lookup(entry.lookups(), lookup)?;
         let mut admission = node.admission.lock();
         // Replaying an old duplicate reads the disk again, so it brings the next snapshot closer.
         let collecting_batch = admission.pipeline().collecting_batch();
-        let batches = self.matches.iter().flatten().map(|record| record.number.batch_id());
+        let batches = matches.iter().flatten().map(|record| record.number.batch_id());
         let old_count =
             batches.filter(|it| it.0 + OLD_TRADE_AGE_BATCHES <= collecting_batch.0).count();
         node.snapshots.add_log_bytes((old_count * REPEATED_TRADE_COST_BYTES) as u64);
-        let output = admission.apply(entry, &self.matches);
+        let output = admission.apply(entry, &matches);
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);

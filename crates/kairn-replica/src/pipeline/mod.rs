@@ -1,5 +1,5 @@
 //! Applies committed entries in three steps, each on its own threads, so that netting never delays
-//! an acknowledgement: preparation (stateless, in parallel), `Admission` and `Settlement`.
+//! an acknowledgement: preparation (in parallel; it changes no state), `Admission` and `Settlement`.
 
 mod admission;
 mod settlement;
@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, stream};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
 use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
-use kairn_storage::{History, TradeIndex};
+use kairn_storage::{History, PartialLookup, TradeIndex};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -20,7 +20,7 @@ use crate::{ReplicaError, node::Node, split::split_by_size, startup::Supervisor}
 /// What preparation hands to `Admission`, in log order.
 enum Prepared {
     /// Entries of consensus itself have no `PreparedEntry`.
-    Entries(Vec<(ApplyPoint, Option<PreparedEntry>)>),
+    Entries(Vec<(ApplyPoint, Option<(PreparedEntry, PartialLookup)>)>),
     InstallSnapshot {
         snapshot: SnapshotPoint,
         sender: ReplicaId,
@@ -100,8 +100,13 @@ fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared,
                 "the log holds an entry that this version cannot read: {error}"
             ))
         })?;
-    let mut prepared =
-        prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify).into_iter();
+    let trade_index = node.trade_index.read().clone();
+    let prepared = prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify);
+    let mut prepared = prepared.into_iter().map(|entry| {
+        // After a failure `Admission` does the whole lookup, and reports a failure of its own.
+        let lookup = trade_index.start_lookup(entry.lookups()).unwrap_or_default();
+        (entry, lookup)
+    });
     let entries = committed
         .into_iter()
         .map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));

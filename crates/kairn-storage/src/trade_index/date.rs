@@ -107,32 +107,72 @@ impl DateIndex {
         Ok(Self::from_parts(date, layout, runs, memtable, deltas))
     }
 
-    /// Sets `records[i]`, which is `None`, if `keys[i]` is present.
-    pub(super) fn lookup(
+    /// Returns the number of entries that have left the memtables, and so are in runs.
+    pub(super) fn count_flushed_entries(&self) -> u64 {
+        self.memtables.read()[0].read().first_ordinal
+    }
+
+    /// Calls `search` with each chunk of `keys`, its hashes and its records.
+    fn search_chunks(
         &self,
         keys: &[(TradeDate, TradeKey)],
         records: &mut [Option<TradeRecord>],
+        mut search: impl FnMut(
+            &[(TradeDate, TradeKey)],
+            &[KeyHash],
+            &mut [Option<TradeRecord>],
+        ) -> Result<()>,
     ) -> Result<()> {
-        let (mut candidates, mut buffer) = (Vec::new(), Vec::new());
         let mut hashes = [KeyHash::default(); PREFETCH_KEYS];
         for (keys, records) in keys.chunks(PREFETCH_KEYS).zip(records.chunks_mut(PREFETCH_KEYS)) {
             let hashes = &mut hashes[..keys.len()];
             for (hash, (_, key)) in hashes.iter_mut().zip(keys) {
                 *hash = self.layout.hash_key(*key);
             }
+            search(keys, hashes, records)?;
+        }
+        Ok(())
+    }
+
+    /// Sets `records[i]` if `keys[i]` is present. `searched_count` is the number of flushed entries
+    /// from before a [`Self::search_runs`] on these records, or 0.
+    pub(super) fn lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        records: &mut [Option<TradeRecord>],
+        searched_count: u64,
+    ) -> Result<()> {
+        self.search_chunks(keys, records, |keys, hashes, records| {
             for memtable in self.memtables.read().iter() {
                 let memtable = memtable.read();
                 memtable.prefetch(hashes);
-                for ((record, hash), (_, key)) in records.iter_mut().zip(&*hashes).zip(keys) {
+                for ((record, hash), (_, key)) in records.iter_mut().zip(hashes).zip(keys) {
                     if let Some(found) = memtable.find_record(*key, *hash) {
                         *record = Some(found);
                     }
                 }
             }
+            Ok(())
+        })?;
+        if self.count_flushed_entries() > searched_count {
+            self.search_runs(keys, records)?;
+        }
+        Ok(())
+    }
+
+    /// Sets each `records[i]` that is `None` if `keys[i]` is in a run.
+    pub(super) fn search_runs(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        records: &mut [Option<TradeRecord>],
+    ) -> Result<()> {
+        let (mut candidates, mut buffer) = (Vec::new(), Vec::new());
+        self.search_chunks(keys, records, |keys, hashes, records| {
             for (number, locator) in self.runs.read().locators.iter().enumerate() {
                 let first_run = number * RUNS_PER_LOCATOR;
                 locator.find_candidates(self.layout, hashes, first_run, &mut candidates);
             }
+            candidates.retain(|(position, _)| records[*position].is_none());
             // Blocks that are not in the page cache then wait for the disk together.
             for &(position, run) in candidates.iter().skip(1) {
                 let run = Arc::clone(&self.runs.read().runs[run]);
@@ -144,8 +184,8 @@ impl DateIndex {
                     records[position] = run.find_record(keys[position].1, &mut buffer)?;
                 }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn get_active_memtable(&self) -> SharedMemtable {

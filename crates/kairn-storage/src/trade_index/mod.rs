@@ -14,7 +14,11 @@ mod locator;
 mod memtable;
 mod spare;
 
-use std::{collections::BTreeMap, sync::Arc, thread};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    thread,
+};
 
 use date::{DateCheckpoint, DateIndex};
 use entry::Layout;
@@ -84,20 +88,54 @@ impl Shared {
         Ok(true)
     }
 
-    fn lookup(
+    /// Calls `search` for each sequence of `keys` with one date: with its index and its records.
+    fn search_dates(
         &self,
         keys: &[(TradeDate, TradeKey)],
         mut records: &mut [Option<TradeRecord>],
+        mut search: impl FnMut(
+            Option<Arc<DateIndex>>,
+            &[(TradeDate, TradeKey)],
+            &mut [Option<TradeRecord>],
+        ) -> Result<()>,
     ) -> Result<()> {
         for keys in keys.chunk_by(|left, right| left.0 == right.0) {
             let date_records;
             (date_records, records) = records.split_at_mut(keys.len());
-            if let Some(index) = self.get_date(keys[0].0) {
-                index.lookup(keys, date_records)?;
-            }
+            search(self.get_date(keys[0].0), keys, date_records)?;
         }
         Ok(())
     }
+
+    fn finish_lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        partial: PartialLookup,
+    ) -> Result<Vec<Option<TradeRecord>>> {
+        let PartialLookup { mut records, searched } = partial;
+        records.resize(keys.len(), None);
+        let mut searched = searched.into_iter();
+        self.search_dates(keys, &mut records, |index, keys, records| {
+            // The date may have been dropped since, or the whole index replaced.
+            let is_same_index = |(searched, _): &(Weak<DateIndex>, u64)| {
+                index.as_ref().is_some_and(|index| Arc::as_ptr(index) == searched.as_ptr())
+            };
+            let searched_count = searched.next().filter(is_same_index).map(|(_, count)| count);
+            if searched_count.is_none() {
+                records.fill(None);
+            }
+            index.map_or(Ok(()), |index| index.lookup(keys, records, searched_count.unwrap_or(0)))
+        })?;
+        Ok(records)
+    }
+}
+
+/// The part of a lookup that [`TradeIndexReader::start_lookup`] has done. The default is none.
+#[derive(Default)]
+pub struct PartialLookup {
+    records: Vec<Option<TradeRecord>>,
+    /// For each sequence of keys with one date: its index, and how many of its entries were searched.
+    searched: Vec<(Weak<DateIndex>, u64)>,
 }
 
 /// The one writer of the index.
@@ -150,9 +188,17 @@ impl TradeIndex {
         keys: &[(TradeDate, TradeKey)],
         records: &mut Vec<Option<TradeRecord>>,
     ) -> Result<()> {
-        records.clear();
-        records.resize(keys.len(), None);
-        self.shared.lookup(keys, records)
+        *records = self.finish_lookup(keys, PartialLookup::default())?;
+        Ok(())
+    }
+
+    /// Returns what [`Self::lookup`] gives now. `partial` must be for the same `keys`.
+    pub fn finish_lookup(
+        &self,
+        keys: &[(TradeDate, TradeKey)],
+        partial: PartialLookup,
+    ) -> Result<Vec<Option<TradeRecord>>> {
+        self.shared.finish_lookup(keys, partial)
     }
 
     /// Adds `records`, whose keys must be distinct and absent. It blocks only if the disk has
@@ -238,9 +284,20 @@ pub struct TradeIndexReader(Arc<Shared>);
 
 impl TradeIndexReader {
     pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {
-        let mut record = None;
-        self.0.lookup(&[(date, key)], std::slice::from_mut(&mut record))?;
-        Ok(record)
+        Ok(self.0.finish_lookup(&[(date, key)], PartialLookup::default())?[0])
+    }
+
+    /// Searches the runs, which is most of a lookup's cost and all of its disk reads, so that the
+    /// inserting thread need only search the memtables.
+    pub fn start_lookup(&self, keys: &[(TradeDate, TradeKey)]) -> Result<PartialLookup> {
+        let (mut records, mut searched) = (vec![None; keys.len()], Vec::new());
+        self.0.search_dates(keys, &mut records, |index, keys, records| {
+            let describe =
+                |index: &Arc<DateIndex>| (Arc::downgrade(index), index.count_flushed_entries());
+            searched.push(index.as_ref().map(describe).unwrap_or_default());
+            index.map_or(Ok(()), |index| index.search_runs(keys, records))
+        })?;
+        Ok(PartialLookup { records, searched })
     }
 }
 

@@ -86,6 +86,31 @@ async fn lookups_are_exact_across_memtables_runs_and_locators() {
 }
 
 #[tokio::test]
+async fn lookup_that_started_earlier_sees_later_runs_dropped_dates_and_a_replaced_index() {
+    let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
+    let keys: Vec<_> = (0..3000).map(build_trade).map(|(date, key, _)| (date, key)).collect();
+    let check_lookup = |index: &TradeIndex, partial| {
+        let mut expected = Vec::new();
+        index.lookup(&keys, &mut expected).unwrap();
+        assert!(index.finish_lookup(&keys, partial).unwrap() == expected);
+    };
+    for (start, end) in [(0, 300), (300, 301), (301, 2000), (2000, 2000)] {
+        let partial = index.get_reader().start_lookup(&keys).unwrap();
+        insert_trades(&mut index, start..end).unwrap();
+        index.checkpoint().persist().unwrap();
+        check_lookup(&index, partial);
+    }
+    let start_lookup = || index.get_reader().start_lookup(&keys).unwrap();
+    let (for_other, for_dropped) = (start_lookup(), start_lookup());
+    let (_store, mut other, _) = open_latest(&create_environment(1).1).unwrap();
+    insert_trades(&mut other, 1500..3000).unwrap();
+    other.checkpoint().persist().unwrap();
+    check_lookup(&other, for_other);
+    index.drop_dates_before(TradeDate(1));
+    check_lookup(&index, for_dropped);
+}
+
+#[tokio::test]
 async fn checkpoint_holds_exactly_the_earlier_trades_whenever_it_is_persisted() {
     let environment = create_environment(0).1;
     let (store, mut index, _) = open_latest(&environment).unwrap();
