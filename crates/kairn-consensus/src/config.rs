@@ -1,12 +1,12 @@
 //! Settings, and their translation to openraft's.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::FatalError;
+use crate::{FatalError, PayloadCodec};
 
 /// The largest payload of one entry. It must hold a `Settle` entry with a backlog between every
 /// pair of members, or that batch could never settle. Entries of commands stay below 4 MiB.
@@ -30,6 +30,7 @@ pub struct ConsensusConfig {
     /// Lets a restarted process skip Rejoin if its disk is provably current. The file must be on a
     /// file system that a reboot empties, be private to this replica, and be set on every start.
     pub resume_file: Option<PathBuf>,
+    pub payload_codec: Option<Arc<dyn PayloadCodec>>,
     pub tuning: ConsensusTuning,
 }
 
@@ -47,6 +48,7 @@ impl ConsensusConfig {
             allow_lost_majority: false,
             directory,
             resume_file: None,
+            payload_codec: None,
             tuning: ConsensusTuning::default(),
         }
     }

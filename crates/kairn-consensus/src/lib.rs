@@ -14,6 +14,7 @@
 //! No openraft type is public or stored on disk.
 
 mod backup;
+mod codec;
 mod config;
 mod delivery;
 mod detector;
@@ -40,6 +41,7 @@ mod wire;
 mod tests;
 
 pub use backup::{LogRecord, restore_log};
+pub use codec::PayloadCodec;
 pub use config::{ConsensusConfig, ConsensusTuning, MAX_PAYLOAD_BYTES};
 pub use error::{ConsensusError, FatalError};
 pub use handle::Consensus;

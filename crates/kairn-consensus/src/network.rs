@@ -26,7 +26,7 @@ use openraft::{
 use tonic::{Response, Status, Streaming};
 
 use crate::{
-    SnapshotPoint,
+    PayloadCodec, SnapshotPoint,
     detector::FailureDetector,
     failover::CampaignLimit,
     raft_types::*,
@@ -57,6 +57,7 @@ pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
+    pub payload_codec: Option<Arc<dyn PayloadCodec>>,
 }
 
 impl Network {
@@ -66,6 +67,7 @@ impl Network {
 
     fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
         encode_append(request, self.detector.is_fresh())
+            .encode_payloads(self.payload_codec.as_deref())
     }
 }
 

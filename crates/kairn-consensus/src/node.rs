@@ -205,6 +205,7 @@ impl Node {
             self.log.reconcile_with_snapshot(point.log_id).await?;
         }
         let network = Network {
+            payload_codec: self.config.payload_codec.clone(),
             transport: self.transport.clone(),
             detector: self.detector.clone(),
             campaign_limit: self.campaign_limit.clone(),

@@ -31,6 +31,8 @@ use crate::{
 
 /// Above the interval between entries under load, and below the heartbeat interval.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
+/// Decoding can wait for the network, and these many appends wait at the same time.
+const MAX_DECODING_APPENDS: usize = 64;
 
 type Reply = Result<Response<Envelope>, Status>;
 
@@ -169,6 +171,12 @@ impl raft_server::Raft for Service {
         let raft = node.get_raft().map_err(to_refusal)?;
         let service = Self(self.0.clone());
         let (count_sender, mut entry_counts) = mpsc::unbounded_channel();
+        let codec = node.config.payload_codec.clone();
+        let envelopes = envelopes.map(move |envelope| {
+            let codec = codec.clone();
+            async move { envelope?.decode_payloads(codec.as_deref(), caller).await }
+        });
+        let envelopes = envelopes.buffered(MAX_DECODING_APPENDS);
         // The stream ends at the first invalid message, which the caller sees as a missing reply.
         let requests = envelopes.scan((), move |(), envelope| {
             let request = envelope.and_then(|envelope| {

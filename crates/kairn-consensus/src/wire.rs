@@ -61,7 +61,7 @@ impl Envelope {
     }
 
     pub fn from_parts(header: &impl Serialize, payloads: Vec<Bytes>) -> Self {
-        Self { header: encode(header).into(), payloads }
+        Self { header: encode(header).into(), payloads, encoded_payloads: Bytes::new() }
     }
 
     pub fn decode_header<T: DeserializeOwned>(&self) -> Result<T, Status> {

@@ -49,6 +49,10 @@ pub struct Tuning {
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,
+    /// A follower that forwards at least this many bytes a second also sends them to the other
+    /// followers, which relieves the leader's network. Below it, the further packets would cost more
+    /// than they gain. See `journal/dissemination.md`.
+    pub spread_bytes_per_second: u64,
     /// One member's quota of command bytes per second, for each core of the replica.
     pub member_bytes_per_second_per_core: u64,
     /// The bytes of old history per second that all clients together may read while trades arrive, for
@@ -65,6 +69,10 @@ pub struct Tuning {
     /// The most heap memory that is touched ahead of use, so that a first large batch does not wait
     /// for page faults. It also limits, per core, the free memory kept resident for the next batch.
     pub prefault_bytes: u64,
+    /// The heap memory that is touched whatever the network's size. It is 0 because only rates far
+    /// above the association's peak need it; set it to 300 bytes for each trade of such a batch. See
+    /// `journal/memory.md`.
+    pub min_prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
 }
@@ -81,6 +89,7 @@ impl Default for Tuning {
         Self {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
+            spread_bytes_per_second: 2 << 20,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
             snapshot_interval_bytes: 64 << 20,
@@ -88,6 +97,7 @@ impl Default for Tuning {
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
             prefault_bytes: 512 << 20,
+            min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
     }

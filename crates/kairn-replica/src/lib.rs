@@ -24,9 +24,9 @@ mod quarantine;
 mod read_pacer;
 mod readiness;
 mod service;
-mod shedding;
 mod snapshot;
 mod split;
+mod spread;
 mod startup;
 pub mod testing;
 

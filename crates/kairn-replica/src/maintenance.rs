@@ -69,7 +69,6 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
             join_all(polls).await.into_iter().flatten().flatten().collect();
         let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
         node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
-        node.shedder.end_period(reports.iter().filter_map(|report| report.ack_latency).collect());
         node.peers.record_health(reports);
         node.consensus.set_lagging_replicas(leader::list_lagging_replicas(&node));
         tokio::time::sleep(HEALTH_INTERVAL).await;

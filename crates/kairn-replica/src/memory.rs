@@ -82,14 +82,18 @@ async fn touch_buffers(node: &Node, buffer_count: u64, buffer_bytes: usize) {
     }
 }
 
-/// Runs on a worker, and follows the network's growth up to `tuning.prefault_bytes`.
+/// Runs on a worker. It touches `tuning.min_prefault_bytes` at once, and then follows the network's
+/// growth up to `tuning.prefault_bytes`.
 pub(crate) async fn prefault_heap(node: Arc<Node>) -> Result<(), ReplicaError> {
-    let (max_count, mut touched_count) = (node.config.tuning.prefault_bytes / BLOCK_BYTES, 0);
+    let min_count = node.config.tuning.min_prefault_bytes / BLOCK_BYTES;
+    let max_count = min_count.max(node.config.tuning.prefault_bytes / BLOCK_BYTES);
+    let mut touched_count = 0;
     while touched_count < max_count {
         crate::node::wait_until(&node.is_serving, |is_serving| *is_serving).await;
         let directory = node.get_directory();
         let position_count = (directory.member_count() * directory.asset_count()) as u64;
-        let block_count = (position_count * BYTES_PER_POSITION / BLOCK_BYTES).min(max_count);
+        let block_count =
+            (position_count * BYTES_PER_POSITION / BLOCK_BYTES).clamp(min_count, max_count);
         if block_count > touched_count {
             let blocks: Vec<_> =
                 (0..block_count).map(|_| vec![1u8; BLOCK_BYTES as usize]).collect();

@@ -18,8 +18,8 @@ use crate::{
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
     read_pacer::ReadPacer,
-    shedding::LoadShedder,
     snapshot::Snapshots,
+    spread::Spreader,
 };
 
 pub(crate) struct Node {
@@ -43,8 +43,8 @@ pub(crate) struct Node {
     pub batches: RecentBatches,
     pub attestations: Attestations,
     pub intake: Intake,
-    pub shedder: LoadShedder,
     pub proposals: ProposalQueue,
+    pub spreader: Arc<Spreader>,
     pub metrics: Metrics,
 
     pub admission_progress: watch::Sender<AdmissionProgress>,

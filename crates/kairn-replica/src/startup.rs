@@ -30,6 +30,7 @@ use crate::{
     readiness,
     service::SettlementService,
     snapshot::{self, Snapshots},
+    spread::Spreader,
 };
 
 /// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
@@ -142,6 +143,8 @@ pub(crate) async fn run_replica_with_console(
         network.genesis.replicas.iter().map(|replica| replica.id).collect();
     let mut consensus_config =
         ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
+    let spreader = Arc::new(Spreader::new(peers.clone(), core_count));
+    consensus_config.payload_codec = Some(spreader.clone());
     consensus_config.resume_file = resume_file;
     consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
     consensus_config.allow_lost_majority = config.allow_lost_majority;
@@ -180,8 +183,8 @@ pub(crate) async fn run_replica_with_console(
         batches: Default::default(),
         attestations: Default::default(),
         intake: Intake::new(config.tuning.member_bytes_per_second_per_core * core_count as u64),
-        shedder: Default::default(),
         proposals: Default::default(),
+        spreader,
         metrics: Default::default(),
         admission_progress: watch::Sender::default(),
         settlement_progress: watch::Sender::default(),

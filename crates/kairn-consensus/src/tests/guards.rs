@@ -105,7 +105,7 @@ async fn survives_malformed_messages() {
     for _ in 0..300 {
         let length = rng.random_range(0..24);
         let header: Vec<u8> = (0..length).map(|_| rng.random_range(0..3)).collect();
-        let envelope = Envelope { header: header.into(), payloads: Vec::new() };
+        let envelope = Envelope { header: header.into(), ..Envelope::default() };
         assert!(client.heartbeat(envelope.clone()).await.is_err());
         assert!(client.vote(envelope.clone()).await.is_err());
         assert!(client.transfer_leader(envelope.clone()).await.is_err());
@@ -304,6 +304,7 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
     use openraft::{RaftNetworkFactory, RaftNetworkV2, errors::RPCError, network::RPCOption};
     let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
     let mut network = crate::network::Network {
+        payload_codec: None,
         transport: Arc::new(create_transport(&cluster, SENDER)),
         detector: Arc::new(crate::detector::FailureDetector::new(&Default::default())),
         campaign_limit: Arc::default(),

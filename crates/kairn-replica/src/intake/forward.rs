@@ -8,7 +8,7 @@ use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::get_cost_bytes;
-use crate::{ReplicaError, Tuning, node::Node, peer::proto::Encoded, split::split_by_size};
+use crate::{ReplicaError, Tuning, node::Node, split::split_by_size, spread::BundleSender};
 
 /// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows
 /// or this replica skips its entry by installing a snapshot.
@@ -30,7 +30,8 @@ pub(crate) async fn forward_commands(node: Arc<Node>) -> Result<(), ReplicaError
         let forward = async {
             match leader {
                 Some(leader) if leader == node.id => loop {
-                    node.proposals.push_commands(node.intake.take_unsent().await);
+                    let commands = node.intake.take_unsent().await.into_iter();
+                    node.proposals.push_commands(commands.map(|command| (command, None)));
                 },
                 Some(leader) => stream_to_leader(&node, leader).await,
                 None => {}
@@ -64,15 +65,13 @@ async fn resend_periodically(node: &Node) {
 async fn stream_to_leader(node: &Node, leader: ReplicaId) {
     let Ok(mut client) = node.peers.get_client(leader, false) else { return };
     let (sender, receiver) = mpsc::channel(4);
+    let mut bundles = BundleSender::new(node, leader);
     let send = async {
         while node.peers.get_endpoint(leader).is_some() {
             let unsent = node.intake.take_unsent().await;
             for commands in split_by_size(&unsent, MESSAGE_BYTES, get_cost_bytes) {
-                if sender
-                    .send_timeout(Encoded { postcard: encode(commands).into() }, RESEND_TIMEOUT)
-                    .await
-                    .is_err()
-                {
+                let bundle = bundles.spread_commands(encode(commands).into());
+                if sender.send_timeout(bundle, RESEND_TIMEOUT).await.is_err() {
                     return;
                 }
             }

@@ -12,7 +12,7 @@ pub(crate) use self::{
     server::create_server,
     table::PeerTable,
 };
-use crate::monitoring::BucketCounts;
+use crate::{monitoring::BucketCounts, spread::BundleId};
 
 pub(crate) mod proto {
     tonic::include_proto!("kairn.peer.v1");
@@ -33,14 +33,16 @@ pub(crate) enum PeerRequest {
     ReadChunk { batch_id: BatchId, offset: u64 },
     /// Tells the peer that a snapshot file arrived with a wrong digest. Answered with nothing.
     ReportCorruptFile { digest: Digest },
+    /// Answered with the bytes of a bundle to which the peer's append referred.
+    ReadBundle(BundleId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerHealth {
     pub status: ReplicaStatus,
     pub is_disk_low: bool,
-    /// The recent mean latency of acknowledgements, if there were any.
-    pub ack_latency: Option<std::time::Duration>,
+    /// Unused. Fields are encoded by position, so a rolling upgrade needs it to stay.
+    pub reserved: Option<std::time::Duration>,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,
     /// The latencies of the trades that this process has acknowledged, for the console.

@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::{
     FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
     proto::{
-        Encoded,
+        Bundle, Encoded,
         peer_server::{Peer, PeerServer},
     },
 };
@@ -19,6 +19,7 @@ use crate::{
     node::Node,
     readiness,
     service::{to_invalid_argument, to_unavailable},
+    spread::decode_bundle,
 };
 
 pub(crate) struct PeerService(Arc<Node>);
@@ -33,6 +34,26 @@ impl PeerService {
         replica.map(drop).ok_or_else(|| Status::permission_denied("the caller is not a replica"))
     }
 
+    /// Caches each bundle that has an id, and passes every bundle to `handle_bundle`.
+    async fn receive_bundles(
+        &self,
+        request: Request<Streaming<Bundle>>,
+        handle_bundle: impl Fn(Bundle) -> Result<(), Status>,
+    ) -> Result<Response<Encoded>, Status> {
+        let caller = Caller::from_request(&request)?;
+        self.authorize(&caller)?;
+        let mut bundles = request.into_inner();
+        while let Some(bundle) = bundles.message().await? {
+            self.authorize(&caller)?;
+            if bundle.id != 0 {
+                // A copy, because a slice would keep the whole receive buffer allocated.
+                self.0.spreader.bundles.insert(bundle.id, Bytes::copy_from_slice(&bundle.commands));
+            }
+            handle_bundle(bundle)?;
+        }
+        Ok(Response::new(Encoded::default()))
+    }
+
     async fn answer(&self, request: PeerRequest) -> Result<Vec<u8>, Status> {
         let node = &self.0;
         let file_bytes = match request {
@@ -40,7 +61,7 @@ impl PeerService {
                 return Ok(encode(&PeerHealth {
                     status: readiness::get_status(node),
                     ack_counts: node.metrics.get_ack_counts(),
-                    ack_latency: node.shedder.get_latency(),
+                    reserved: None,
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));
@@ -59,6 +80,10 @@ impl PeerService {
                 node.snapshots.reported_file.send_replace(digest);
                 return Ok(encode(&()));
             }
+            PeerRequest::ReadBundle(id) => {
+                let bundle = node.spreader.bundles.get_bundle(id);
+                return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
+            }
             PeerRequest::ReadChunk { batch_id, offset } => {
                 node.run_blocking(move |node| {
                     node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)
@@ -74,16 +99,22 @@ impl PeerService {
 impl Peer for PeerService {
     async fn forward(
         &self,
-        request: Request<Streaming<Encoded>>,
+        request: Request<Streaming<Bundle>>,
     ) -> Result<Response<Encoded>, Status> {
-        let caller = Caller::from_request(&request)?;
-        self.authorize(&caller)?;
-        let mut messages = request.into_inner();
-        while let Some(message) = messages.message().await? {
-            self.authorize(&caller)?;
-            self.0.proposals.push_commands(decode(&message.postcard).map_err(to_invalid_argument)?);
-        }
-        Ok(Response::new(Encoded::default()))
+        self.receive_bundles(request, |bundle| {
+            let commands =
+                decode_bundle(bundle.id, &bundle.commands).map_err(to_invalid_argument)?;
+            self.0.proposals.push_commands(commands);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn spread(
+        &self,
+        request: Request<Streaming<Bundle>>,
+    ) -> Result<Response<Encoded>, Status> {
+        self.receive_bundles(request, |_| Ok(())).await
     }
 
     async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use kairn_api::proto::{Reply, SubmitRequest, SubmitResponse};
 use kairn_consensus::Role;
 use kairn_protocol::{
-    Outcome, Receipt, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
+    Outcome, Rejection, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -131,9 +131,6 @@ impl Session {
             if let Some(arrival) = self.waiting_sequences.remove(&sequence) {
                 let latency = self.last_activity - arrival;
                 self.access.node.metrics.record_reply(&outcome, latency);
-                if matches!(outcome, Outcome::Applied(Receipt::Trades(_))) {
-                    self.access.node.shedder.record_latency(latency);
-                }
             }
             self.last_progress = self.last_activity;
             Reply { sequence, outcome: encode(&outcome).into() }
@@ -141,8 +138,7 @@ impl Session {
         let replies = replies.collect();
         SubmitResponse {
             replies,
-            is_busy: self.access.node.consensus.watch_status().borrow().role == Role::Leader
-                || self.access.node.shedder.is_shedding(self.access.principal.stream_id()),
+            is_busy: self.access.node.consensus.watch_status().borrow().role == Role::Leader,
         }
     }
 }

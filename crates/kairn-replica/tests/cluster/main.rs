@@ -5,3 +5,4 @@ mod failover;
 mod fixture;
 mod overload;
 mod repair;
+mod spread;

@@ -17,6 +17,8 @@ use super::{layout::*, ports};
 use crate::{LocalRunOptions, RunPlan, WorkloadPlan, clock::get_unix_time};
 
 const DEFAULT_REPLICA_PORT: u16 = 7400;
+/// A replica's memory for each trade of a batch.
+const HEAP_BYTES_PER_TRADE: u64 = 300;
 
 /// Where the nodes of a new network listen.
 #[derive(Clone, Debug)]
@@ -176,7 +178,7 @@ impl Topology {
         };
         let network = NetworkConfig { genesis, replicas };
         for replica in &network.replicas {
-            self.write_replica(layout, &network, replica)?;
+            self.write_replica(layout, &network, replica, plan)?;
         }
         let members = plan.scenario.members.par_iter().enumerate().map(|(index, member)| {
             write_member(layout, &network, member, self.member_addresses.get(index).copied())
@@ -199,6 +201,7 @@ impl Topology {
         layout: &NetworkLayout,
         network: &NetworkConfig,
         replica: &ReplicaInfo,
+        plan: &RunPlan,
     ) -> Result<()> {
         let listen_address = match replica.address.rsplit_once(':') {
             Some((host, port)) if self.is_remote && host.starts_with('[') => format!("[::]:{port}"),
@@ -212,6 +215,12 @@ impl Topology {
             DATA_DIRECTORY,
             listen_address,
         );
+        let spec = plan.get_workload().map(|workload| workload.get_spec());
+        let batch_trade_count = spec.map_or(0, |spec| spec.rate * spec.batch_interval_ms / 1000);
+        let heap_bytes = batch_trade_count * HEAP_BYTES_PER_TRADE;
+        if heap_bytes > config.tuning.prefault_bytes {
+            config.tuning.min_prefault_bytes = heap_bytes;
+        }
         let console_address = self.console_addresses.get(replica.id.to_index() - 1);
         config.console = console_address.map(|&listen_address| ConsoleConfig {
             listen_address,

@@ -1,0 +1,53 @@
+//! Entries whose bytes the followers get from each other. Durations are virtual.
+
+use std::time::Duration;
+
+use kairn_protocol::*;
+use kairn_replica::testing::get_replica_host;
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+/// Submits 40 trades at replicas that all spread, while the links between the followers have
+/// `delay`, or are blocked. Returns the slowest acknowledgement, once every replica has settled them.
+async fn time_purchases(delay: Option<Duration>) -> Duration {
+    let mut fixture = Fixture::start().await;
+    let replicas: Vec<_> = fixture.cluster.machines.keys().copied().collect();
+    for id in &replicas {
+        fixture.cluster.kill_replica(*id);
+        fixture.cluster.get_machine(*id).config.tuning.spread_bytes_per_second = 0;
+        fixture.cluster.start_replica(*id);
+        fixture.wait_for_status(*id, |status| status.is_serving).await;
+    }
+    sleep_ms(2_000).await;
+    let leader = fixture.find_leader().await;
+    let followers = || replicas.iter().filter(|id| **id != leader).map(|id| get_replica_host(*id));
+    for from in followers() {
+        for to in followers() {
+            let network = &fixture.cluster.network;
+            network.set_link_delay(&from, &to, delay.map(|delay| delay..=delay));
+            network.set_link_blocked(&from, &to, delay.is_none());
+        }
+    }
+    let mut batch_id = fixture.purchase("first").await.batch_id();
+    let mut slowest = Duration::ZERO;
+    for index in 1..40 {
+        let start = Instant::now();
+        batch_id = fixture.purchase(&format!("T{index}")).await.batch_id();
+        slowest = slowest.max(start.elapsed());
+    }
+    for id in replicas {
+        fixture.check_settled(id, batch_id, 40).await;
+    }
+    slowest
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_reads_a_late_or_lost_bundle_from_the_leader() {
+    let direct = time_purchases(Some(Duration::from_millis(1))).await;
+    for delay in [Some(Duration::from_millis(500)), None] {
+        let added = time_purchases(delay).await.saturating_sub(direct);
+        // The lower bound shows that the appends did refer to bundles.
+        assert!((5..=25).contains(&added.as_millis()), "{added:?} with a delay of {delay:?}");
+    }
+}
