@@ -120,7 +120,7 @@ impl Submitter {
                     new_commands.drain(..).for_each(|command| self.pending.insert_command(command));
                 }
             }
-            if let Some(active) = self.streams[ACTIVE].as_ref().filter(|stream| stream.is_open()) {
+            if let Some(active) = self.streams[ACTIVE].as_mut().filter(|stream| stream.is_open()) {
                 active.send_commands(self.pending.take_sendable());
             }
         }
@@ -132,7 +132,7 @@ impl Submitter {
     }
 
     fn handle_hedge_action(&mut self, action: Action) {
-        let [Some(active), Some(standby)] = &self.streams else { return };
+        let [Some(active), Some(standby)] = &mut self.streams else { return };
         match action {
             Action::HedgeOldestCommand => {
                 if let Some((sequence, bytes, _)) = self.pending.find_first_sent() {

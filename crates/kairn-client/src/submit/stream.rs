@@ -27,6 +27,8 @@ pub(super) struct SubmitStream {
     responses: BoxStream<'static, Result<SubmitResponse, Status>>,
     start_time: Instant,
     is_open: bool,
+    /// Whether commands were sent since the last response.
+    is_response_due: bool,
     silent_ticks: u32,
     /// The part of `silent_ticks` in which commands waited.
     waiting_ticks: u32,
@@ -44,6 +46,7 @@ impl SubmitStream {
             responses,
             start_time: Instant::now(),
             is_open: false,
+            is_response_due: false,
             silent_ticks: 0,
             waiting_ticks: 0,
         }
@@ -58,7 +61,8 @@ impl SubmitStream {
         self.start_time.elapsed() > age
     }
 
-    pub fn send_commands(&self, commands: Vec<Bytes>) {
+    pub fn send_commands(&mut self, commands: Vec<Bytes>) {
+        self.is_response_due |= !commands.is_empty();
         let mut request = SubmitRequest::default();
         let mut byte_count = 0;
         let mut commands = commands.into_iter().peekable();
@@ -83,6 +87,7 @@ impl SubmitStream {
             self.replica.record_success();
         }
         self.replica.set_busy(response.is_busy);
+        self.is_response_due = false;
         (self.is_open, self.silent_ticks, self.waiting_ticks) = (true, 0, 0);
         Ok(response)
     }
@@ -90,7 +95,7 @@ impl SubmitStream {
     /// Counts one tick. `oldest_send_time` is that of the commands that wait on this stream.
     pub fn check_liveness(&mut self, oldest_send_time: Option<Instant>) -> Result<(), Status> {
         self.silent_ticks += 1;
-        self.waiting_ticks += u32::from(oldest_send_time.is_some());
+        self.waiting_ticks += u32::from(self.is_response_due || oldest_send_time.is_some());
         if self.silent_ticks >= MAX_SILENT_TICKS_IDLE
             || self.waiting_ticks >= MAX_SILENT_TICKS_WAITING
         {

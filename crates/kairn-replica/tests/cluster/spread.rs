@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kairn_protocol::*;
 use kairn_replica::testing::get_replica_host;
 use tokio::time::Instant;
 
