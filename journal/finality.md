@@ -24,6 +24,22 @@ Everything below is a cache. Events, digests and snapshots keep their bytes, whe
 A step of netting copies all slots, so it waits until the new trades have grown by an eighth. That needs no
 clock, and leaves about 6% of the trades for `Freeze`. It costs about 45 ms of CPU per peak batch.
 
+## Result
+
+`kairn bench --replica-cores 1 --audit never` on a tmpfs and 12 cores of a machine whose other cores were busy with
+builds (load average 30 to 90). The new builds also have the other changes since f735e81.
+
+| `peak`, 4 batches, three alternating pairs | finality p50 (ms) | finality p99 (ms) | ack p99 (ms) |
+|---|---|---|---|
+| f735e81 | 195, 245, 207 | 347, 367, 294 | 48, 121, 85 |
+| new | 121, 161, 169 | 186, 310, 227 | 57, 144, 89 |
+
+Ack p99 was higher in each pair. That is far less than the difference between the pairs, but a cost of the steps is not ruled out.
+
+In two runs of `dealer-default` with 10 batches, the slowest member was final after 2,206 and 2,220 ms in the first
+batch of the default, and after 324 to 832 ms in the others. Exclusion took at most 6.8 ms, and ack p99 was 69 and 88 ms.
+Target E's 60 batches were not run.
+
 ## The ledger alone
 
 `ledger_cost`, one thread, milliseconds per batch, on a shared 32-core EPYC. The versions ran side by side. The
