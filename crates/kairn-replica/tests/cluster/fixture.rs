@@ -51,6 +51,10 @@ pub fn build_purchases(trade_ids: &[impl AsRef<str>]) -> Command {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with_rules(RULES_VERSION).await
+    }
+
+    pub async fn start_with_rules(rules_version: u32) -> Self {
         let _ = tracing_subscriber::fmt()
             .with_env_filter(tracing_subscriber::EnvFilter::from_env("KAIRN_LOG"))
             .with_test_writer()
@@ -61,6 +65,7 @@ impl Fixture {
             ..Parameters::default()
         };
         let mut cluster = MemoryCluster::new(1, 5, parameters);
+        cluster.config.genesis.rules_version = rules_version;
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(2));
         for id in (1..=5).map(ReplicaId) {
             cluster.set_faults(id, &Faults::default());

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use kairn_replica::testing::get_replica_host;
+use kairn_protocol::*;
+use kairn_replica::{Faults, testing::get_replica_host};
 use tokio::time::Instant;
 
 use crate::fixture::*;
 
 /// Submits 40 trades at replicas that all spread, while the links between the followers have
 /// `delay`, or are blocked. Returns the slowest acknowledgement, once every replica has settled them.
-async fn time_purchases(delay: Option<Duration>) -> Duration {
-    let mut fixture = Fixture::start().await;
+async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> Duration {
     let replicas: Vec<_> = fixture.cluster.machines.keys().copied().collect();
     for id in &replicas {
         fixture.cluster.kill_replica(*id);
@@ -43,10 +43,23 @@ async fn time_purchases(delay: Option<Duration>) -> Duration {
 
 #[tokio::test(start_paused = true)]
 async fn follower_reads_a_late_or_lost_bundle_from_the_leader() {
-    let direct = time_purchases(Some(Duration::from_millis(1))).await;
+    let direct = time_purchases(Fixture::start().await, Some(Duration::from_millis(1))).await;
     for delay in [Some(Duration::from_millis(500)), None] {
-        let added = time_purchases(delay).await.saturating_sub(direct);
+        let added = time_purchases(Fixture::start().await, delay).await.saturating_sub(direct);
         // The lower bound shows that the appends did refer to bundles.
         assert!((5..=25).contains(&added.as_millis()), "{added:?} with a delay of {delay:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_refer_to_no_bundle_while_a_replica_runs_the_first_release() {
+    let start_fixture = async || {
+        let mut fixture = Fixture::start_with_rules(FIRST_RULES_VERSION).await;
+        let faults = Faults { rules_version: Some(FIRST_RULES_VERSION), ..Faults::default() };
+        fixture.cluster.set_faults(ReplicaId(1), &faults);
+        fixture
+    };
+    let direct = time_purchases(start_fixture().await, Some(Duration::from_millis(1))).await;
+    let added = time_purchases(start_fixture().await, None).await.saturating_sub(direct);
+    assert!(added < Duration::from_millis(5), "{added:?}");
 }
