@@ -33,10 +33,10 @@ pub async fn read_confirmed_page(
         if is_last && other.frames == unconfirmed {
             return Ok(page);
         } else if is_last || !unconfirmed.starts_with(&other.frames) {
-            // Shunning both would soon shun every replica, and the same pair would be chosen for ever.
-            client.shun_replica(page.replica);
+            let replicas = [page.replica, other.replica];
+            replicas.iter().for_each(|replica| client.shun_replica(*replica));
             let cause =
-                format!("replicas {} and {} serve different events", page.replica, other.replica);
+                format!("replicas {} and {} serve different events", replicas[0], replicas[1]);
             return Err(ClientError::Unavailable { cause });
         }
         unconfirmed = unconfirmed.slice(other.frames.len()..);
