@@ -112,7 +112,7 @@ Each had five terms: the first, and one per fault of a leader. Members did not h
 | `kill` | 18 to 37 | 55 to 108 | 114 to 240 |
 | `empty-disk` | 11 to 47 | 41 to 176 | 55 to 302 |
 
-A lost follower misses target D: three runs of `--batches 3 --faults kill,empty-disk` had ack p99 59, 63
+A lost follower takes ack p99 above its goal of 50 ms: three runs of `--batches 3 --faults kill,empty-disk` had ack p99 59, 63
 and 94 ms over all members, and one run without faults 38 ms. The remaining followers used about 20% more
 CPU. The report does not know which replica a member used, so it has no p99 for the others alone.
 

@@ -12,7 +12,7 @@ These options were compared by reasoning; only the last was built.
 
 | option | verdict |
 |---|---|
-| Move funds to an escrow account at authorisation | A network account holds assets, which the brief forbids. |
+| Move funds to an escrow account at authorisation | A network account holds assets, which Kairn rules out. |
 | Reserve each batch's worst case at `Freeze` | Two frozen batches lock far more than they draw, and a member cannot withdraw what no batch will use. |
 | Read cover at `CloseFunding`, which waits for the previous `Settle` | At most one batch has reservations, so there is nothing to divide between batches. Chosen. |
 

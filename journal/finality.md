@@ -2,7 +2,7 @@
 
 ## Problem
 
-Finality missed target A (p99 277 to 305 ms, limit 250) and target E (1.4 s, limit 1 s). On one core the
+Finality missed its goals at the peak (p99 277 to 305 ms, limit 250) and in a default (1.4 s, limit 1 s). On one core the
 settlement thread gets less than half of the time, so each millisecond of its work costs two to three. All of
 that work came after the close, while the thread was nearly idle for the nine seconds before it.
 
@@ -38,7 +38,7 @@ Ack p99 was higher in each pair. That is far less than the difference between th
 
 In two runs of `dealer-default` with 10 batches, the slowest member was final after 2,206 and 2,220 ms in the first
 batch of the default, and after 324 to 832 ms in the others. Exclusion took at most 6.8 ms, and ack p99 was 69 and 88 ms.
-Target E's 60 batches were not run.
+A default of 60 batches was not run.
 
 ## The ledger alone
 

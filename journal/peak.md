@@ -1,6 +1,6 @@
 # Peak load on one core
 
-Target A asks for 40,000 trades/s on five one-core replicas, with ack p99 within 50 ms and finality p99
+The goal is 40,000 trades/s on five one-core replicas, with ack p99 within 50 ms and finality p99
 within 250 ms. This work met the first, and missed the second by 27 to 55 ms; [finality.md](finality.md) continues it.
 
 All runs are `kairn bench --replica-cores 1 --audit never` on an otherwise idle 32-core virtual machine
@@ -83,7 +83,7 @@ cost, but one faulty replica could then forge a member's commands.
 
 ## Default and failed deliveries
 
-One run each, on a tmpfs beside another cluster, with `SCHED_BATCH` still on. Target E's 60 batches were
+One run each, on a tmpfs beside another cluster, with `SCHED_BATCH` still on. A default of 60 batches was
 not run.
 
 | workload | exclusion | slowest finality | ack p99 |

@@ -1,6 +1,6 @@
 # Independent review
 
-A reviewer who wrote none of the code read the path of a trade: outbox, client, intake, consensus, log,
+A model that wrote none of the code read the path of a trade: outbox, client, intake, consensus, log,
 both ledger stages, netting, attestation, snapshots and the trade-id index. A [second review](#the-second-review)
 read the member's books, its API and the harness. All findings came from reading; none came
 from a failing run.
