@@ -2,8 +2,8 @@
 
 A model that wrote none of the code read the path of a trade: outbox, client, intake, consensus, log,
 both ledger stages, netting, attestation, snapshots and the trade-id index. A [second review](#the-second-review)
-read the member's books, its API and the harness. All findings came from reading; none came
-from a failing run.
+read the member's books, its API and the harness, and a [third](#the-third-review) the changes between
+releases 0.1.0 and 0.2.0. All findings came from reading; none came from a failing run.
 
 ## Defects fixed
 
@@ -106,8 +106,63 @@ Three figures follow their definitions and can still mislead:
 - `longest_ack_gap_ms` ends at any member's acknowledgement. `ack_ms.max` shows a member that waited longer.
 - A workload with a default passes its progress check once one trade has settled, so read `settled` and `pending`.
 
+## The third review
+
+| Defect | Consequence | Fix |
+|---|---|---|
+| After a lost disk, one replica's stream restored the idempotency keys. | A retried withdrawal applied twice. | [Two replicas confirm them](safe-defaults.md#changed-in-the-second-review). |
+| A follower of 0.1.0 rejects an append with a recipe, and gets the entry only once the recipe has expired. | With a new leader, one spreading follower and three old replicas, the median acknowledgement took 356 and 407 ms, and the slowest 5.1 s. | Nobody spreads while a replica reports that it implements only rules 1. The median is then 22 ms. |
+| Python's `Trade` and `TradeResult` had stopped being dataclasses, and the Rust client had lost `reject_page`. | Programs that followed the documentation of 0.1.0 failed. | Both work again. |
+| Both builds reported version 0.1.0. | An operator could not see which replicas were upgraded. | The version is 0.2.0. |
+
+The second defect shows only if a member uses the new follower: two runs in which that was left to chance missed it.
+
+One guess was wrong. Shunning both replicas that disagree on a page seemed to select the same pair for ever, but
+shunning also records a failure time, so the replicas are tried in turn.
+
+Reading found nothing in these:
+
+- **Recipes.** The digest covers the assembled payload, the bundle cache is bounded, and a failure falls back to whole entries.
+- **The two-step lookup.** The flushed count is read before the runs are searched, and again after the memtables, so an entry that
+  moves in between is found. A weak pointer keeps a replaced index from having the same address.
+- **Hedging.** Both copies have the same sequence and bytes, and a refusal by the standby is ignored.
+- **Netting ahead.** Every change of the backlog or the members discards the prepared freeze, and a prepared statement is used only with the
+  same movements, a covering authorisation and no cancellation.
+- **The failure detector and reads.** No timeout affects safety, and a read still waits for a majority's answer to a later message.
+- **Rules 2.** Under rules 1, the new commands get the rejection that 0.1.0 gives an unknown variant.
+- **History**, the archive's readmission, the connection table, and the bulk encoders.
+
+The auditor, `replay` and the independent check were not read.
+
+### Replaced fault tests
+
+| Change | Verdict |
+|---|---|
+| A lost reply is resent after 50 to 60 ms, not 400 to 510 | As strict. It still compares the bytes, and `hedging.rs` keeps the old limits for a dropped hedge. |
+| The test of shedding was removed with it | `hedging.rs` tests both of its properties: a lagging replica is left, and none is if all are slow. |
+| A leader's blocked writer became a sync delay of 3 s, in virtual time | Stricter. The commit and the handover now have time limits, which end before the sync does. |
+| A minority must refuse after 750 ms, not 1,250 | Stricter. |
+| The simulation repeats a request across a lost disk, and no longer releases the policy's holds | Stricter. |
+| The flood in the fair queue has distinct sequences | As strict. Equal commands would now be dropped, and be no flood. |
+| The auditor's fuzzer also counts a violation that `finish` reports | As strict. Duplicate detection moved there, and the limit is the same. |
+| The activation of rules starts from a genesis of rules 1 | Stricter: the change of rules is real. |
+
+### The rolling upgrade
+
+Five replicas and four member nodes ran as processes, on a network that 0.1.0 had created. The Python client of 0.1.0 submitted about 6,000
+trades a second, and withdrew under idempotency keys. The steps were: a new member node against old replicas, three replicas upgraded, one
+replica and the member node back to 0.1.0, all replicas upgraded, `activate-rules 2`, restarts of an old and a new member node, and a lost
+member disk. That build did not yet spread; the runs above repeated the replicas' upgrade with one that did.
+
+No call failed, and the slowest submission took 361 ms. All 349,400 trades settled and every cash balance was exact. Trade ids from before
+and after the activation gave `duplicate`, or a rejection with other terms. Each release verified the other's statements, and both auditors
+passed. `activate-rules` was rejected while an old replica remained.
+
 ## Known weaknesses, not fixed
 
 - Trade ids are one namespace per date, so a member can learn that an id is in use, or take it first.
 - A stranger's TLS handshakes cost CPU time, and a flood from thousands of addresses could still displace a handshake.
 - Under rules 1, and for ids accepted before rules 2, terms are still compared by xxh3.
+- The first keyed command after a start waits for two more readings of the stream since the checkpoint: the whole history after a lost
+  disk, and otherwise about an hour's at most. That was not timed on a large stream.
+- The owners of holds are one replica's word.

@@ -36,10 +36,10 @@ async fn delivers_each_event_once_through_failovers_and_cancelled_calls() {
 async fn reads_a_rejected_page_again_from_another_replica() {
     let fixture = Fixture::start().await;
     fixture.state.lock().last_log_index = 10;
-    let client = fixture.create_client();
-    let rejected = client.subscribe(StreamId::NETWORK, 0).next_page().await.unwrap();
-    client.shun_replica(rejected.replica);
-    let page = client.subscribe(StreamId::NETWORK, 0).next_page().await.unwrap();
+    let mut stream = fixture.create_client().subscribe(StreamId::NETWORK, 0);
+    let rejected = stream.next_page().await.unwrap();
+    stream.reject_page(rejected.replica, 0);
+    let page = stream.next_page().await.unwrap();
     assert!(page.replica != rejected.replica && page.frames == rejected.frames);
 }
 
