@@ -149,7 +149,7 @@ The auditor, `replay` and the independent check were not read.
 
 ### The rolling upgrade
 
-Five replicas and four member nodes ran as processes, on a network that 0.1.0 had created. The Python client of 0.1.0 submitted about 6,000
+Five replicas and four member nodes ran as processes, on a network that 0.1.0 had created. The Python client of 0.1.0 submitted several thousand
 trades a second, and withdrew under idempotency keys. The steps were: a new member node against old replicas, three replicas upgraded, one
 replica and the member node back to 0.1.0, all replicas upgraded, `activate-rules 2`, restarts of an old and a new member node, and a lost
 member disk. That build did not yet spread; the runs above repeated the replicas' upgrade with one that did.
