@@ -152,9 +152,9 @@ The auditor, `replay` and the independent check were not read.
 Five replicas and four member nodes ran as processes, on a network that 0.1.0 had created. The Python client of 0.1.0 submitted several thousand
 trades a second, and withdrew under idempotency keys. The steps were: a new member node against old replicas, three replicas upgraded, one
 replica and the member node back to 0.1.0, all replicas upgraded, `activate-rules 2`, restarts of an old and a new member node, and a lost
-member disk. That build did not yet spread; the runs above repeated the replicas' upgrade with one that did.
+member disk. It ran twice, the second time with 0.2.0 set to spread at any rate, beside a simulation run.
 
-No call failed, and the slowest submission took 361 ms. All 349,400 trades settled and every cash balance was exact. Trade ids from before
+No call failed, and the slowest submission took 361 and 932 ms. All 349,400 and 273,900 trades settled, and every cash balance was exact. Trade ids from before
 and after the activation gave `duplicate`, or a rejection with other terms. Each release verified the other's statements, and both auditors
 passed. `activate-rules` was rejected while an old replica remained.
 
