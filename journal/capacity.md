@@ -45,8 +45,8 @@ a time to move. Moving all at once was rejected: on one core the members are the
 the overload with them. With that, 12 batches gave 991,104/s at 33 / 358 ms; one stall of 1.4 s on one
 follower made the tail. Shedding needs a second to act, so it helps with a slow machine, not with a stall.
 
-Not tried: sending a group to a second replica when the first is late. It would cut exactly these tails,
-at the cost of duplicate entries in the log.
+Sending a group to a second replica when the first is late cuts exactly these tails, and has since
+[replaced shedding](hedging.md).
 
 ## Beyond
 

@@ -31,8 +31,8 @@ A plain TCP test between the same machines, with nothing else running, showed th
 The choice changes only the wire. A follower rebuilds the entry, checks its digest, and then gives it to
 Raft, so the log and the proofs of safety are as before. If a bundle is 8 ms late it reads that bundle from
 the leader; several appends wait at once, so a broken link adds a constant delay. Any other failure ends the
-append stream, and entries older than 250 ms are sent whole. That also serves a replica of the previous
-release.
+append stream, and entries older than 250 ms are sent whole. Nobody spreads while a replica runs
+release 0.1.0, for which [that fallback was too slow](review.md#the-third-review).
 
 ## Result
 

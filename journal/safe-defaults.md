@@ -64,6 +64,9 @@ separate small pool for handshakes was dropped, because after a failover the mem
 
 **An auditor's key could not be revoked**, so a stolen one read every trade for ever. Rules 2 add `RevokeAuditor`.
 
+**A mistyped key in `add-replica` stopped a network of one replica for good.** It became one of two signers, so no batch could settle, and
+it could not be removed. Under rules 2 the first replica signs alone until the second has sent `ReportRules`, which proves its key.
+
 ## Kept
 
 | Default | Why |

@@ -55,7 +55,7 @@ Each of these is a property of the system that an operator should know.
 
 ## Planted defects
 
-`docs/testing.md` has the table: all 11 are caught within 200 seeds. The first attempt reported three as
+`docs/testing.md` has the table: all 12 are caught within 200 seeds. The first attempt reported three as
 not caught (early acknowledgement, no reservation, double `Freeze`), and no rejoin in 1 seed of 300.
 
 We blamed the faults, and added compound ones: slow log writers just before a power loss, a stale minority
@@ -65,9 +65,13 @@ process, and the script read the missing output as "no failure". A panic hook no
 script requires the final count. Both changes were measured together, so we do not know what the compound
 faults gain by themselves.
 
-The weakest results are early acknowledgement (2 seeds of 200) and the unstored outbox (3). The first needs
+The weakest results are the missing fence (1 seed of 200) and early acknowledgement (5). The second needs
 every replica that holds an entry to lose power within one write, because rejoin recovers it from any
 surviving log. CI's 200 seeds could miss either; a long run would not.
+
+Sending a command before the outbox holds it used to fail 3 seeds of 200. It now fails none of 2,000: a restarted
+node [fences](safe-defaults.md#changed-in-the-second-review) that command and recovers its key from the stream, as after
+a lost disk. That patch was replaced by one for each of those two steps, `no-fence` and `keys-not-recovered`.
 
 The member node's own verification is the first to object to most wrong results, before any check of ours.
 
