@@ -69,5 +69,40 @@ had it and used more memory, at a higher rate, and it sends subscribers to the d
 size; and inactive dates giving up their memtable's unused capacity. That saves up to 18 MiB a date, and
 this workload is near its best case.
 
-Next: ten days on one core at the real peak rate, which would need two hours, and a purge of the heap
-between days.
+## Memory: met with another allocator
+
+`memory.md` has the change. Two rounds of three runs side by side, with seeds 0 to 2, on 20 cores that builds shared.
+Every answer was right.
+
+| | first round, data in memory | second round, on disk |
+|---|--:|--:|
+| load average, when sampled | 40 to 85 | 30 to 60 |
+| peak resident MiB | 1,690 to 1,749 | 1,689 to 1,833 |
+| 18 restarts | 2.4 to **11.0 s**, two above 10 s | 1.7 to 4.9 s |
+| CPU a trade, day 10 against day 1 | **+25 to +30%** | -1 to +4% |
+| the same, day 7, with a full window | +8 to +13% | -19 to -22% |
+| seconds for day 1 and day 10 | 35 to 36, 47 to 49 | 32, 42 to 45 |
+
+The cost of a day moves together in all three runs, and in both directions, so it follows the other load and not the
+history. A run on an idle machine, and ten days on one core at the real rate, are still to do.
+
+## Reads beside acknowledgements
+
+`kairn bench --replica-cores 1 --batches 4 --faults history-reads`, three alternating runs on a quiet 32-core machine:
+
+| | ack p99, ms | served by two replicas in 30 s |
+|---|---|--:|
+| no reads | 79, 75, 60 | |
+| reads, unlimited | 195, 196, 178 | 9.1 to 10.2 GB |
+| reads, limited to 16 MiB/s while trades arrive | 73, failed, 78 | 0.24 GB, and 96 statements |
+
+The rest of the budget probably went to statements of the first two batches, whose search reads the provisioning
+commands. **The failed run** was reproduced: a subscription that waited for the budget sent no heartbeat, and its
+client gave up. It now sends them while it waits.
+
+## An archive that is newer than the disk
+
+A replica counted every archived chunk up to its snapshot as its own history. After a restore, one that was emptied
+but kept its archive would have served the abandoned trades. Refusing such an archive at the start would miss that
+replica, which cannot tell a restore from a lost disk. Fetching everything again would punish each lost disk. So the
+later chunks wait until one equals a peer's, whose certificate chains to all earlier ones.

@@ -53,7 +53,22 @@ delaying them only grows memory. Snapshot downloads and archiving are the bursts
 
 A later change replaced these syncs. Three background files could each have 2 MiB in the disk's queue, which is 27 ms at 230 MB/s, and
 each sync also committed the file system's journal. Now `sync_file_range` waits for the previous 512 KiB and starts the next, which also
-overlaps compression with the disk. `capacity.md` has the measurement.
+overlaps compression with the disk. By itself it made no difference beyond the noise of a shared, fast disk, in four alternating runs.
+
+It was landed together with two other changes: history leaves the page cache, and a batch's funding calls and statements are copied outside
+the lock that subscribers take on the runtime's threads. `kairn bench --replicas 1 --replica-cores 8 --rate 1000000 --batches 4`, alternating:
+
+| | ack p99, ms | finality p99, ms | the same ack p99, on a host with 27 to 311 s of steal time a run |
+|---|---|---|---|
+| before | 50, 40, 43 | 1,378, 583, 569 | 63, 117, 112 |
+| after | 41, 39, 39 | 542, 527, 506 | 86, 255, 183, each with more steal time |
+
+A purge of the log took 3 to 4 ms on the writer's thread, and stayed there. Removing a surplus segment took 52 to 85 ms, so a purge now
+removes at most one.
+
+**Not built: fewer bytes.** On one real chunk of 400,000 trades, LZ4 stored 77.6 bytes a trade for 123 ns, and zstd level 1 stored 63.6 for
+360 ns. That would lift the disk's limit by a tenth and lower the processor's, which is the next, to about the same rate, for a new format.
+Storing a trade only in its submitter's stream would make each member's read decompress every other member's blocks.
 
 ## History
 

@@ -1,14 +1,17 @@
 //! Streams one member's events from a cursor.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use kairn_api::proto::EventPage;
 use kairn_protocol::{LogIndex, StreamId};
+use kairn_storage::HistoryPage;
 use tokio::{sync::watch, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::{ResponseStream, access::Access, history::read_page};
+use super::{ResponseStream, access::Access, history::read_page, to_unavailable};
+use crate::node::Node;
 
 /// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
 /// delayed.
@@ -17,7 +20,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const PAGE_BYTES: usize = 1 << 20;
 
 struct Subscription {
-    access: Access,
+    access: Arc<Access>,
+    disk_read: Option<AbortOnDropHandle<Result<HistoryPage, Status>>>,
     stream: StreamId,
     cursor: LogIndex,
     urgent_events: watch::Receiver<()>,
@@ -34,7 +38,8 @@ pub(super) fn open_stream(
     access.check_current()?;
     let urgent_events = access.node.urgent_events.subscribe();
     let subscription = Subscription {
-        access,
+        access: Arc::new(access),
+        disk_read: None,
         stream,
         cursor: after_index,
         urgent_events,
@@ -48,21 +53,34 @@ pub(super) fn open_stream(
 }
 
 impl Subscription {
+    /// Returns an empty page if a heartbeat is due first. The read then keeps its turn in the pacer.
+    async fn read_next_page(&mut self) -> Result<HistoryPage, Status> {
+        let (stream, cursor) = (self.stream, self.cursor);
+        if self.disk_read.is_none()
+            && let Some(page) = self.access.node.history.read_recent(stream, cursor, PAGE_BYTES)
+        {
+            return Ok(page);
+        }
+        let disk_read = self.disk_read.get_or_insert_with(|| {
+            let access = self.access.clone();
+            let read = move |node: &Node| read_page(node, stream, cursor, PAGE_BYTES);
+            // A task, because a client that stops reading must not block the pacer's queue.
+            AbortOnDropHandle::new(tokio::spawn(async move { access.run_history_read(read).await }))
+        });
+        let Ok(result) = tokio::time::timeout(HEARTBEAT_INTERVAL, disk_read).await else {
+            return Ok(HistoryPage { frames: Vec::new(), through_index: cursor });
+        };
+        self.disk_read = None;
+        result.map_err(to_unavailable)?
+    }
+
     async fn wait_for_page(&mut self) -> Result<EventPage, Status> {
         loop {
             if !self.is_behind {
                 let _ = tokio::time::timeout(FLUSH_INTERVAL, self.urgent_events.changed()).await;
             }
-            let (history, stream, cursor) = (&self.access.node.history, self.stream, self.cursor);
-            let through_index = history.get_through_index();
-            let page = match history.read_recent(stream, cursor, PAGE_BYTES) {
-                Some(page) => page,
-                None => {
-                    self.access
-                        .run_history_read(move |node| read_page(node, stream, cursor, PAGE_BYTES))
-                        .await?
-                }
-            };
+            let through_index = self.access.node.history.get_through_index();
+            let page = self.read_next_page().await?;
             // After the read, so that a replaced key gets no event from after its replacement.
             self.access.check_current()?;
             self.cursor = page.through_index;
