@@ -15,7 +15,8 @@ whose processors and steal time differ. The final figures are in `docs/performan
 
 The disk comes first, not the network that the design expected: the design counted 74 bytes written per
 trade, and history takes a copy for each party. At 1,500,000/s the disks wrote 225 to 233 MB/s. So
-follower relay was not built; it would lift a limit that is not the lowest.
+follower relay was not built at first. That was right for throughput and wrong for latency, because bursts exceed
+the leader's network: see `dissemination.md`.
 
 ## Steps
 
@@ -45,8 +46,31 @@ a time to move. Moving all at once was rejected: on one core the members are the
 the overload with them. With that, 12 batches gave 991,104/s at 33 / 358 ms; one stall of 1.4 s on one
 follower made the tail. Shedding needs a second to act, so it helps with a slow machine, not with a stall.
 
-Sending a group to a second replica when the first is late cuts exactly these tails, and has since
-[replaced shedding](hedging.md).
+Hedging has since replaced shedding (`hedging.md`).
+
+## The tail, traced
+
+With spreading and hedging, ack p99 was still 123 to 2,032 ms. Temporary probes wrote the time of each entry at each
+stage on every replica, with the clocks set to within 2 ms. The members now had forty 1-core machines and their disks.
+
+| Finding | Change | Ack p50 / p99 | Finality p99 |
+|---|---|--:|--:|
+| Nearly all late answers were in the first eight seconds, on every replica, while the heap grew by 2 GiB | | 30 / 2,032 ms | 3.2 s |
+| After that they came with the bursts, when `Admission` was busy 46 to 58% on average; a third of that was the search of the index's runs | `min_prefault_bytes` of 3 GB, and the runs are searched during preparation | 25 / 70 ms | 0.6 s |
+
+The two changes were measured together. The second by itself took `Admission` from 46 and 58% of a core to 31 and 33% on the same
+two machines. It also moves the disk reads of old duplicates off that thread.
+
+What remains is processor time in the bursts. A slow machine uses 5 of its 8 cores on average: 1.6 for preparation and Raft,
+0.5 for members' connections, 1.1 for the stages and their files, and the rest in the tunnel and the kernel. A burst
+needs 1.8 times that. In the best run, the replica with a fast processor answered with a p99 of 22 ms, and the other three with 37
+to 74 ms. After that machine was lost and replaced by a slow one, three more settings were tried, one run each, and none was kept:
+
+| Setting, cumulative | Ack p50 / p99 |
+|---|--:|
+| `Settlement` at low priority | 35 / 248 ms |
+| forwarding and entries every 2 ms | 40 / 165 ms |
+| large groups wait 15 ms | 44 / 169 ms; the dealer missed the first funding timeout |
 
 ## Beyond
 

@@ -33,15 +33,53 @@ No fixed wait suits both kinds of machine: 60 ms breaks the 50 ms limit everywhe
 machine with expensive packets. So the member measures. The wait is four times the queueing delay
 (the smoothed round trip above its minimum), between 20 and 250 ms. Using the excess, not the round trip
 itself, keeps a distant leader from counting as congestion. A group of 16 or more trades is worth its
-cost and waits 10 ms. The first trade after an idle second goes at once, so a person at a command line
+cost and waits 10 ms, and under congestion a share of the longer wait that falls with its size. The first trade after an idle second goes at once, so a person at a command line
 does not wait.
 
 Always waiting, instead of sending the first trade at once, has the same worst-case wait and makes a
 third to a half fewer groups for a member with 50 trades a second.
 
-## What is left
+## A common tick
 
-The rule finds an equilibrium at a full core, so netting gets little of it (it then ran at low priority; see
-`peak.md`). Groups are already near their floor of 16 trades. The rest of the packets are event pages, heartbeats
-and Raft, and the tunnel's cost per packet is outside the process. Not tried: sending on a common
-clock tick, so that packets arrive in bulk; and letting events share the acknowledgements' packets.
+A plain request and reply between 80 connections and one 1-core machine, 2,000 a second, took 35 to 60% of
+the core when the requests were spread evenly, and 13 to 24% when they all came in one burst every 40 ms.
+The tunnel pays per wake-up more than per packet. So members were made to send on multiples of a tick, with
+their clocks set to within 2 ms (`experiments/common-tick.patch`). Single runs of two batches, 320 members on
+40 machines:
+
+| Tick | Followers' idle time | Ack p50 / p99 |
+|---|--:|--:|
+| none: the rule above | 6 to 14% | 94 / 522 ms |
+| 25 ms, with shedding still on (`hedging.md`) | 0 to 6% | 639 / 1,950 ms |
+| 33 ms | 0 to 12% | 164 / 1,843 ms |
+| 50 ms | 26 to 43% | 70 / 218 ms |
+| 100 ms | 41 to 59% | 100 / 204 ms |
+| 50 ms, seven minutes later | 6 to 45% | 79 / 618 ms |
+| 50 ms, just before that, each machine at its own phase | 0 to 29% | 103 / 700 ms |
+
+The rows from 33 ms on also had longer forwarding intervals and an event page each second. The common phase
+saved at most a fifth of the core, and the same setting varied by more than that as the hosts got busier. No
+tick that the machines could carry is short enough for a p99 of 50 ms, so it was not kept. A higher priority for
+the replica than for the tunnel, and `SCHED_BATCH`, changed nothing measurable.
+
+That is the roofline of one such core. Within a 50 ms p99 each follower must take about 2,000 groups a second. Their
+packets alone cost 35 to 60% of the core, the replica's own threads 35 to 45%, and Raft's packets and syncs
+come on top. Two cores give 35 / 108 ms.
+
+## Overload made more packets
+
+With 320 machines a congested follower still handled 3,000 to 6,000 packets a second, although members had slowed
+to four groups a second. Groups of 16 ignored congestion. A command that waited 100 ms drew a heartbeat, and every
+packet more than 40 ms from the next drew a TCP acknowledgement. Event pages and entries kept their rates. Each now
+backs off. Single runs on the same five 1-core machines:
+
+| Step | Ack p50 / p99 | Finality p99 | Rolled |
+|---|--:|--:|--:|
+| before | 228 / 4,260 ms | 3,847 ms | 2.9% |
+| large groups wait under congestion; heartbeats every 200 ms; event pages up to 1 s apart | 194 / 3,473 ms | 5,622 ms | 0.07% |
+| also: forwarding and entries slow down with the latency; a lagging follower is preferred to the leader | 121 / 2,261 ms | 790 ms | 0 |
+| the same without hedging | 113 / 1,278 ms | 1,068 ms | 0 |
+
+The changes within a row were measured together. The last two runs had different leaders, so they do not show that
+hedging costs anything. An integrating controller on the round trip, up to 100 ms, was also tried (114 / 1,556 ms against
+92 / 815 on 40 machines) and dropped.

@@ -71,3 +71,9 @@ nothing, and the association's gets 512 MiB.
 The page cache needs fresh pages too. History leaves it 48 spans after it is written, so that its pages
 are reused. The index's runs must stay: at 120 million keys a date, one new key in 1,100 matches a
 fingerprint and makes `Admission` read a block.
+
+## A first batch of ten million
+
+At 1,000,000 trades/s the heap grows by 2 GiB in the first seconds of load, and touching it cost acknowledgements up to 2.8 s
+(`capacity.md`). Touching that much by default would break the 2 GiB limit of the association's replicas. So it is a setting,
+`min_prefault_bytes`, which `kairn init` and `kairn bench` fill in for such a rate.

@@ -11,7 +11,7 @@ use tonic::Status;
 
 use crate::{
     Client, ClientError,
-    replica_set::{Replica, convert_status},
+    replica_set::{Penalty, Replica, convert_status},
 };
 
 /// A replica sends a page every second.
@@ -44,7 +44,7 @@ pub struct EventStream {
 struct Subscription {
     replica: Arc<Replica>,
     /// The replica's penalty when it was chosen. If that rises, the choice is made again.
-    penalty: (bool, bool),
+    penalty: Penalty,
     pages: BoxStream<'static, Result<proto::EventPage, Status>>,
     /// Kept across cancelled calls, so that a caller's `select!` does not hide silence.
     deadline: Option<Instant>,

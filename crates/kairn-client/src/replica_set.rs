@@ -15,6 +15,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a replica that failed, or was busy, ranks below the others.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(30);
+const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const SHUN_DURATION: Duration = Duration::from_secs(60);
 /// How long commands avoid a replica that lagged. It doubles while the lag recurs.
 const FIRST_LAG_DURATION: Duration = Duration::from_secs(2);
@@ -22,6 +23,7 @@ const MAX_LAG_DURATION: Duration = Duration::from_secs(64);
 /// From this duration on the lag is persistent, and worth new connections to another replica.
 const PERSISTENT_LAG_DURATION: Duration = Duration::from_secs(8);
 
+pub(crate) type Penalty = (bool, bool, bool);
 pub(crate) type SettlementClient = settlement_client::SettlementClient<Channel>;
 
 pub(crate) struct Replica {
@@ -36,8 +38,8 @@ pub(crate) struct Replica {
 
 #[derive(Default)]
 struct ReplicaState {
-    /// The connection for commands and queries.
-    channel: Option<Channel>,
+    /// The connection for commands and queries, and when it was created.
+    channel: Option<(Channel, Instant)>,
     /// Expires, because only an open `Submit` stream reports a change of role.
     busy_until: Option<Instant>,
     shunned_until: Option<Instant>,
@@ -81,21 +83,22 @@ impl Replica {
         self.state.lock().lag.is_some_and(|(end, _)| end > Instant::now())
     }
 
-    /// Returns why a working replica is still a poor choice: whether it is shunned, and whether it
-    /// is busy or lags persistently. Lower is better.
-    pub fn get_penalty(&self) -> (bool, bool) {
+    /// Returns why a working replica is still a poor choice: whether it is shunned, is busy, and
+    /// lags persistently. Lower is better. Members on the leader would slow every other member.
+    pub fn get_penalty(&self) -> Penalty {
         let state = self.state.lock();
         let is_current = |end: Option<Instant>| end.is_some_and(|end| end > Instant::now());
         let persistent_lag = state.lag.filter(|(_, duration)| *duration >= PERSISTENT_LAG_DURATION);
-        let is_slow =
-            is_current(state.busy_until) || is_current(persistent_lag.map(|(end, _)| end));
-        (is_current(state.shunned_until), is_slow)
+        let lag_end = persistent_lag.map(|(end, _)| end);
+        (is_current(state.shunned_until), is_current(state.busy_until), is_current(lag_end))
     }
 
     /// Makes the next call connect anew. After a partition, TCP's retransmission timer can keep the
     /// old connection silent long after the route is back.
+    ///
+    /// A new connection stays: if the replica is only overloaded, handshakes would keep it so.
     pub fn discard_connection(&self) {
-        self.state.lock().channel = None;
+        self.state.lock().channel.take_if(|(_, time)| time.elapsed() >= MIN_CONNECTION_LIFETIME);
     }
 
     pub fn describe_failure(&self, status: &Status) -> String {
@@ -178,12 +181,13 @@ impl ReplicaSet {
         let now = Instant::now();
         let replicas = self.replicas.lock();
         let candidates = replicas.iter().filter_map(|replica| {
-            let (is_shunned, is_busy) = replica.get_penalty();
+            let (is_shunned, is_busy, is_slow) = replica.get_penalty();
             let state = replica.state.lock();
             let failure = state.failure.as_ref().filter(|it| now < it.time + OBSERVATION_LIFETIME);
             let is_eligible = Some(replica.info.id) != excluded
                 && failure.is_none_or(|failure| failure.retry_time <= now);
-            let order = (is_shunned, failure.map(|failure| failure.time), is_busy, replica.rank);
+            let order =
+                (is_shunned, failure.map(|failure| failure.time), is_busy, is_slow, replica.rank);
             is_eligible.then_some((order, replica))
         });
         candidates.min_by_key(|(order, _)| *order).map(|(_, replica)| replica.clone())
@@ -201,7 +205,8 @@ impl ReplicaSet {
     /// Returns a client on the connection that commands and queries share.
     pub fn get_shared_client(&self, replica: &Replica) -> SettlementClient {
         let mut state = replica.state.lock();
-        let channel = state.channel.get_or_insert_with(|| self.create_channel(replica));
+        let (channel, _) =
+            state.channel.get_or_insert_with(|| (self.create_channel(replica), Instant::now()));
         create_settlement_client(channel.clone())
     }
 

@@ -1,9 +1,6 @@
 //! `replica.toml`.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use kairn_api::{ConfigError, Validate, load_toml, resolve_path, validate_address};
 use kairn_consensus::ConsensusTuning;
@@ -45,7 +42,7 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// The least time between two messages with commands from a follower to the leader. This and the
-    /// next interval apply to up to 3 cores, and shrink to a quarter at 8.
+    /// next interval apply to up to 3 cores, and shrink to a quarter at 8. Overload lengthens both.
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,
@@ -75,13 +72,6 @@ pub struct Tuning {
     pub min_prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
-}
-
-impl Tuning {
-    /// Returns `interval_ms` divided by half of `core_count`: more cores afford more messages.
-    pub(crate) fn scale_interval(interval_ms: u64, core_count: usize) -> Duration {
-        Duration::from_millis(interval_ms / (core_count as u64 / 2).clamp(1, 4))
-    }
 }
 
 impl Default for Tuning {

@@ -29,7 +29,7 @@ use tonic::Status;
 use crate::{ClientError, error::convert_decode_error, replica_set::ReplicaSet};
 use hedge::{Action, Hedger};
 use pending::{NewCommand, PendingCommands, Waiter};
-use stream::SubmitStream;
+use stream::{Silences, SubmitStream};
 
 /// The resolution of deadlines, of retries after a refusal, and of failure detection.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,6 +62,7 @@ impl SubmitterHandle {
             streams: [None, None],
             pending: PendingCommands::default(),
             hedger: Hedger::default(),
+            silences: Silences::default(),
         };
         Self { commands, _task: AbortOnDropHandle::new(tokio::spawn(submitter.run(receiver))) }
     }
@@ -92,6 +93,7 @@ struct Submitter {
     streams: [Option<SubmitStream>; 2],
     pending: PendingCommands,
     hedger: Hedger,
+    silences: Silences,
 }
 
 impl Submitter {
@@ -154,7 +156,7 @@ impl Submitter {
         for index in [STANDBY, ACTIVE] {
             let oldest_send_time = self.pending.find_oldest_send_time().filter(|_| index == ACTIVE);
             if let Some(stream) = &mut self.streams[index]
-                && let Err(status) = stream.check_liveness(oldest_send_time)
+                && let Err(status) = stream.check_liveness(oldest_send_time, &mut self.silences)
             {
                 self.close_stream(index, &status);
             }

@@ -14,12 +14,31 @@ use tonic::Status;
 
 use crate::replica_set::{Replica, ReplicaSet};
 
-/// While commands wait, a replica responds in every tick. Five ticks are 400 to 500 ms.
+/// While commands wait, a replica responds every two ticks. Five ticks are 400 to 500 ms.
 const MAX_SILENT_TICKS_WAITING: u32 = 5;
 /// An idle replica responds every second. This also bounds the opening of a stream.
 const MAX_SILENT_TICKS_IDLE: u32 = 25;
 /// Covers a replica that sends heartbeats but has lost a command.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The most by which repeated silences lengthen the timeout, and how long each factor lasts.
+const MAX_SILENCE_FACTOR: u32 = 4;
+const SILENCE_MEMORY: Duration = Duration::from_secs(20);
+
+/// The recent silences of a client's streams. Two may be a failed minority. More mean an overload,
+/// and leaving a replica then only adds handshakes and repeated commands.
+#[derive(Default)]
+pub(super) struct Silences(Option<(u32, Instant)>);
+
+impl Silences {
+    fn count_recent(&self) -> u32 {
+        self.0.filter(|(_, time)| time.elapsed() < SILENCE_MEMORY).map_or(0, |(count, _)| count)
+    }
+
+    fn get_max_waiting_ticks(&self) -> u32 {
+        MAX_SILENT_TICKS_WAITING * self.count_recent().clamp(1, MAX_SILENCE_FACTOR)
+    }
+}
 
 pub(super) struct SubmitStream {
     pub replica: Arc<Replica>,
@@ -93,12 +112,17 @@ impl SubmitStream {
     }
 
     /// Counts one tick. `oldest_send_time` is that of the commands that wait on this stream.
-    pub fn check_liveness(&mut self, oldest_send_time: Option<Instant>) -> Result<(), Status> {
+    pub fn check_liveness(
+        &mut self,
+        oldest_send_time: Option<Instant>,
+        silences: &mut Silences,
+    ) -> Result<(), Status> {
         self.silent_ticks += 1;
         self.waiting_ticks += u32::from(self.is_response_due || oldest_send_time.is_some());
         if self.silent_ticks >= MAX_SILENT_TICKS_IDLE
-            || self.waiting_ticks >= MAX_SILENT_TICKS_WAITING
+            || self.waiting_ticks >= silences.get_max_waiting_ticks()
         {
+            silences.0 = Some((silences.count_recent() + 1, Instant::now()));
             self.replica.discard_connection();
             self.replica.abandoned.notify_waiters();
             Err(Status::deadline_exceeded("no heartbeat"))

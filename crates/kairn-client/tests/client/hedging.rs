@@ -55,3 +55,23 @@ async fn leaves_a_silent_replica_within_five_ticks_if_the_standby_drops_the_hedg
     let (elapsed, ()) = tokio::join!(time_submission(&client, 2), repair);
     assert!((400..=510).contains(&elapsed.as_millis()), "{elapsed:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_replicas_less_often_while_all_stay_silent() {
+    let fixture = Fixture::start().await;
+    let (client, _) = connect_client(&fixture).await;
+    let _submission = client.submit_without_timeout(sign_command(&client, 2));
+    let mut copy_counts = Vec::new();
+    fixture.state.lock().dropping_replicas = list_replica_ids().collect();
+    // Each replica is silent for 700 ms of every second.
+    for _ in 0..9 {
+        for (is_blocked, duration_ms) in [(true, 700), (false, 300)] {
+            for id in list_replica_ids() {
+                fixture.network.set_link_blocked(&get_host(id), "client", is_blocked);
+            }
+            sleep_ms(duration_ms).await;
+        }
+        copy_counts.push(fixture.state.lock().received.len());
+    }
+    assert!(copy_counts[0] > 2 && copy_counts[3] == copy_counts[8], "{copy_counts:?}");
+}

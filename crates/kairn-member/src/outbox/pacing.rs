@@ -1,8 +1,8 @@
 //! When to sign the next group of trades.
 //!
 //! A group costs every replica a signature check and its follower two packets, which is as much as
-//! about 50 trades. So trades wait briefly for others, and small groups wait longer while the
-//! replicas are congested. See `journal/grouping.md`.
+//! about 50 trades. So trades wait briefly for others, and longer while the replicas are
+//! congested. See `journal/grouping.md`.
 
 use std::time::Duration;
 
@@ -14,12 +14,17 @@ const MIN_DELAY: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// The first trade after this long without a group is sent at once.
 const IDLE_TIME: Duration = Duration::from_secs(1);
-/// A group of this size is worth its cost, so it waits less, whatever the congestion.
+/// A group of this size is worth its cost, so it waits less. The larger it is, the less congestion
+/// delays it.
 const LARGE_GROUP_TRADES: usize = 16;
 const LARGE_GROUP_DELAY: Duration = Duration::from_millis(10);
 /// The delay per unit of the round trip's excess over its minimum and `NORMAL_JITTER`.
 const CONGESTION_GAIN: u32 = 4;
 const NORMAL_JITTER: Duration = Duration::from_millis(6);
+/// Unanswered groups that span more than this, beyond two round trips, show an outage. The interval
+/// between groups then doubles, because every retry of each one costs every replica a signature check.
+const MAX_NORMAL_SPAN: Duration = Duration::from_millis(100);
+const MAX_OUTAGE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -49,20 +54,34 @@ impl Pacer {
         self.round_trip = Some(((smoothed * 7 + capped) / 8, minimum));
     }
 
-    /// Returns when the next group is due, or `None` if no trade is queued.
-    pub fn get_deadline(&self, queued_count: usize) -> Option<Instant> {
+    /// Returns when the next group is due, or `None` if no trade is queued. `oldest_unanswered` is
+    /// when the oldest group that is still being sent was signed.
+    pub fn get_deadline(
+        &self,
+        queued_count: usize,
+        oldest_unanswered: Option<Instant>,
+    ) -> Option<Instant> {
         let queued_since = self.queued_since.filter(|_| queued_count > 0)?;
+        if queued_count >= MAX_GROUP_TRADES {
+            return Some(queued_since);
+        }
         let was_idle = self.last_group.is_none_or(|last| queued_since >= last + IDLE_TIME);
-        let delay = if was_idle || queued_count >= MAX_GROUP_TRADES {
+        let (smoothed, minimum) = self.round_trip.unwrap_or_default();
+        let queueing = smoothed.saturating_sub(minimum + NORMAL_JITTER);
+        let small_group_delay = (queueing * CONGESTION_GAIN).clamp(MIN_DELAY, MAX_DELAY);
+        let delay = if was_idle {
             Duration::ZERO
         } else if queued_count >= LARGE_GROUP_TRADES {
-            LARGE_GROUP_DELAY
+            let congestion_delay = (small_group_delay - MIN_DELAY) * LARGE_GROUP_TRADES as u32;
+            LARGE_GROUP_DELAY + congestion_delay / queued_count as u32
         } else {
-            let (smoothed, minimum) = self.round_trip.unwrap_or_default();
-            let queueing = smoothed.saturating_sub(minimum + NORMAL_JITTER);
-            (queueing * CONGESTION_GAIN).clamp(MIN_DELAY, MAX_DELAY)
+            small_group_delay
         };
-        Some(queued_since + delay)
+        let outage_deadline = self.last_group.zip(oldest_unanswered).map(|(last, oldest)| {
+            let excess = (last - oldest).saturating_sub(2 * minimum + MAX_NORMAL_SPAN);
+            last + excess.min(MAX_OUTAGE_INTERVAL)
+        });
+        Some(queued_since + delay).max(outage_deadline)
     }
 }
 
@@ -76,23 +95,37 @@ mod tests {
         pacer.note_group_signed(0, now);
         round_trips_ms.into_iter().for_each(|ms| pacer.note_round_trip(Duration::from_millis(ms)));
         pacer.note_trades_queued(now);
-        pacer.get_deadline(queued_count).unwrap() - now
+        pacer.get_deadline(queued_count, None).unwrap() - now
     }
 
     #[test]
     fn sends_a_first_trade_and_a_full_group_at_once() {
         let (mut pacer, now) = (Pacer::default(), Instant::now());
-        assert_eq!(pacer.get_deadline(0), None);
+        assert_eq!(pacer.get_deadline(0, None), None);
         pacer.note_trades_queued(now);
-        assert_eq!(pacer.get_deadline(1), Some(now));
+        assert_eq!(pacer.get_deadline(1, None), Some(now));
         assert_eq!(get_delay([], MAX_GROUP_TRADES), Duration::ZERO);
     }
 
     #[test]
-    fn only_congestion_delays_small_groups_further() {
+    fn signs_few_groups_during_an_outage_and_the_next_as_soon_as_it_ends() {
+        let (mut pacer, start) = (Pacer::default(), Instant::now());
+        let (mut now, mut group_count) = (start, 0);
+        while now < start + Duration::from_secs(10) {
+            pacer.note_group_signed(0, now);
+            pacer.note_trades_queued(now);
+            assert_eq!(pacer.get_deadline(1, None), Some(now + MIN_DELAY));
+            (now, group_count) = (pacer.get_deadline(1, Some(start)).unwrap(), group_count + 1);
+        }
+        assert!((10..=20).contains(&group_count), "{group_count}");
+    }
+
+    #[test]
+    fn only_congestion_delays_groups_further_and_large_ones_least() {
         let congested = || [10].into_iter().chain([200; 50]);
         assert_eq!(get_delay(congested(), 1), MAX_DELAY);
-        assert_eq!(get_delay(congested(), LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
+        assert_eq!(get_delay(congested(), 10 * LARGE_GROUP_TRADES), Duration::from_millis(33));
+        assert_eq!(get_delay([10; 50], LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
         assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
         assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
     }

@@ -131,8 +131,9 @@ impl Sender {
 
     /// Returns when the next group is due, if there is one and the sequence window has room.
     fn get_group_deadline(&self) -> Option<Instant> {
+        let mut sending = self.open.values().filter(|it| matches!(it.attempt, Attempt::Sending(_)));
         self.pacer
-            .get_deadline(self.queue.trade_count())
+            .get_deadline(self.queue.trade_count(), sending.find_map(|open| open.signed_at))
             .filter(|_| has_room_for_group(&self.open, &self.sequences))
     }
 

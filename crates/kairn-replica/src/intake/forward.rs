@@ -7,8 +7,8 @@ use kairn_protocol::{ReplicaId, encode};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::get_cost_bytes;
-use crate::{ReplicaError, Tuning, node::Node, split::split_by_size, spread::BundleSender};
+use super::{get_cost_bytes, interval::get_forward_interval};
+use crate::{ReplicaError, node::Node, split::split_by_size, spread::BundleSender};
 
 /// The stream to the leader is reliable, so a command is lost only if the leader's queue overflows
 /// or this replica skips its entry by installing a snapshot.
@@ -75,8 +75,7 @@ async fn stream_to_leader(node: &Node, leader: ReplicaId) {
                     return;
                 }
             }
-            sleep(Tuning::scale_interval(node.config.tuning.forward_interval_ms, node.core_count))
-                .await;
+            sleep(get_forward_interval(node)).await;
         }
     };
     tokio::select! {

@@ -6,6 +6,7 @@
 
 mod date;
 mod forward;
+mod interval;
 mod proposal;
 mod quota;
 mod waiting;

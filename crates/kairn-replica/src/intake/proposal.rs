@@ -15,8 +15,8 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Lane, get_cost_bytes};
-use crate::{Tuning, node::Node, spread::Span};
+use super::{Lane, get_cost_bytes, interval::get_proposal_interval};
+use crate::{node::Node, spread::Span};
 
 /// What one lane may put into an entry before the next lane's turn.
 const TURN_BYTES: usize = 64 << 10;
@@ -150,11 +150,7 @@ pub(crate) async fn propose_commands(node: &Arc<Node>) {
         });
         while in_flight.try_join_next().is_some() {}
         if !has_more {
-            tokio::time::sleep(Tuning::scale_interval(
-                node.config.tuning.proposal_interval_ms,
-                node.core_count,
-            ))
-            .await;
+            tokio::time::sleep(get_proposal_interval(node)).await;
         }
     }
 }

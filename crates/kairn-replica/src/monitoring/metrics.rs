@@ -14,6 +14,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
+use tokio::time::Instant;
 
 use super::{
     BucketCounts, Console, ConsoleError,
@@ -44,9 +45,19 @@ pub(crate) struct Metrics(Mutex<Recorded>);
 #[derive(Clone, Default)]
 struct Recorded {
     ack_latency: Histogram,
+    /// The moving average over the last few dozen groups, and the time of the last one.
+    recent_ack_latency: Option<(Duration, Instant)>,
     finality: Histogram,
     refusal_counts: [u64; REFUSAL_LABELS.len()],
     free_disk_bytes: Option<u64>,
+}
+
+impl Recorded {
+    fn get_recent_ack_latency(&self) -> Option<Duration> {
+        let recent =
+            self.recent_ack_latency.filter(|(_, time)| time.elapsed() < Duration::from_secs(1));
+        recent.map(|(latency, _)| latency)
+    }
 }
 
 impl Metrics {
@@ -54,7 +65,11 @@ impl Metrics {
     pub fn record_reply(&self, outcome: &Outcome, latency: Duration) {
         match outcome {
             Outcome::Applied(Receipt::Trades(acks)) => {
-                self.0.lock().ack_latency.observe(latency, acks.row_count.into());
+                let mut recorded = self.0.lock();
+                recorded.ack_latency.observe(latency, acks.row_count.into());
+                let previous = recorded.get_recent_ack_latency().unwrap_or_default();
+                recorded.recent_ack_latency =
+                    Some(((previous * 31 + latency) / 32, Instant::now()));
             }
             Outcome::Refused(refusal) => {
                 self.0.lock().refusal_counts[get_refusal_index(refusal)] += 1;
@@ -69,6 +84,10 @@ impl Metrics {
 
     pub fn set_free_disk_bytes(&self, free_disk_bytes: u64) {
         self.0.lock().free_disk_bytes = Some(free_disk_bytes);
+    }
+
+    pub fn get_recent_ack_latency(&self) -> Option<Duration> {
+        self.0.lock().get_recent_ack_latency()
     }
 
     pub fn get_ack_counts(&self) -> BucketCounts {
@@ -185,7 +204,7 @@ fn register_peers(registry: &mut Registry, node: &Node) {
 }
 
 fn register_recorded(registry: &mut Registry, node: &Node) {
-    let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes } =
+    let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes, .. } =
         node.metrics.0.lock().clone();
     let help = "Per trade, from its arrival at this replica to the reply";
     registry.register("ack_latency_seconds", help, ack_latency);

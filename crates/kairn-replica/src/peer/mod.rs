@@ -41,8 +41,8 @@ pub(crate) enum PeerRequest {
 pub(crate) struct PeerHealth {
     pub status: ReplicaStatus,
     pub is_disk_low: bool,
-    /// Unused. Fields are encoded by position, so a rolling upgrade needs it to stay.
-    pub reserved: Option<std::time::Duration>,
+    /// The recent mean latency of acknowledgements, if there were any.
+    pub ack_latency: Option<std::time::Duration>,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,
     /// The latencies of the trades that this process has acknowledged, for the console.

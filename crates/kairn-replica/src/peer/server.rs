@@ -61,7 +61,7 @@ impl PeerService {
                 return Ok(encode(&PeerHealth {
                     status: readiness::get_status(node),
                     ack_counts: node.metrics.get_ack_counts(),
-                    reserved: None,
+                    ack_latency: node.metrics.get_recent_ack_latency(),
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));

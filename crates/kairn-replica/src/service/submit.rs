@@ -17,7 +17,8 @@ use tonic::{Status, Streaming};
 use super::{ResponseStream, access::Access, to_invalid_argument, to_unavailable};
 use crate::intake::{ReplySender, find_date_refusal};
 
-const WAITING_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Clients leave after 400 ms of silence. A shorter interval would add packets to an overload.
+const WAITING_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long with commands waiting and none answered, the caller should try another replica.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);

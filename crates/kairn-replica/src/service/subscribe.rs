@@ -16,6 +16,9 @@ use crate::node::Node;
 /// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
 /// delayed.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+/// Under overload the interval is this many times the latency of acknowledgements, up to that of
+/// heartbeats, so that pages leave the processor to commands.
+const FLUSH_LATENCY_FACTOR: u32 = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const PAGE_BYTES: usize = 1 << 20;
 
@@ -77,7 +80,11 @@ impl Subscription {
     async fn wait_for_page(&mut self) -> Result<EventPage, Status> {
         loop {
             if !self.is_behind {
-                let _ = tokio::time::timeout(FLUSH_INTERVAL, self.urgent_events.changed()).await;
+                let latency = self.access.node.metrics.get_recent_ack_latency().unwrap_or_default();
+                let until_heartbeat = self.heartbeat_at.saturating_duration_since(Instant::now());
+                let interval =
+                    (latency * FLUSH_LATENCY_FACTOR).min(until_heartbeat).max(FLUSH_INTERVAL);
+                let _ = tokio::time::timeout(interval, self.urgent_events.changed()).await;
             }
             let through_index = self.access.node.history.get_through_index();
             let page = self.read_next_page().await?;
