@@ -91,3 +91,35 @@ kinds of fault in two minutes kept every promise and settled all 5,200,000 trade
 terms, with acknowledgements up to 98 s late. A saturated replica answers heartbeats late, the election
 makes 320 members reconnect and resend, and that saturates the next leader. It recovered once the load
 ended. `consensus.md` has the causes and their fixes.
+
+With the elections fixed, the same layout and faults still collapsed, in six terms. After the leader's crash the members got
+about a tenth of their rate for 150 s, and the slowest acknowledgement took 129 s. The causes were read from the code and the
+logs, not isolated. During the outage each member had signed up to 128 small groups. Every change of replica sent them all
+again, and every copy costs each replica a signature check. A replica that was silent for 400 ms also lost its clients'
+connections, and then had their handshakes to do.
+
+Three changes were made together. The interval between groups doubles while none is answered, a connection younger than 5 s is
+not discarded, and the silence timeout grows from the third silence on.
+
+| 320 machines, five 1-core replicas, one run each | Terms | Ack p50 / p99 / max | Settled in their first batch |
+|---|--:|--:|--:|
+| before | 6 | 13 / 123 / 129 s | 39% |
+| after | 2 | 0.15 / 1.5 / 3.7 s | 96% |
+
+The leader's crash came at the same time in both runs, and the first had collapsed before any other fault. In the second the
+partition and the power loss came 25 to 30 s later, and the disk was emptied just after the load.
+
+## A thousand machines at a million
+
+With spreading, 949 members on their own machines settled every trade of 1,050,000/s in its first batch. Three other runs at
+that size have no complete check. In two, a member's machine was lost by its host during the run, which happened about every four
+minutes among a thousand. The third was ended too early, while trades that had rolled after a leader kill were still draining.
+
+| Members | | Ack p50 / p99 | Finality p99 |
+|--:|---|--:|--:|
+| 949 | complete | 70 / 676 ms | 1.1 s |
+| 993 | one member lost | 67 / 582 ms | 3.9 s |
+| 950 | the leader killed, and one member lost | 65 / 483 ms | 4.2 s |
+
+In the last, `kairn load verify` also timed out reading a stream from the restarted replica. The cause was not found. In the run that was
+ended early, the 74 members that had reported saw ack p99 1.4 s, and 19% of their trades not settled in their first batch.

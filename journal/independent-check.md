@@ -133,3 +133,8 @@ One such run had never started its load. The same keys give the same network id,
 | a member process | it joined the new run with the same key | the new process fails, if the old one has already signed |
 
 Either of the first two fits the report; its logs no longer exist.
+
+## The removed planted defect
+
+`outbox-not-stored` no longer fails any seed, because the fence masks it, and two other defects replaced it. A second reader applied
+the old patch: `corrupt_checkpoint_is_rebuilt_and_a_failed_sync_stops_the_node` fails with it, so the defect is still caught.

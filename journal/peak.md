@@ -97,3 +97,10 @@ In two exploratory runs the members reported a lower finality than the replicas 
 more than 200). Those runs were discarded. In the six runs of the first table, each batch's
 slowest member was later than the two replicas whose logs were compared. The [review](review.md#the-harness)
 found two ways in which the members' clock could understate finality, and closed both.
+
+## After netting ahead, hedging and two runtimes
+
+On a quiet host with every node on one disk, 544245b had a worse ack p99 than f735e81: 73 to 94 ms against 49 to 64, in three
+alternating pairs. On a tmpfs, single side-by-side runs gave 42 ms against 49, and finality p99 215 ms against 321. Turning off
+hedging, netting ahead, the headroom thread, the second runtime or half of the pacing gain, one at a time, changed nothing beyond the noise, on a tmpfs or with three
+clusters on one disk. Hedging, netting ahead and the headroom thread off together gave 82 ms against 102 in one run. The cause was not found.
