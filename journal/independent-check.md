@@ -138,3 +138,14 @@ Either of the first two fits the report; its logs no longer exist.
 
 `outbox-not-stored` no longer fails any seed, because the fence masks it, and two other defects replaced it. A second reader applied
 the old patch: `corrupt_checkpoint_is_rebuilt_and_a_failed_sync_stops_the_node` fails with it, so the defect is still caught.
+
+## After the last fix of 0.2.0
+
+All at `cda73d2`, on separate machines, and without a violation:
+
+| Record | Faults | Trades |
+|---|---|--:|
+| one recorder with 320 members at 40,000/s, five 2-core replicas | power loss on two replicas and then on all five, a two-way and two one-way partitions, an emptied disk | 5,019,075 |
+| 320 member machines, five 1-core replicas | those of `docs/performance.md`, "Many machines" | 5,600,000 |
+| 320 members at 1,050,000/s | the leader killed | 42,000,000 |
+| 949 member machines at 1,050,000/s | none | 31,500,000 |

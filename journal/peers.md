@@ -37,3 +37,9 @@ One run each, four or five servers at once on the twelve cores, so only large ef
 - Sessions at 40,000 trades/s: p50 was 23, 30, 42 and 50 ms with one, two, four and eight, and p99 was
   565, 369, 592 and 749 ms. More sessions did not help. Three replicas with the cores to themselves and two
   sessions gave p50 22 ms and p99 108 ms.
+
+## On separate machines
+
+One run each on five 8-core machines: 127,866 trades/s with four sessions, 145,412 with eight, and 71,192 with random ids. On five other
+machines, just after runs of Kairn had written and deleted about 20 GB on them, eight sessions gave 24,366 and 27,252, and a paced run
+held only 26,039. The disks are the likely cause, but were not measured. The higher figures are the ones compared.
