@@ -130,14 +130,14 @@ impl Submitter {
 
     fn get_hedge_deadline(&self) -> Option<(Instant, Action)> {
         self.streams[STANDBY].as_ref().filter(|standby| standby.is_open())?;
-        self.hedger.get_deadline(self.pending.find_first_sent().map(|(_, _, time)| time))
+        self.hedger.get_deadline(self.pending.iter_sent().next().map(|(_, _, time)| time))
     }
 
     fn handle_hedge_action(&mut self, action: Action) {
         let [Some(active), Some(standby)] = &mut self.streams else { return };
         match action {
             Action::HedgeOldestCommand => {
-                if let Some((sequence, bytes, _)) = self.pending.find_first_sent() {
+                if let Some((sequence, bytes, _)) = self.pending.iter_sent().next() {
                     standby.send_commands(vec![bytes.clone()]);
                     self.hedger.note_hedge(sequence);
                 }

@@ -119,20 +119,17 @@ impl PendingCommands {
         commands.flat_map(|it| it.waiters).for_each(|it| it.send_result(Err(error.clone())));
     }
 
-    /// Returns the sequence, the bytes and the send time of the lowest command that awaits a reply.
-    pub fn find_first_sent(&self) -> Option<(u64, &Bytes, Instant)> {
-        self.commands.iter().find_map(|(sequence, command)| match command.state {
+    /// Returns the sequence, the bytes and the send time of each command that awaits a reply, in
+    /// order of sequence.
+    pub fn iter_sent(&self) -> impl Iterator<Item = (u64, &Bytes, Instant)> {
+        self.commands.iter().filter_map(|(sequence, command)| match command.state {
             State::Sent { time } => Some((*sequence, &command.bytes, time)),
             _ => None,
         })
     }
 
     pub fn find_oldest_send_time(&self) -> Option<Instant> {
-        let send_times = self.commands.values().filter_map(|command| match command.state {
-            State::Sent { time } => Some(time),
-            _ => None,
-        });
-        send_times.min()
+        self.iter_sent().map(|(.., time)| time).min()
     }
 
     /// Ends the back-offs and the deadlines that are due, and forgets commands that nobody awaits.
