@@ -75,13 +75,14 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
         (TradeDate((number / keys_per_date) as u16), key, record)
     };
     let (key_count, start) = (date_count * keys_per_date, Instant::now());
-    let (mut timings, mut records) = (Timings::default(), Vec::new());
+    let mut timings = Timings::default();
     for first in (0..key_count).step_by(TRADES_PER_ENTRY as usize) {
         limit_rate(start, first, rate);
         let trades: Vec<_> = (first..first + TRADES_PER_ENTRY).map(build_trade).collect();
         let keys: Vec<_> = trades.iter().map(|(date, key, _)| (*date, *key)).collect();
-        timings
-            .measure(|| index.lookup(&keys, &mut records).and_then(|()| index.insert(&trades)))?;
+        let records = timings.measure(|| {
+            index.lookup(&keys).and_then(|records| index.insert(&trades).map(|()| records))
+        })?;
         assert!(records.iter().all(Option::is_none));
         if (first + TRADES_PER_ENTRY).is_multiple_of(key_count / 4) {
             timings.print_and_clear(&format!("new keys up to {first}"), TRADES_PER_ENTRY);
@@ -103,7 +104,7 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
         let numbers = (0..TRADES_PER_ENTRY).map(|_| rng.random_range(0..key_count));
         let trades: Vec<_> = numbers.map(build_trade).collect();
         let keys: Vec<_> = trades.iter().map(|(date, key, _)| (*date, *key)).collect();
-        timings.measure(|| index.lookup(&keys, &mut records))?;
+        let records = timings.measure(|| index.lookup(&keys))?;
         assert!(trades.iter().map(|trade| Some(trade.2)).eq(records.iter().copied()));
     }
     timings.print_and_clear("duplicates", TRADES_PER_ENTRY);

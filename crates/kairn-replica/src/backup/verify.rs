@@ -136,7 +136,7 @@ impl<'a> CopyPlan<'a> {
 
     fn replay_log(&self, state: &mut LedgerState) -> anyhow::Result<()> {
         let LedgerState { admission, settlement, trade_index, .. } = state;
-        let (mut matches, mut events) = (Vec::new(), EventBuffer::default());
+        let mut events = EventBuffer::default();
         let mut indexes = self.offer.get_log_range();
         for digest in self.log_pages {
             let mut entries = Vec::new();
@@ -146,7 +146,7 @@ impl<'a> CopyPlan<'a> {
                 entries.extend(payload.map(|payload| decode::<Entry>(&payload)).transpose()?);
             }
             for entry in prepare_entries(entries, admission.directory(), SignatureCheck::Verify) {
-                trade_index.lookup(entry.lookups(), &mut matches)?;
+                let matches = trade_index.lookup(entry.lookups())?;
                 let output = admission.apply(entry, &matches);
                 trade_index.insert(&output.new_records)?;
                 trade_index.drop_dates_before(admission.retention_floor());

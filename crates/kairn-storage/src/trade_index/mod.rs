@@ -182,14 +182,9 @@ impl TradeIndex {
         Ok(Self { environment: environment.clone(), options, shared, worker })
     }
 
-    /// Replaces `records` with one result per key. Long batches of one date are fastest.
-    pub fn lookup(
-        &self,
-        keys: &[(TradeDate, TradeKey)],
-        records: &mut Vec<Option<TradeRecord>>,
-    ) -> Result<()> {
-        *records = self.finish_lookup(keys, PartialLookup::default())?;
-        Ok(())
+    /// Returns one result per key. Long batches of one date are fastest.
+    pub fn lookup(&self, keys: &[(TradeDate, TradeKey)]) -> Result<Vec<Option<TradeRecord>>> {
+        self.finish_lookup(keys, PartialLookup::default())
     }
 
     /// Returns what [`Self::lookup`] gives now. `partial` must be for the same `keys`.

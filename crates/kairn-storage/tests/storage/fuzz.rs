@@ -113,7 +113,7 @@ async fn trade_index_survives_malformed_manifests_and_headers() {
 
 fn read_index(mut index: TradeIndex) -> Result<()> {
     let keys: Vec<_> = (0..400).map(trade_index::build_trade).map(|it| (it.0, it.1)).collect();
-    index.lookup(&keys, &mut Vec::new())?;
+    index.lookup(&keys)?;
     index.compute_checksums()?;
     trade_index::insert_trades(&mut index, 400..500)
 }

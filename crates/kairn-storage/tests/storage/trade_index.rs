@@ -30,8 +30,7 @@ pub fn insert_trades(index: &mut TradeIndex, numbers: Range<u64>) -> Result<()> 
 fn check_lookups(index: &TradeIndex, numbers: Range<u64>, trade_count: u64) -> Result<()> {
     let trades: Vec<_> = numbers.map(build_trade).collect();
     let keys: Vec<_> = trades.iter().map(|(date, key, _)| (*date, *key)).collect();
-    let mut records = Vec::new();
-    index.lookup(&keys, &mut records)?;
+    let records = index.lookup(&keys)?;
     assert_eq!(records.len(), trades.len());
     for ((_, _, record), actual) in trades.into_iter().zip(records) {
         assert_eq!(actual, (record.number.0 < trade_count).then_some(record));
@@ -90,8 +89,7 @@ async fn lookup_that_started_earlier_sees_later_runs_dropped_dates_and_a_replace
     let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
     let keys: Vec<_> = (0..3000).map(build_trade).map(|(date, key, _)| (date, key)).collect();
     let check_lookup = |index: &TradeIndex, partial| {
-        let mut expected = Vec::new();
-        index.lookup(&keys, &mut expected).unwrap();
+        let expected = index.lookup(&keys).unwrap();
         assert!(index.finish_lookup(&keys, partial).unwrap() == expected);
     };
     for (start, end) in [(0, 300), (300, 301), (301, 2000), (2000, 2000)] {
