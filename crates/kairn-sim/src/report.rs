@@ -115,6 +115,7 @@ impl Report {
                 (1000 * summary.ack_timeline.compute_longest_gap_ms(period_ms.clone()), 1)
             });
             fault.member_gap_ms = Percentiles::from_samples(member_gaps);
+            fault.slow_ack_share = timeline.compute_slow_share(period_ms.clone());
             fault.longest_ack_gap_ms = timeline.compute_longest_gap_ms(period_ms);
         }
         let ack_samples =

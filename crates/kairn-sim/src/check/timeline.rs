@@ -1,8 +1,13 @@
-//! When trades were waiting and when acknowledgements arrived, at one bit per millisecond.
+//! When trades were waiting and when acknowledgements arrived, at one bit per millisecond, and how
+//! many were slow.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+/// The limit of the acknowledgements' p99.
+const SLOW_ACK_US: u64 = 50_000;
+const COUNT_INTERVAL_MS: u64 = 250;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Bitmap(Vec<u64>);
@@ -29,6 +34,8 @@ pub struct AckTimeline {
     waiting: Bitmap,
     acknowledged: Bitmap,
     last_ack_ms: u64,
+    /// For each `COUNT_INTERVAL_MS`: the trades scheduled in it, and those with a slow acknowledgement.
+    trade_counts: Vec<(u64, u64)>,
 }
 
 impl AckTimeline {
@@ -39,7 +46,34 @@ impl AckTimeline {
         self.last_ack_ms = ack_ms;
     }
 
+    #[inline]
+    pub fn count_trade(&mut self, scheduled_us: u64, latency_us: u64) {
+        let index = (scheduled_us / (1000 * COUNT_INTERVAL_MS)) as usize;
+        self.add_counts(index, (1, u64::from(latency_us > SLOW_ACK_US)));
+    }
+
+    #[inline]
+    fn add_counts(&mut self, index: usize, (trade_count, slow_count): (u64, u64)) {
+        self.trade_counts.resize(self.trade_counts.len().max(index + 1), (0, 0));
+        self.trade_counts[index].0 += trade_count;
+        self.trade_counts[index].1 += slow_count;
+    }
+
+    /// Returns the share of slow acknowledgements among the trades of the intervals that overlap
+    /// `period_ms`.
+    pub fn compute_slow_share(&self, period_ms: Range<u64>) -> f64 {
+        let intervals =
+            self.trade_counts.iter().take(period_ms.end.div_ceil(COUNT_INTERVAL_MS) as usize);
+        let intervals = intervals.skip((period_ms.start / COUNT_INTERVAL_MS) as usize);
+        let (trade_count, slow_count) =
+            intervals.fold((0, 0), |sums, counts| (sums.0 + counts.0, sums.1 + counts.1));
+        slow_count as f64 / trade_count.max(1) as f64
+    }
+
     pub fn merge(&mut self, other: &Self) {
+        for (index, counts) in other.trade_counts.iter().enumerate() {
+            self.add_counts(index, *counts);
+        }
         self.waiting.merge(&other.waiting);
         self.acknowledged.merge(&other.acknowledged);
         self.last_ack_ms = self.last_ack_ms.max(other.last_ack_ms);
@@ -66,6 +100,18 @@ mod tests {
         let mut timeline = AckTimeline::default();
         waits.iter().for_each(|(scheduled, ack)| timeline.record_wait(*scheduled, *ack));
         timeline
+    }
+
+    #[test]
+    fn slow_share_covers_all_members_within_the_period() {
+        let (mut timeline, mut other) = (AckTimeline::default(), AckTimeline::default());
+        timeline.count_trade(0, 900_000);
+        timeline.count_trade(300_000, SLOW_ACK_US);
+        other.count_trade(600_000, SLOW_ACK_US + 1);
+        timeline.merge(&other);
+        let shares =
+            [0..250, 250..500, 260..510, 750..9000].map(|it| timeline.compute_slow_share(it));
+        assert_eq!(shares, [1.0, 0.0, 0.5, 0.0]);
     }
 
     #[test]

@@ -85,6 +85,7 @@ impl FaultInjector<'_> {
             is_under_load: time_ms < self.plan.compute_load_duration_ms(),
             longest_ack_gap_ms: 0,
             member_gap_ms: Default::default(),
+            slow_ack_share: 0.0,
             detail,
         };
         (self.progress)(&Progress::FaultRepaired(record.clone()));

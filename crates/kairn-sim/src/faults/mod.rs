@@ -110,6 +110,8 @@ pub struct FaultRecord {
     pub longest_ack_gap_ms: u64,
     /// The same for each member by itself, with one sample per member.
     pub member_gap_ms: Percentiles,
+    /// Of the trades of all members in that period, the share acknowledged after more than 50 ms.
+    pub slow_ack_share: f64,
     pub detail: String,
 }
 

@@ -81,7 +81,9 @@ impl AckRecord {
         self.first_submission_us.get_or_insert(first.time_us);
         self.timeline.record_wait(first.time_us / 1000, time_us / 1000);
         for (trade, ack) in trades.iter().zip(acks) {
-            self.latencies_us += time_us.saturating_sub(trade.time_us);
+            let latency_us = time_us.saturating_sub(trade.time_us);
+            self.latencies_us += latency_us;
+            self.timeline.count_trade(trade.time_us, latency_us);
             match *ack {
                 TradeAck::Accepted(number) => self.record_acceptance(trade, number),
                 TradeAck::Duplicate(number) if is_resubmission => {
