@@ -21,6 +21,9 @@ const LARGE_GROUP_DELAY: Duration = Duration::from_millis(10);
 /// The delay per unit of the round trip's excess over its minimum and `NORMAL_JITTER`.
 const CONGESTION_GAIN: u32 = 4;
 const NORMAL_JITTER: Duration = Duration::from_millis(6);
+/// Round trips must be slow for this long to show congestion. A burst or the close of a batch is over
+/// sooner, and a longer delay would then only add to its latency.
+const CONGESTION_TIME: Duration = Duration::from_millis(500);
 /// Unanswered groups that span more than this, beyond two round trips, show an outage. The interval
 /// between groups then doubles, because every retry of each one costs every replica a signature check.
 const MAX_NORMAL_SPAN: Duration = Duration::from_millis(100);
@@ -33,6 +36,9 @@ pub(super) struct Pacer {
     queued_since: Option<Instant>,
     /// The smoothed and the minimum time from signing a group to its acknowledgement.
     round_trip: Option<(Duration, Duration)>,
+    /// Since when every round trip has been slow.
+    slow_since: Option<Instant>,
+    is_congested: bool,
 }
 
 impl Pacer {
@@ -45,13 +51,18 @@ impl Pacer {
         self.queued_since = self.queued_since.filter(|_| remaining_count > 0);
     }
 
-    pub fn note_round_trip(&mut self, sample: Duration) {
+    pub fn note_round_trip(&mut self, sample: Duration, now: Instant) {
         let (smoothed, minimum) = self.round_trip.unwrap_or((sample, sample));
         // One stall, such as a failover, must not slow the member for long. The minimum drifts up,
         // so that a more distant leader stops counting as congestion.
         let capped = sample.min(smoothed * 2);
         let minimum = sample.min(minimum + Duration::from_micros(20));
-        self.round_trip = Some(((smoothed * 7 + capped) / 8, minimum));
+        let smoothed = (smoothed * 7 + capped) / 8;
+        self.round_trip = Some((smoothed, minimum));
+        let is_slow = |round_trip| compute_delay(round_trip, minimum) > MIN_DELAY;
+        self.slow_since = is_slow(sample).then(|| self.slow_since.unwrap_or(now));
+        let is_persistent = self.slow_since.is_some_and(|since| now - since >= CONGESTION_TIME);
+        self.is_congested = is_slow(smoothed) && (self.is_congested || is_persistent);
     }
 
     /// Returns when the next group is due, or `None` if no trade is queued. `oldest_unanswered` is
@@ -67,8 +78,8 @@ impl Pacer {
         }
         let was_idle = self.last_group.is_none_or(|last| queued_since >= last + IDLE_TIME);
         let (smoothed, minimum) = self.round_trip.unwrap_or_default();
-        let queueing = smoothed.saturating_sub(minimum + NORMAL_JITTER);
-        let small_group_delay = (queueing * CONGESTION_GAIN).clamp(MIN_DELAY, MAX_DELAY);
+        let small_group_delay =
+            if self.is_congested { compute_delay(smoothed, minimum) } else { MIN_DELAY };
         let delay = if was_idle {
             Duration::ZERO
         } else if queued_count >= LARGE_GROUP_TRADES {
@@ -85,15 +96,25 @@ impl Pacer {
     }
 }
 
+/// Returns the delay of a small group under congestion.
+fn compute_delay(round_trip: Duration, minimum: Duration) -> Duration {
+    let queueing = round_trip.saturating_sub(minimum + NORMAL_JITTER);
+    (queueing * CONGESTION_GAIN).clamp(MIN_DELAY, MAX_DELAY)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Returns the delay of `queued_count` trades after round trips of these milliseconds.
+    /// Returns the delay of `queued_count` trades after round trips of these milliseconds, which
+    /// end 40 ms apart.
     fn get_delay(round_trips_ms: impl IntoIterator<Item = u64>, queued_count: usize) -> Duration {
-        let (mut pacer, now) = (Pacer::default(), Instant::now());
+        let (mut pacer, mut now) = (Pacer::default(), Instant::now());
+        for round_trip_ms in round_trips_ms {
+            now += Duration::from_millis(40);
+            pacer.note_round_trip(Duration::from_millis(round_trip_ms), now);
+        }
         pacer.note_group_signed(0, now);
-        round_trips_ms.into_iter().for_each(|ms| pacer.note_round_trip(Duration::from_millis(ms)));
         pacer.note_trades_queued(now);
         pacer.get_deadline(queued_count, None).unwrap() - now
     }
@@ -128,5 +149,16 @@ mod tests {
         assert_eq!(get_delay([10; 50], LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
         assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
         assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
+    }
+
+    #[test]
+    fn congestion_starts_after_congestion_time_and_ends_with_the_smoothed_round_trip() {
+        let get_delay_after = |slow_count, fast_count| {
+            get_delay([vec![10], vec![200; slow_count], vec![10; fast_count]].concat(), 1)
+        };
+        assert_eq!(get_delay_after(12, 0), MIN_DELAY);
+        assert!(get_delay_after(14, 0) > MIN_DELAY);
+        assert_eq!(get_delay_after(50, 1), MAX_DELAY);
+        assert_eq!(get_delay_after(50, 30), MIN_DELAY);
     }
 }

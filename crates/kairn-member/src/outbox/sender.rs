@@ -283,7 +283,9 @@ impl Sender {
         let Some(result) = to_final_result(outcome) else { return };
         let Some(open) = self.open.remove(&sequence) else { return };
         let OpenCommand { stored, record_index, group_waiters, replies, signed_at, .. } = open;
-        signed_at.into_iter().for_each(|start| self.pacer.note_round_trip(start.elapsed()));
+        signed_at
+            .into_iter()
+            .for_each(|start| self.pacer.note_round_trip(start.elapsed(), Instant::now()));
         let batch_id = get_accepted_batch(outcome);
         let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
         request.iter().for_each(|request| self.requests.insert(request.clone()));
