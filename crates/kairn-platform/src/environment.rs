@@ -3,6 +3,7 @@
 use std::{
     borrow::Cow,
     future::poll_fn,
+    num::NonZero,
     pin::pin,
     sync::Arc,
     task::ready,
@@ -30,6 +31,37 @@ pub enum Threading {
     Threads,
     /// On the calling tokio runtime, so that a seed fixes the order of everything.
     Inline,
+}
+
+/// With more cores, the threads that acknowledge trades rarely share one with a long computation.
+const MAX_SCARCE_CORES: usize = 2;
+
+/// How far a thread yields its core to those that acknowledge trades. See `journal/peak.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LowPriority {
+    /// For a thread that applies the log, and yields only where cores are scarce.
+    Settlement,
+    /// For threads that would otherwise occupy many cores at once.
+    Netting,
+    /// For work that nobody waits for.
+    Background,
+}
+
+impl LowPriority {
+    /// Lowers the priority of the calling thread, where the system has one per thread.
+    pub fn apply_to_thread(self) {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let niceness_increment = match (self, core_count <= MAX_SCARCE_CORES) {
+            (Self::Settlement, false) => 0,
+            (Self::Settlement, true) => 4,
+            (Self::Netting, _) | (Self::Background, false) => 5,
+            (Self::Background, true) => 12,
+        };
+        if cfg!(target_os = "linux") {
+            // A failure affects latency only.
+            let _ = rustix::process::nice(niceness_increment);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -99,29 +131,20 @@ impl Environment {
         }
     }
 
-    /// Like [`Self::spawn_worker`], but the thread yields its core to those of normal priority, so
-    /// that long computations do not delay acknowledgements on a small machine.
-    pub fn spawn_background_worker(
+    /// Like [`Self::spawn_worker`], at a lower `priority`.
+    pub fn spawn_low_priority_worker(
         &self,
         name: &str,
+        priority: LowPriority,
         worker: impl Future<Output = ()> + Send + 'static,
     ) {
         let threading = self.threading;
         self.spawn_worker(name, async move {
             if threading == Threading::Threads {
-                Self::lower_thread_priority();
+                priority.apply_to_thread();
             }
             worker.await;
         });
-    }
-
-    /// Lowers the scheduling priority of the calling thread, where the system has one per thread.
-    pub fn lower_thread_priority() {
-        const BACKGROUND_NICENESS: i32 = 5;
-        if cfg!(target_os = "linux") {
-            // A failure affects latency only.
-            let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
-        }
     }
 
     /// Like [`Self::run_blocking`], but first waits for one of `disk_permits`, if there are any.

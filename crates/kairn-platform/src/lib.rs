@@ -9,7 +9,7 @@ mod file_system;
 mod local_file_system;
 mod memory_file_system;
 
-pub use environment::{Environment, ThreadDelay, Threading, WallClock};
+pub use environment::{Environment, LowPriority, ThreadDelay, Threading, WallClock};
 pub use file_system::{DiskSpace, File, FileSystem};
 pub use local_file_system::LocalFileSystem;
 pub use memory_file_system::MemoryFileSystem;

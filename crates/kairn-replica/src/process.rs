@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
-use kairn_platform::{Environment, Threading};
+use kairn_platform::{Environment, LowPriority, Threading};
 use kairn_protocol::{NetworkId, ReplicaId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -60,7 +60,7 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new()
         .num_threads(core_count.div_ceil(2).min(16))
         .thread_name(|index| format!("netting-{index}"))
-        .start_handler(|_| Environment::lower_thread_priority())
+        .start_handler(|_| LowPriority::Netting.apply_to_thread())
         .build_global()?;
     let build_runtime = |name, max_blocking_threads| {
         tokio::runtime::Builder::new_multi_thread()

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
+use futures::{FutureExt, future::BoxFuture};
 use kairn_api::{
     Connector, Listener, NetworkConfig, Prioritization, create_settlement_server, serve,
 };
 use kairn_consensus::{Consensus, ConsensusConfig};
-use kairn_platform::{Environment, Threading};
+use kairn_platform::{Environment, LowPriority, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
 use parking_lot::{Mutex, RwLock};
@@ -210,24 +211,15 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(maintenance::monitor_health(node.clone()));
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(snapshot::verify_reported_files(node.clone()));
-    node.environment.spawn_background_worker(
-        "snapshot",
-        supervisor.supervise(snapshot::build_snapshots(node.clone())),
-    );
-    node.environment.spawn_background_worker(
-        "maintenance",
-        supervisor.supervise(maintenance::maintain_history(node.clone())),
-    );
-
+    let spawn_background = |name, worker: BoxFuture<'static, _>| {
+        let worker = supervisor.supervise(worker);
+        node.environment.spawn_low_priority_worker(name, LowPriority::Background, worker);
+    };
+    spawn_background("snapshot", snapshot::build_snapshots(node.clone()).boxed());
+    spawn_background("maintenance", maintenance::maintain_history(node.clone()).boxed());
     if node.environment.threading == Threading::Threads {
-        node.environment.spawn_background_worker(
-            "prefault",
-            supervisor.supervise(memory::prefault_heap(node.clone())),
-        );
-        node.environment.spawn_background_worker(
-            "headroom",
-            supervisor.supervise(memory::maintain_headroom(node.clone())),
-        );
+        spawn_background("prefault", memory::prefault_heap(node.clone()).boxed());
+        spawn_background("headroom", memory::maintain_headroom(node.clone()).boxed());
     }
 
     if let Some(client_runtime) = client_runtime {

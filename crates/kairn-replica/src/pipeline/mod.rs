@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
+use kairn_platform::LowPriority;
 use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
 use kairn_storage::{History, PartialLookup, TradeIndex};
 use tokio::sync::{mpsc, oneshot};
@@ -51,7 +52,8 @@ pub(crate) fn start_stages(
         supervisor.spawn(preparation);
         node.environment.spawn_worker("admission", supervisor.supervise(admission));
     }
-    node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
+    let settlement = supervisor.supervise(settlement.run(admitted));
+    node.environment.spawn_low_priority_worker("settlement", LowPriority::Settlement, settlement);
 }
 
 async fn prepare_output(

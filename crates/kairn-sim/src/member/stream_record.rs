@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock, mpsc};
 
 use kairn_member::{BatchTrades, BookedTrade, Observer, SettledBatch, TradeOutcome};
-use kairn_platform::Environment;
+use kairn_platform::LowPriority;
 use kairn_protocol::{
     AssetAmount, BatchId, Command, Event, FundingCall, LogIndex, MemberId, Outcome, Position,
     Receipt, RecordedCommand, StatementTransfer, TradeAck,
@@ -26,7 +26,7 @@ pub type SharedStreamRecord = Arc<Mutex<StreamRecord>>;
 static CHECK_QUEUE: LazyLock<mpsc::Sender<SharedStreamRecord>> = LazyLock::new(|| {
     let (sender, records) = mpsc::channel::<SharedStreamRecord>();
     std::thread::spawn(move || {
-        Environment::lower_thread_priority();
+        LowPriority::Background.apply_to_thread();
         records.iter().for_each(|record| record.lock().record_queued_trades());
     });
     sender

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kairn_platform::Environment;
+use kairn_platform::LowPriority;
 use kairn_protocol::{BatchId, BatchTimings, Event, LogIndex, StreamId, TradeAck};
 use kairn_scenario::{AckWriter, ResultCollector, TradeRecordRow, TradeTotals};
 
@@ -43,7 +43,7 @@ impl ResultFiles {
         let min_last_batch = plan.compute_min_last_batch();
         let collector =
             std::thread::Builder::new().name("result-files".to_owned()).spawn(move || {
-                Environment::lower_thread_priority();
+                LowPriority::Background.apply_to_thread();
                 collect_events(collector, &receiver, min_last_batch)
             })?;
         Ok(Self { directory: directory.to_owned(), sender: EventSender(sender), collector })
