@@ -10,7 +10,7 @@ use kairn_protocol::limits::MAX_GROUP_TRADES;
 use tokio::time::Instant;
 
 /// How long the oldest queued trade waits while the replicas keep up.
-const MIN_DELAY: Duration = Duration::from_millis(20);
+const MIN_DELAY: Duration = Duration::from_millis(25);
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// The first trade after this long without a group is sent at once.
 const IDLE_TIME: Duration = Duration::from_secs(1);
@@ -145,7 +145,7 @@ mod tests {
     fn only_congestion_delays_groups_further_and_large_ones_least() {
         let congested = || [10].into_iter().chain([200; 50]);
         assert_eq!(get_delay(congested(), 1), MAX_DELAY);
-        assert_eq!(get_delay(congested(), 10 * LARGE_GROUP_TRADES), Duration::from_millis(33));
+        assert_eq!(get_delay(congested(), 10 * LARGE_GROUP_TRADES), Duration::from_micros(32_500));
         assert_eq!(get_delay([10; 50], LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
         assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
         assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
