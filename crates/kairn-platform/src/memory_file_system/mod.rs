@@ -85,14 +85,15 @@ impl MemoryFileSystem {
         is_flipped.then_some(()).ok_or_else(|| build_error(io::ErrorKind::UnexpectedEof, path))
     }
 
-    /// Flips one bit of a random non-empty file, and returns that file's path.
+    /// Flips one bit of a random non-empty file, before any trailing zeros, and returns its path.
     pub fn flip_random_bit(&self) -> Option<PathBuf> {
         let Disk { files, rng, .. } = &mut *self.disk.lock();
         let files: Vec<_> =
             files.iter().filter(|(_, inode)| !inode.lock().get_contents().is_empty()).collect();
         let (path, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
         let mut inode = inode.lock();
-        let bit_count = inode.get_contents().len() as u64 * 8;
+        let last_offset = inode.get_contents().iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        let bit_count = (last_offset as u64 + 1) * 8;
         inode.flip_bit(rng.random_range(0..bit_count));
         Some(path.to_path_buf())
     }

@@ -23,8 +23,8 @@ pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
 /// Flips one bit in each file of the replicated log, and in one random other file. Returns the
 /// number of damaged files.
 ///
-/// The bit is in the first half of a file, because a damaged last record looks like a torn write,
-/// and the end of a segment may be unused.
+/// The bit is in the first half of a file without its trailing zeros, because a damaged last record
+/// looks like a torn write, and the end of a segment may be unused.
 pub fn corrupt_directory(directory: &Path, rng: &mut impl Rng) -> io::Result<usize> {
     let is_non_empty =
         |file: &PathBuf| fs::metadata(directory.join(file)).is_ok_and(|data| data.len() > 0);
@@ -33,11 +33,12 @@ pub fn corrupt_directory(directory: &Path, rng: &mut impl Rng) -> io::Result<usi
         .partition(|file| file.to_string_lossy().starts_with("consensus/log"));
     targets.extend(others.choose(rng).cloned());
     for target in &targets {
-        let file = File::options().read(true).write(true).open(directory.join(target))?;
-        let offset = rng.random_range(0..file.metadata()?.len().div_ceil(2));
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, offset)?;
-        file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
+        let path = directory.join(target);
+        let bytes = fs::read(&path)?;
+        let last_offset = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        let offset = rng.random_range(0..=last_offset / 2);
+        let byte = bytes[offset] ^ (1 << rng.random_range(0..8));
+        File::options().write(true).open(path)?.write_all_at(&[byte], offset as u64)?;
     }
     Ok(targets.len())
 }

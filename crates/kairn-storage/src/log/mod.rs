@@ -1,7 +1,8 @@
 //! A durable sequence of opaque records with consecutive indexes.
 //!
 //! Records go to segment files. Purged segments are recycled, because a sync of overwritten blocks
-//! needs no file-system journal commit. After each sync a marker is appended. On open, an invalid
+//! needs no file-system journal commit. For the same reason, zeros are written ahead of small appends.
+//! After each sync a marker is appended. On open, an invalid
 //! record that a later marker covers is corruption; any other is a torn tail and is removed.
 //!
 //! A marker is not itself synced. Damage to the last synced group, together with a power loss
@@ -29,6 +30,10 @@ const START_FORMAT: Format = Format { magic: *b"KAIRNLST", version: 1 };
 const START_FILE_NAME: &str = "start";
 const NEW_SEGMENT_FILE_NAME: &str = "segment.tmp";
 const MAX_RECORD_BYTES: usize = 1 << 30;
+/// Writing this many zeros adds about 0.7 ms to one sync.
+const MAX_PREWRITTEN_BYTES: u64 = 256 << 10;
+/// For larger appends, writing every byte twice would cost more than it saves.
+const MIN_APPENDS_PER_STEP: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogOptions {
@@ -165,8 +170,10 @@ impl Log {
                 offsets.push(end_offset + buffer.len() as u64);
                 tail.encode_record(index, record.as_ref(), &mut buffer);
             }
+            let byte_count = buffer.len();
+            self.0.pad_append(&tail, end_offset, &mut buffer)?;
             tail.file.write_all_at(&buffer, end_offset)?;
-            self.0.state.lock().extend_tail(&offsets, buffer.len());
+            self.0.state.lock().extend_tail(&offsets, byte_count);
             Ok(())
         })
     }
@@ -253,6 +260,18 @@ impl Shared {
         let tail = (Arc::clone(&segment.file), segment.end_offset);
         self.state.lock().segments.push(segment);
         Ok(tail)
+    }
+
+    /// Pads a small append that would extend the file with zeros, which the next appends overwrite.
+    fn pad_append(&self, tail: &SegmentFile, offset: u64, buffer: &mut Vec<u8>) -> Result<()> {
+        let step_bytes = (self.options.segment_bytes / 16).min(MAX_PREWRITTEN_BYTES);
+        let byte_count = buffer.len() as u64;
+        if byte_count * MIN_APPENDS_PER_STEP <= step_bytes
+            && tail.file.get_length()? < offset + byte_count
+        {
+            buffer.resize(step_bytes as usize, 0);
+        }
+        Ok(())
     }
 
     /// The file gets its name only after its header is durable.

@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
@@ -98,6 +99,28 @@ fn crash_keeps_synced_records_and_restores_no_removed_record() {
             && records.len() >= expected.durable_count));
         let recovered = Contents { first_index, durable_count: records.len(), records };
         model.0 = [recovered.clone(), recovered];
+    });
+}
+
+#[test]
+fn small_appends_rarely_extend_the_file_and_survive_a_crash() {
+    let open = |environment: &_| Log::open(environment, Path::new("/log"), LogOptions::SMALL);
+    let append = |environment: &Environment, _, durable_count: &mut u64| {
+        let log = open(environment)?;
+        let mut lengths = BTreeSet::new();
+        for index in (log.get_range().end..).take(20) {
+            log.append(index, &[build_record(index)])?;
+            *durable_count = log.sync()?;
+            let segment = environment.file_system.open_file(Path::new("/log/000000000000.segment"));
+            lengths.insert(segment?.get_length()?);
+        }
+        assert_eq!(lengths.len(), 1);
+        Ok(())
+    };
+    crash_at_every_operation(3, append, |environment, durable_count| {
+        let records = read_all(&open(environment).unwrap()).unwrap();
+        assert!(records.len() as u64 >= *durable_count);
+        assert!((0..).zip(records).all(|(index, record)| record == build_record(index)));
     });
 }
 
