@@ -22,6 +22,9 @@ const BUFFER_BYTES_PER_TRADE: u64 = 32;
 const BUFFER_COUNT: u64 = 4;
 const RETRY_BUFFER_COUNT: u64 = 6;
 const HEADROOM_INTERVAL: Duration = Duration::from_secs(1);
+/// Buffers that the worker still held at a `Freeze` would make that take fresh pages. This covers the
+/// longest pause, and the wait for a busy core.
+const CLOSE_MARGIN_MS: u64 = 500;
 /// With more entries than this to apply, `Settlement` may still hold the last batch.
 const MAX_SETTLEMENT_LAG: u64 = 4;
 const PAGE_BYTES: usize = 4 << 10;
@@ -52,11 +55,13 @@ pub(crate) async fn maintain_headroom(node: Arc<Node>) -> Result<(), ReplicaErro
     }
 }
 
-/// Gives up as soon as a batch is frozen, which needs the memory itself.
+/// Returns early near the close of a batch, which needs the memory itself.
 async fn touch_buffers(node: &Node, buffer_count: u64, buffer_bytes: usize) {
     let is_needed_now = || {
         let pipeline = node.admission_progress.borrow().pipeline;
-        pipeline.last_frozen > pipeline.last_settled
+        let time_ms = node.environment.get_time_ms();
+        pipeline.next_close_ms.is_some_and(|close_ms| close_ms.abs_diff(time_ms) < CLOSE_MARGIN_MS)
+            || pipeline.last_frozen > pipeline.last_settled
             || node.settlement_progress.borrow().index + MAX_SETTLEMENT_LAG
                 < node.admission_progress.borrow().index
     };
