@@ -10,7 +10,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 use super::{
-    member::{MemberBatch, MemberHistory, sum_by_asset},
+    member::{MemberBatch, MemberHistory},
+    sums::sum_by_asset,
     verdict::{Verdict, check},
 };
 

@@ -10,6 +10,7 @@ mod member;
 mod nodes;
 mod reads;
 mod requests;
+mod sums;
 mod trade_index;
 mod verdict;
 

@@ -8,7 +8,8 @@ use kairn_protocol::{
 use rayon::prelude::*;
 
 use super::{
-    member::{MemberHistory, sum_amounts},
+    member::MemberHistory,
+    sums::sum_amounts,
     trade_index::TradeIndex,
     verdict::{Verdict, check},
 };
