@@ -43,7 +43,7 @@ pub enum LowPriority {
     Settlement,
     /// For threads that would otherwise occupy many cores at once.
     Netting,
-    /// For work that nobody waits for.
+    /// For work that a stage waits for only once its buffers are full.
     Background,
 }
 

@@ -13,9 +13,15 @@ use crate::faults::{crash_at_every_operation, create_environment, damage_files, 
 
 const OPTIONS: LogOptions =
     LogOptions { segment_bytes: 2000, max_spare_segments: 2, ..LogOptions::SMALL };
+/// With these options an append of up to 32 bytes is padded to 256. `OPTIONS` pads no test record.
+const PADDING_OPTIONS: LogOptions = LogOptions { segment_bytes: 4096, ..OPTIONS };
 
 pub fn open_log(environment: &Environment) -> Result<Log> {
-    Log::open(environment, Path::new("/log"), OPTIONS)
+    open_log_with(environment, OPTIONS)
+}
+
+fn open_log_with(environment: &Environment, options: LogOptions) -> Result<Log> {
+    Log::open(environment, Path::new("/log"), options)
 }
 
 fn build_record(index: u64) -> Vec<u8> {
@@ -44,10 +50,17 @@ struct Contents {
 #[derive(Default)]
 struct Model([Contents; 2]);
 
-fn run_random_operations(environment: &Environment, seed: u64, model: &mut Model) -> Result<()> {
+/// Successive operations take their record length from the cycle of `record_lengths`.
+fn run_random_operations(
+    environment: &Environment,
+    options: LogOptions,
+    record_lengths: &[usize],
+    seed: u64,
+    model: &mut Model,
+) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut log = open_log(environment)?;
-    for _ in 0..50 {
+    let mut log = open_log_with(environment, options)?;
+    for &record_length in record_lengths.iter().cycle().take(50) {
         let [before, after] = &mut model.0;
         let range = log.get_range();
         let count = rng.random_range(0..=after.records.len());
@@ -69,7 +82,7 @@ fn run_random_operations(environment: &Environment, seed: u64, model: &mut Model
                 log.reset(after.first_index)?;
             }
             5 => {
-                log = open_log(environment)?;
+                log = open_log_with(environment, options)?;
                 after.durable_count = after.records.len();
             }
             6..10 => {
@@ -78,7 +91,7 @@ fn run_random_operations(environment: &Environment, seed: u64, model: &mut Model
             }
             _ => {
                 // Few distinct records, so that stale bytes often line up with new ones.
-                let records = [(); 2].map(|()| vec![rng.random_range(0..2); 400]);
+                let records = [(); 2].map(|()| vec![rng.random_range(0..2); record_length]);
                 after.records.extend(records.clone());
                 log.append(range.end, &records)?;
             }
@@ -89,10 +102,12 @@ fn run_random_operations(environment: &Environment, seed: u64, model: &mut Model
     Ok(())
 }
 
-#[test]
-fn crash_keeps_synced_records_and_restores_no_removed_record() {
-    crash_at_every_operation(40, run_random_operations, |environment, model| {
-        let log = open_log(environment).unwrap();
+fn check_crash_recovery(options: LogOptions, record_lengths: &[usize]) {
+    let workload = |environment: &_, seed, model: &mut _| {
+        run_random_operations(environment, options, record_lengths, seed, model)
+    };
+    crash_at_every_operation(40, workload, |environment, model| {
+        let log = open_log_with(environment, options).unwrap();
         let (first_index, records) = (log.get_range().start, read_all(&log).unwrap());
         assert!(model.0.iter().any(|expected| expected.first_index == first_index
             && expected.records.starts_with(&records)
@@ -103,8 +118,53 @@ fn crash_keeps_synced_records_and_restores_no_removed_record() {
 }
 
 #[test]
+fn crash_keeps_synced_records_and_restores_no_removed_record() {
+    check_crash_recovery(OPTIONS, &[400]);
+}
+
+#[test]
+fn crash_of_a_padded_log_keeps_synced_records_and_restores_no_removed_record() {
+    check_crash_recovery(PADDING_OPTIONS, &[4, 1000, 0, 4]);
+}
+
+#[test]
+fn damage_to_a_padded_log_is_corruption_or_loses_no_record() {
+    let (disk, environment) = create_environment(0);
+    let log = open_log_with(&environment, PADDING_OPTIONS).unwrap();
+    // These fill one segment and start a second. A record that ends in zeros resembles the padding.
+    let expected: Vec<_> = (0..87u64).map(|index| index.to_le_bytes().to_vec()).collect();
+    for (index, record) in (0..).zip(&expected) {
+        log.append(index, &[record]).unwrap();
+        log.sync().unwrap();
+    }
+    let tail = disk.read_file(Path::new("/log/000000000001.segment")).unwrap().unwrap();
+    assert!(tail.ends_with(&[0; 32]), "the last segment has no padding");
+    flip_bits(&disk, 1, |environment, _, _| match open_log_with(environment, PADDING_OPTIONS) {
+        Ok(log) => assert_eq!(read_all(&log).unwrap(), expected),
+        Err(error) => assert!(error.is_corrupt(), "{error}"),
+    });
+}
+
+#[test]
+fn disk_without_space_for_the_padding_stops_writes_and_keeps_synced_records() {
+    let (disk, environment) = create_environment(0);
+    let log = open_log_with(&environment, LogOptions::SMALL).unwrap();
+    // The first 64 KiB of padding fit, and the second do not.
+    disk.set_capacity(100 << 10);
+    let append = |index| log.append(index, &[build_record(index)]).and_then(|()| log.sync());
+    let synced_count = (0..).take_while(|index| append(*index).is_ok()).count() as u64;
+    disk.set_capacity(1 << 20);
+    assert!(synced_count > 0 && append(synced_count).is_err());
+
+    let environment = Environment::in_memory(&disk.cut_power(), 1);
+    let log = open_log_with(&environment, LogOptions::SMALL).unwrap();
+    append_synced(&log, 1);
+    assert!(read_all(&log).unwrap().into_iter().eq((0..=synced_count).map(build_record)));
+}
+
+#[test]
 fn small_appends_rarely_extend_the_file_and_survive_a_crash() {
-    let open = |environment: &_| Log::open(environment, Path::new("/log"), LogOptions::SMALL);
+    let open = |environment: &_| open_log_with(environment, LogOptions::SMALL);
     let append = |environment: &Environment, _, durable_count: &mut u64| {
         let log = open(environment)?;
         let mut lengths = BTreeSet::new();
