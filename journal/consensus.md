@@ -151,7 +151,7 @@ The last run was on a busier host and had 14% fewer entries. Pings and window up
 | Recovered entries are assumed durable (891475533, 65a496296). | The log is synced on open. | tested; removal not tried |
 | A late snapshot replaces a newer one (729b48758). | Only increasing indexes are published. | tested; removal not tried |
 | Appends with gaps are accepted (896affedf). | The transport validates them. | tested; removal not tried |
-| Ready work waits for another event (cce681fdb). | Each replica wakes Raft every 25 ms. | not tried: the defect was never observed, so no test shows it |
+| Ready work waits for another event (cce681fdb). | Each replica wakes Raft every 25 ms. | a test of the wake-ups fails. None shows the defect itself: it needs a full channel of 65,536 notifications or 2^20 state-machine commands |
 
 The tests and 300 random fault seeds also passed with
 `--config profile.dev.package.openraft.debug-assertions=true`.

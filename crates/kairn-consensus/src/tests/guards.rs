@@ -1,8 +1,11 @@
 //! Single messages to one real follower, sent by the test in place of a leader.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -332,4 +335,22 @@ async fn candidate_learns_a_higher_term_from_a_restarted_replica_with_a_shorter_
     cluster.set_isolated(restarted, false);
     cluster.start(restarted).await;
     cluster.write(1).await;
+}
+
+/// openraft can leave ready work until its next event (upstream cce681fdb). That needs a full
+/// channel of 65,536 notifications or more, so this checks the wake-ups that bound the delay.
+#[tokio::test(start_paused = true)]
+async fn raft_runs_every_25_ms_without_messages() {
+    use openraft::async_runtime::WatchReceiver;
+
+    let cluster = Cluster::launch(3).await;
+    let follower = cluster.list_followers(cluster.wait_for_leader().await)[0];
+    cluster.set_isolated(follower, true);
+    // Each iteration of Raft's loop publishes its metrics, changed or not.
+    let mut metrics = cluster.get_consensus(follower).node.get_rejoined_raft().unwrap().metrics();
+    // These end before the election timeout.
+    for _ in 0..10 {
+        let iteration = tokio::time::timeout(Duration::from_millis(26), metrics.changed());
+        iteration.await.expect("Raft did not run for 26 ms").unwrap();
+    }
 }

@@ -85,3 +85,26 @@ async fn history_reads_are_limited_only_while_trades_arrive() {
     measure_bytes_per_second().await;
     assert!(measure_bytes_per_second().await > 17 << 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn subscription_outlasts_a_wait_for_the_read_budget() {
+    let mut fixture = Fixture::start().await;
+    let replica = fixture.find_follower().await;
+    let batch_id = fixture.purchase("first").await.batch_id();
+    // After a snapshot and a restart, the first batches are only on the disk.
+    fixture.wait_for_batch(replica, BatchId(batch_id.0 + 4)).await;
+    fixture.cluster.kill_replica(replica);
+    // With one core the budget is 8 KiB a second, so each read delays the next by 8 s.
+    fixture.cluster.get_machine(replica).config.tuning.history_bytes_per_second_per_core = 16 << 10;
+    fixture.cluster.start_replica(replica);
+    fixture.wait_for_batch(replica, batch_id).await;
+
+    // A stream that is bound to one replica fails after 2.5 s without a heartbeat.
+    let member = fixture.members[0].with_replica(replica);
+    let subscribe = || member.subscribe(MemberId(0).into(), 0);
+    let expected = subscribe().next_page().await.unwrap();
+    let start = tokio::time::Instant::now();
+    let page = subscribe().next_page().await.unwrap();
+    assert!(start.elapsed() > Duration::from_secs(5), "the read did not wait for the budget");
+    assert_eq!((page.through_index, page.frames), (expected.through_index, expected.frames));
+}
