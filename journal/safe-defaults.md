@@ -42,6 +42,10 @@ replicas must agree on each page.
 | Confirm every page that the books read | It doubles every member's stream, and a member could not fund while one replica is wrong and another down. |
 | Confirm at the fence | Chosen. A node fences by itself after an hour, which bounds what a request waits for. |
 
+A later review found that the waiting request also stopped the member's trades. It stayed the oldest open command while the fence skipped 65,536
+sequences, so the window had no room for a group until up to an hour of the stream had been read twice. Such a request gets a new sequence before it
+is sent, so the window now ignores it. `trades_are_acknowledged_while_a_request_waits_for_the_fence` failed before that change.
+
 **Trade terms** were compared by a 64-bit xxh3 with a public seed. One chosen quantity makes it ignore the amount, as the test shows.
 Rules 2 use 64 bits of SHA-256 over the id's key and the terms. The attacker needs a second preimage of a trade that is already agreed, so
 2^64 attempts for each trade. The index keeps its format. The hash takes 64 to 69 ns a trade, against 4, in `prepare`, which runs ahead of

@@ -51,8 +51,10 @@ impl Sequences {
     }
 }
 
+/// A command that awaits the fence gets a new sequence before it is sent, so it does not count.
 pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences) -> bool {
-    open.first_key_value().is_none_or(|(oldest, _)| sequences.next - oldest < TRADE_WINDOW)
+    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt, Attempt::AwaitingFence));
+    oldest.is_none_or(|(oldest, _)| sequences.next - oldest < TRADE_WINDOW)
 }
 
 /// Stops sending the groups that would hold back `sequence`. The client does not send past the window

@@ -1,6 +1,6 @@
 //! Crashes, lost disks and sequence collisions.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kairn_member::{MemberError, Observer};
@@ -335,4 +335,18 @@ async fn stopped_funding_survives_a_lost_or_old_disk() {
         wait_for_batches(&buyer, 3).await;
         assert_buyer_books(&buyer, 10, 0).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trades_are_acknowledged_while_a_request_waits_for_the_fence() {
+    let mut fixture = Fixture::start(12, create_parameters()).await;
+    // The fence subscribes twice, so it takes at least 4 s.
+    delay_streams(&mut fixture, BUYER, Duration::from_secs(2));
+    let buyer = fixture.start_node(BUYER).await;
+    let mut withdrawal = pin!(buyer.execute_command(create_withdrawal(7), Some("first")));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut withdrawal).await.is_err());
+    // This is a duration of virtual time, so it does not depend on the machine.
+    let submission = tokio::time::timeout(Duration::from_secs(1), submit_trades(&buyer, 0..4));
+    assert_eq!(submission.await.expect("the trades waited for the fence").len(), 4);
+    await_bounded(withdrawal).await.unwrap();
 }
