@@ -85,15 +85,17 @@ impl MemoryFileSystem {
         is_flipped.then_some(()).ok_or_else(|| build_error(io::ErrorKind::UnexpectedEof, path))
     }
 
-    /// Flips one bit of a random non-empty file, before any trailing zeros, and returns its path.
+    /// Flips one bit of a random non-empty file, and returns its path. It skips the trailing zeros of
+    /// a log segment, which are padding. In other files they are data.
     pub fn flip_random_bit(&self) -> Option<PathBuf> {
         let Disk { files, rng, .. } = &mut *self.disk.lock();
         let files: Vec<_> =
             files.iter().filter(|(_, inode)| !inode.lock().get_contents().is_empty()).collect();
         let (path, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
         let mut inode = inode.lock();
-        let last_offset = inode.get_contents().iter().rposition(|byte| *byte != 0).unwrap_or(0);
-        let bit_count = (last_offset as u64 + 1) * 8;
+        let is_padded = path.extension().is_some_and(|extension| extension == "segment");
+        let last_offset = inode.get_contents().iter().rposition(|byte| !is_padded || *byte != 0);
+        let bit_count = (last_offset.unwrap_or(0) as u64 + 1) * 8;
         inode.flip_bit(rng.random_range(0..bit_count));
         Some(path.to_path_buf())
     }
