@@ -74,3 +74,31 @@ fn suspended_members_trades_wait_outside_the_batches() {
     network.operate(Command::SetSuspended { member: BOB, is_suspended: false });
     assert_eq!(network.run_batch().settled_count, 1);
 }
+
+#[test]
+fn instructions_after_the_freeze_roll_the_trade_and_keep_the_frozen_positions() {
+    let (mut frozen, trade) = submit_funded_trade();
+    assert!(frozen.freeze());
+    let get_positions_digest =
+        |network: &Network| network.ledger.settlement().get_positions_digest(BatchId(1)).unwrap();
+    let list_call_digests = |network: &Network| {
+        [ALICE, BOB].map(|member| network.model.statements[&member].call_digest)
+    };
+    let mut uninstructed = frozen.clone();
+    assert_eq!(uninstructed.finish_batch().settled_count, 1);
+
+    for reason in [RollReason::OwnHold, RollReason::Cancelling, RollReason::Suspended] {
+        let mut network = frozen.clone();
+        match reason {
+            RollReason::OwnHold => _ = network.send(BOB, Command::Hold { trade }),
+            RollReason::Cancelling => {
+                _ = [ALICE, BOB].map(|member| network.send(member, Command::Cancel { trade }));
+            }
+            _ => network.operate(Command::SetSuspended { member: BOB, is_suspended: true }),
+        }
+        assert_eq!(get_positions_digest(&network), get_positions_digest(&frozen), "{reason:?}");
+        assert_eq!(network.finish_batch().settled_count, 0, "{reason:?}");
+        assert_eq!(network.find_roll_reason(BOB, trade), Some(reason));
+        assert_eq!(list_call_digests(&network), list_call_digests(&uninstructed), "{reason:?}");
+    }
+}
