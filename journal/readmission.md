@@ -34,6 +34,23 @@ Least damage meets the target in all 24 batches, but twice with almost no margin
 2% fails and tight cover (1 is allowed), and 1.99 with the dealer out and tight cover (2 is allowed). Other seeds may
 miss. It always beats gross settlement by value. By count it is 0.15 below it with the dealer out and tight cover.
 
+A later check used new seeds, with the algorithm unchanged. Seeds 201 to 203 meet the target in all eight cases. For the
+two cases with thin margins, value / bound:
+
+| Seed | 2% fails, tight | Dealer out, tight |
+|--:|--:|--:|
+| 201 | 98.73 / 99.42 | 66.55 / 68.30 |
+| 202 | 98.41 / 99.32 | 67.01 / 68.62 |
+| 203 | 98.53 / 99.23 | 66.86 / 68.34 |
+| 204 | 98.77 / 99.34 | 65.67 / 67.35 |
+| 205 | 98.59 / 99.36 | 65.80 / 67.61 |
+| 206 | 98.35 / 99.25 | 66.33 / 67.80 |
+| 207 | 98.36 / 99.19 | 66.34 / 68.31 |
+| 208 | 98.81 / 99.40 | 65.54 / 67.10 |
+
+None misses, but seed 207 is 1.97 below the bound. Of 70 small batches of seeds 201 to 210, 63 are within one point of the
+exact optimum, and the worst is 6.01 below it.
+
 Small batches: 300 trades, 12 members, 30 instruments; percent of value, as means of seeds 101 to 110.
 
 | Case | Gross | Least value | Least damage | Exact optimum | Bound | Largest gap to the optimum |

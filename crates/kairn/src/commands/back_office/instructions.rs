@@ -142,7 +142,8 @@ pub async fn release_trade(
     output: Output,
 ) -> anyhow::Result<()> {
     let create_request = |trade_id, trade_date| CommandRequest::Release { trade_id, trade_date };
-    args.send_instruction(client, create_request, |_| "is no longer held by this member", output).await
+    args.send_instruction(client, create_request, |_| "is no longer held by this member", output)
+        .await
 }
 
 pub async fn cancel_trade(
