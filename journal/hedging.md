@@ -31,3 +31,36 @@ command 54 ms, and the next ones nothing.
 
 A first version stopped counting a replica's silence once a hedge had moved the commands away, so the event
 stream stayed with a dead replica for 2.5 s instead of 0.5. An existing test found that.
+
+## Members that did not leave a slow follower
+
+Under `slow-follower` one member once waited 2.1 s, and in most faults some waited 500 ms, the silence timeout. A
+temporary trace of each client with a command older than 200 ms showed two defects.
+
+- **The standby was the leader.** A client learns who leads only from an open stream, and forgets it after 30 s. So
+  at the start, and for 10 s in every 40, about a quarter of the standbys go to the leader, which never takes over. Each
+  hedge then answered one command and lengthened the delay, up to 1 s. Such a standby is now replaced as soon as the
+  active replica lags. Replacing it always was not built: that would add handshakes to every election.
+- **A hedge outlived its standby.** When the standby was replaced during a hedge, its reply never came, and no further
+  hedge was sent until the active replica answered. With the first fix alone, all 7 remaining trace lines (of 571) were
+  one such wait of 0.9 s.
+
+`kairn bench --replica-cores 1 --batches 4 --audit never` with `slow-follower` five times, data on a tmpfs. The two builds
+of a seed ran side by side on 10 cores each, with other work on the host.
+
+| seed | build | ack p99 / max (ms) | longest gap of a member (ms) | `slow_ack_share` of the five faults |
+|--:|---|--:|--:|--:|
+| 1 | before | 181 / 1,409 | 685 | 0.7 to 5.2% |
+| 1 | first fix | 43 / 938 | 927 | 0.3 to 1.7% |
+| 2 | before | 162 / 688 | 556 | 0.2 to 10.8% |
+| 2 | both fixes | 46 / 119 | 106 | 0.1 to 3.5% |
+| 3 | before | 103 / 729 | 506 | 0.1 to 7.9% |
+| 3 | both fixes | 46 / 141 | 88 | 0.1 to 1.1% |
+
+The share includes the slow follower's own members. It depends on the host: while builds saturated the other cores, with
+6.5% steal time in one sample, the old build had 14 to 45%, and 8% under `delay-settle`, which slows no acknowledgement.
+
+**Not fixed.** A hedge races the oldest command, on which the active replica has a head start of the whole delay. A lag that
+stays below the delay therefore goes unnoticed, and the delay grows to match it. Without the first fix, members whose
+delay had reached 1 s stayed with a replica that lagged by as much. With it, the trace showed no such case. Hedging the
+newest command would be a fair race, but would reorder commands. Hedging all of them would add load to a common stall.

@@ -147,6 +147,7 @@ impl Submitter {
                 standby.replica.end_lag();
                 self.hedger.cancel_hedge();
                 self.arrange_streams();
+                self.reconsider_standby();
             }
         }
     }
@@ -165,15 +166,19 @@ impl Submitter {
         self.arrange_streams();
     }
 
-    /// Drops the standby if a better replica has become eligible, so that a replica that was
+    /// Replaces the standby if a better replica has become eligible, so that a replica that was
     /// restarted or added gets its share of the clients.
+    ///
+    /// A standby that leads never takes over, so it is replaced at once if the active replica lags.
     fn reconsider_standby(&mut self) {
         if let [Some(active), Some(standby)] = &self.streams
-            && standby.is_older_than(MIN_STANDBY_LIFETIME)
+            && (standby.is_older_than(MIN_STANDBY_LIFETIME) || active.replica.is_lagging())
             && let Some(best) = self.replicas.choose_replica(Some(active.replica.info.id))
             && best.info != standby.replica.info
         {
-            self.streams[STANDBY] = None;
+            self.streams[STANDBY] = Some(SubmitStream::open(&self.replicas, best));
+            // The previous standby's reply is lost, and a hedge without a reply blocks the next.
+            self.hedger.cancel_hedge();
         }
     }
 

@@ -28,6 +28,40 @@ async fn leaves_a_lagging_replica_after_one_command_and_returns_later() {
     assert_eq!(fixture.get_last_receiver(), active);
 }
 
+/// Returns the first standby of the fixture's client, which depends only on the client's key.
+async fn find_standby() -> ReplicaId {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    set_reply_delay(&fixture, active, 300);
+    time_submission(&client, 2).await;
+    fixture.get_last_receiver()
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_lagging_replica_for_another_follower_if_the_standby_leads() {
+    let (leader, fixture) = (find_standby().await, Fixture::start().await);
+    fixture.state.lock().leader = Some(leader);
+    let (client, active) = connect_client(&fixture).await;
+    set_reply_delay(&fixture, active, 300);
+    time_submission(&client, 2).await;
+    assert_eq!(fixture.get_last_receiver(), leader);
+    sleep_ms(30).await;
+    assert!(time_submission(&client, 3).await <= Duration::from_millis(4));
+    assert_ne!(fixture.get_last_receiver(), leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_again_if_the_standby_is_replaced_before_its_reply() {
+    let (leader, fixture) = (find_standby().await, Fixture::start().await);
+    fixture.state.lock().leader = Some(leader);
+    let (client, active) = connect_client(&fixture).await;
+    // The standby is replaced 10 s after it was opened.
+    sleep_ms(9_800).await;
+    fixture.state.lock().dropping_replicas = [active, leader].into();
+    let elapsed = time_submission(&client, 2).await;
+    assert!(elapsed < Duration::from_millis(400), "{elapsed:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn stays_and_rarely_hedges_while_every_replica_is_slow() {
     let fixture = Fixture::start().await;
