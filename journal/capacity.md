@@ -121,5 +121,22 @@ minutes among a thousand. The third was ended too early, while trades that had r
 | 993 | one member lost | 67 / 582 ms | 3.9 s |
 | 950 | the leader killed, and one member lost | 65 / 483 ms | 4.2 s |
 
-In the last, `kairn load verify` also timed out reading a stream from the restarted replica. The cause was not found. In the run that was
+In the last, `kairn load verify` also timed out reading a stream from the restarted replica. The cause was not found (see below). In the run that was
 ended early, the 74 members that had reported saw ack p99 1.4 s, and 19% of their trades not settled in their first batch.
+
+### The timeout of `load verify` was not reproduced
+
+Two runs on one machine had 950 members, five 2-core replicas and data on a tmpfs. The leader was killed and restarted
+under load, and installed a snapshot. `load verify` started as soon as the members had exited, before that replica served.
+
+| trades/s | outage | snapshot download | serving after the restart | `load verify` | terms |
+|--:|--:|--:|--:|---|--:|
+| 400,000 | 42 s | 11.6 s | 19 s | passed in 47 s | 2 |
+| 600,000 | 22 s | 7.5 s | 26 s | passed in 49 s | 2 |
+
+Both guesses are wrong by the code too. The check first reads every batch from every replica, which waits for the
+backfill, and a missing chunk ends a stream with an error, not a timeout. A stream that waits for the read pacer sends
+heartbeats, and the pacer is off without new trades. What remains is a stall of the replica's machine or of the checker's:
+the check does not retry, and a connection has 3 s. Its error now says how far the stream got, and in what time.
+
+A chunk that no peer supplies was requested from each of them every 250 ms. That interval now doubles up to 8 s, per chunk.

@@ -11,7 +11,7 @@ use kairn_protocol::{
     Answer, BatchId, EventFrame, LogIndex, MemberId, Query, ReplicaId, ReplicaInfo, StreamId,
     TradeDate, TradeId, decode_next,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Exchange, RecordSink};
@@ -117,6 +117,7 @@ impl ReplicaReader {
         through_index: LogIndex,
         mut consume_page: impl FnMut(Bytes),
     ) -> anyhow::Result<()> {
+        let (start, mut cursor) = (Instant::now(), None);
         let read_pages = async {
             let channel = self.connector.create_channel(&replica.address, replica.key);
             let mut client = create_settlement_client(channel);
@@ -129,12 +130,18 @@ impl ReplicaReader {
                     consume_page(truncate_page(&page.frames, through_index));
                     return anyhow::Ok(());
                 }
+                cursor = Some(page.through_index);
                 consume_page(page.frames);
             }
         };
-        read_pages
-            .await
-            .with_context(|| format!("cannot read stream {stream} of replica {}", replica.id))
+        let result = read_pages.await;
+        result.with_context(|| {
+            let progress = cursor.map_or("no page arrived".to_owned(), |index| {
+                format!("the pages reached log index {index} of {through_index}")
+            });
+            let (id, elapsed) = (replica.id, start.elapsed());
+            format!("cannot read stream {stream} of replica {id} ({progress} in {elapsed:.1?})")
+        })
     }
 
     pub async fn record_stream_copy(
