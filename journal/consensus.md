@@ -97,7 +97,7 @@ so that cause is inferred. A follower now stops together with its leader, after 
 
 Two replicas sometimes campaign within 2 ms at start-up, and a second election follows about 100 ms later.
 Skipping a campaign after granting a pre-vote changed nothing in simulation, which never showed the race,
-so it was not kept.
+so it was not kept then; see "A second candidate in one term".
 
 Without busy loops, at 40,000/s, in three runs of `--replica-cores 1 --batches 6` with these seven faults.
 Each had five terms: the first, and one per fault of a leader. Members did not hedge.
@@ -115,6 +115,29 @@ Each had five terms: the first, and one per fault of a leader. Members did not h
 A lost follower takes ack p99 above its goal of 50 ms: three runs of `--batches 3 --faults kill,empty-disk` had ack p99 59, 63
 and 94 ms over all members, and one run without faults 38 ms. The remaining followers used about 20% more
 CPU. The report does not know which replica a member used, so it has no p99 for the others alone.
+
+## A second candidate in one term
+
+One leader kill at 1,000,000 trades/s went through four terms. Its logs are gone, so the cause of that run is not known. On
+one machine, kills at 400,000 and 600,000 trades/s took one election each, and 170 start-ups of five processes took one each.
+
+The simulation shows extra terms once disks are slow. A candidate syncs its vote before it requests the others'. If that takes
+longer than the 20 ms between campaigns, the next replica wins the same term with a lower ballot. The first one's ballot then
+deposes it, and the followers' leases refuse the first one. Each row is 1,000 leader kills with entries in flight, one-way delays
+of up to 10 ms, and a random sync time per replica and kill.
+
+| change | kills with extra terms, sync up to 10 ms | up to 100 ms | failover there, median / p95 |
+|---|--:|--:|--:|
+| none | 3 | 51 | 421 / 644 ms |
+| (a) deny a pre-vote for a term in which the replica has voted | 0 | 53 | 421 / 676 ms |
+| (b) no campaign for 100 ms after granting a pre-vote | 0 | 22 | 420 / 616 ms |
+| (b) for 200 ms **(chosen)** | 1 | 23 | 417 / 624 ms |
+| (a), and (b) for 200 ms | 0 | 10 | 413 / 605 ms |
+
+(b) is nearly free: the candidate's log is at least as long as the granter's, so if its log loses, the granter's would too.
+(a) was built and removed. A denied follower adopts the higher vote and waits for an election timeout, so replacing a deposed
+leader took 578 ms instead of 14, and an existing test failed. A new leader that lags, or has a slow disk, also hands over by design,
+which adds a term.
 
 ## Packets
 

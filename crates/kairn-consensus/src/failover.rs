@@ -26,6 +26,8 @@ use crate::{
 const FIRST_CAMPAIGN_DELAY: Duration = Duration::from_millis(3);
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
 const CAMPAIGN_ROUND_COUNT: usize = 4;
+/// How long a replica that has granted a pre-vote does not campaign for the same term.
+const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(200);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const SLOW_DISK_SAMPLE_COUNT: u32 = 3;
 
@@ -57,6 +59,29 @@ pub(crate) struct CampaignLimit(Mutex<Option<u64>>);
 impl CampaignLimit {
     pub fn allows_pre_vote(&self, term: u64) -> bool {
         self.0.lock().is_none_or(|max_term| term <= max_term)
+    }
+}
+
+/// The highest term for which this replica has granted a pre-vote, and when it first did.
+///
+/// A candidate syncs its vote before it requests the others'. If one with a lower ballot wins the
+/// same term meanwhile, the first deposes it and cannot win either.
+#[derive(Default)]
+pub(crate) struct GrantedPreVote(Mutex<Option<(u64, Instant)>>);
+
+impl GrantedPreVote {
+    /// A repeated grant does not extend the wait, since its candidate may be unable to win.
+    pub fn record_grant(&self, term: u64) {
+        let mut grant = self.0.lock();
+        if grant.is_none_or(|(granted_term, _)| term > granted_term) {
+            *grant = Some((term, Instant::now()));
+        }
+    }
+
+    fn is_candidate_expected(&self, term: u64) -> bool {
+        self.0.lock().is_some_and(|(granted_term, time)| {
+            granted_term == term && time.elapsed() < CANDIDATE_TIMEOUT
+        })
     }
 }
 
@@ -164,7 +189,8 @@ async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fat
         if node.log.get_vote() != ballot {
             break;
         }
-        if candidate == metrics.id {
+        if candidate == metrics.id && !node.granted_pre_vote.is_candidate_expected(ballot.term + 1)
+        {
             // A leader without a majority still renews its lease with each message.
             if node.detector.is_leader_suspected() {
                 end_lease(raft, metrics.vote).await?;

@@ -216,7 +216,15 @@ impl raft_server::Raft for Service {
 
     async fn pre_vote(&self, request: Request<Envelope>) -> Reply {
         let call = self.authorize(request)?;
-        call.answer_vote_request(async |raft, request| raft.pre_vote(request).await).await
+        call.answer_vote_request(async |raft, request| {
+            let term = get_ballot(&request.vote).term;
+            let response = raft.pre_vote(request).await;
+            if response.as_ref().is_ok_and(|response| response.vote_granted) {
+                call.node.granted_pre_vote.record_grant(term);
+            }
+            response
+        })
+        .await
     }
 
     async fn transfer_leader(&self, request: Request<Envelope>) -> Reply {

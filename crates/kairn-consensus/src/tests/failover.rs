@@ -280,3 +280,16 @@ async fn overlapping_campaigns_end_before_any_election_timeout() {
             < Duration::from_millis(cluster.replicas[&1].config.tuning.election_timeout_ms)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_candidate_with_a_slow_disk_costs_no_second_term() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let term = cluster.get_status(leader).term;
+    let first_candidate = cluster.list_followers(leader).pop().unwrap();
+    cluster.get_consensus(first_candidate).set_sync_delay(Duration::from_millis(100));
+    cluster.kill(leader).await;
+    sleep_ms(2000).await;
+    let successor = cluster.wait_for_leader().await;
+    assert_eq!((successor, cluster.get_status(successor).term), (first_candidate, term + 1));
+}
