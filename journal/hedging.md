@@ -60,7 +60,27 @@ of a seed ran side by side on 10 cores each, with other work on the host.
 The share includes the slow follower's own members. It depends on the host: while builds saturated the other cores, with
 6.5% steal time in one sample, the old build had 14 to 45%, and 8% under `delay-settle`, which slows no acknowledgement.
 
-**Not fixed.** A hedge races the oldest command, on which the active replica has a head start of the whole delay. A lag that
-stays below the delay therefore goes unnoticed, and the delay grows to match it. Without the first fix, members whose
-delay had reached 1 s stayed with a replica that lagged by as much. With it, the trace showed no such case. Hedging the
-newest command would be a fair race, but would reorder commands. Hedging all of them would add load to a common stall.
+**Not fixed.** A slow follower that comes soon after other faults still holds some members. Directly after `restart-all`,
+`kill-leader` and `slow-disk`, a member's longest gap was 582 ms, and the share 4.4%. A traced run with the first fix (592 ms,
+15.8%) showed two causes.
+
+- A hedge races the oldest command, on which the active replica has a head start of the whole delay. A lag below the delay
+  therefore goes unnoticed, and the delay grows to match it. After a slowdown of the whole cluster the delay starts high. In at
+  least 737 of 923 trace lines the member stayed although its standby was an open stream to another follower. Hedging the newest
+  command would be a fair race, but would reorder commands. Hedging all of them would add load to a common stall.
+- In at least 128 lines the standby was still the leader. By the code, replicas that failed in the last 30 s rank below it.
+
+## Lost and rejoining followers
+
+The same command with five or six batches, after both fixes, or the first. Each figure is one fault's `slow_ack_share`, which
+includes the members of the lost replica, so it cannot show whether the others' p99 stays within 50 ms.
+
+| fault | host idle before and after the run | another run or a simulation beside it | longest gap of a member |
+|---|--:|--:|--:|
+| `kill`, one follower | 1.0% | 1.5, 3.9, 33% | 76 to 215 ms |
+| `kill`, two followers | 3.5, 8.8% | 4.6, 4.8, 6.9, 9.3, 20% | 135 to 217 ms |
+| `empty-disk`, a follower | 0.6, 4.5% | 0.3, 0.4, 3.1, 8.4, 24% | 66 to 147 ms |
+| `history-reads` | | 0.7% | 91 ms |
+
+In the one traced run, no command was older than 200 ms at a tick. The likely cause is capacity, and it was not isolated: a 1-core
+replica used 60 to 70% of its core in one sample, and a lost follower's members and their handshakes go to the others.
