@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kairn_platform::{Environment, LowPriority};
+use kairn_platform::Environment;
 use tokio::sync::mpsc;
 
 use crate::Result;
@@ -23,7 +23,7 @@ impl BackgroundWorker {
     ) -> Self {
         let (sender, mut receiver) = mpsc::channel(1);
         let owner = Arc::downgrade(owner);
-        environment.spawn_low_priority_worker(name, LowPriority::Background, async move {
+        environment.spawn_background_worker(name, async move {
             while receiver.recv().await.is_some() {
                 while let Some(owner) = owner.upgrade().filter(|_| !receiver.is_closed()) {
                     match run_step(&owner) {

@@ -238,8 +238,13 @@ impl History {
         }
         if events.count_bytes() > self.shared.options.spill_bytes / LARGE_ENTRY_DIVISOR {
             let span = Span::from_entry(through_index, log_index, events);
-            self.shared.tail.write().push_frozen_span(span);
-            return self.schedule_writes();
+            let mut tail = self.shared.tail.write();
+            tail.push_frozen_span(span);
+            // Funding calls are a large entry, and compression would then delay finality.
+            let unwritten = tail.frozen.range(tail.written_count..).map(|span| span.byte_count);
+            let is_deferred = unwritten.sum::<usize>() < self.shared.options.spill_bytes * 2;
+            drop(tail);
+            return if is_deferred { Ok(()) } else { self.schedule_writes() };
         }
         let mut tail = self.shared.tail.write();
         tail.active.append(log_index, events);
