@@ -178,6 +178,19 @@ impl ReplicaSet {
     /// Returns the best replica, other than `excluded`, that is not in back-off. Among those that
     /// failed lately, the oldest failure goes first, so that every replica is tried in turn.
     pub fn choose_replica(&self, excluded: Option<ReplicaId>) -> Option<Arc<Replica>> {
+        self.choose_ranked_replica(excluded, false)
+    }
+
+    /// Like [`Self::choose_replica`], but a follower that failed lately ranks above the leader.
+    pub fn choose_follower(&self, excluded: Option<ReplicaId>) -> Option<Arc<Replica>> {
+        self.choose_ranked_replica(excluded, true)
+    }
+
+    fn choose_ranked_replica(
+        &self,
+        excluded: Option<ReplicaId>,
+        is_leader_last: bool,
+    ) -> Option<Arc<Replica>> {
         let now = Instant::now();
         let replicas = self.replicas.lock();
         let candidates = replicas.iter().filter_map(|replica| {
@@ -186,8 +199,15 @@ impl ReplicaSet {
             let failure = state.failure.as_ref().filter(|it| now < it.time + OBSERVATION_LIFETIME);
             let is_eligible = Some(replica.info.id) != excluded
                 && failure.is_none_or(|failure| failure.retry_time <= now);
-            let order =
-                (is_shunned, failure.map(|failure| failure.time), is_busy, is_slow, replica.rank);
+            let failure_time = failure.map(|failure| failure.time);
+            let order = (
+                is_shunned,
+                is_leader_last && is_busy,
+                failure_time,
+                is_busy,
+                is_slow,
+                replica.rank,
+            );
             is_eligible.then_some((order, replica))
         });
         candidates.min_by_key(|(order, _)| *order).map(|(_, replica)| replica.clone())

@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const MIN_DELAY: Duration = Duration::from_millis(15);
+/// Above the round trip while a batch closes on one core, which hedges would slow further.
+const MIN_DELAY: Duration = Duration::from_millis(40);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// The delay grows by a quarter with each hedge, and shrinks by this part with each answer. It
 /// settles where about one command in 45 is hedged, however slow or distant the whole cluster is.
 const DECAY_DIVISOR: u32 = 200;
+/// A prompt answer shows that a slowdown has ended, and a lag below the delay would go unnoticed.
+const PROMPT_DECAY_DIVISOR: u32 = 8;
 
 pub(super) struct Hedger {
     /// How long a command waits before it is hedged.
@@ -62,8 +65,10 @@ impl Hedger {
         self.delay = (self.delay * 5 / 4).min(MAX_DELAY);
     }
 
-    pub fn note_active_reply(&mut self, answered: u64) {
-        self.delay = (self.delay - self.delay / DECAY_DIVISOR).max(MIN_DELAY);
+    pub fn note_active_reply(&mut self, answered: u64, send_time: Option<Instant>) {
+        let is_prompt = send_time.is_some_and(|time| time.elapsed() < MIN_DELAY / 2);
+        let divisor = if is_prompt { PROMPT_DECAY_DIVISOR } else { DECAY_DIVISOR };
+        self.delay = (self.delay - self.delay / divisor).max(MIN_DELAY);
         if let State::Sent { sequence } | State::AnsweredByStandby { sequence, .. } = self.state
             && sequence == answered
         {

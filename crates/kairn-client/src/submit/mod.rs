@@ -171,11 +171,16 @@ impl Submitter {
     ///
     /// A standby that leads never takes over, so it is replaced at once if the active replica lags.
     fn reconsider_standby(&mut self) {
-        if let [Some(active), Some(standby)] = &self.streams
-            && (standby.is_older_than(MIN_STANDBY_LIFETIME) || active.replica.is_lagging())
-            && let Some(best) = self.replicas.choose_replica(Some(active.replica.info.id))
-            && best.info != standby.replica.info
-        {
+        let [Some(active), Some(standby)] = &self.streams else { return };
+        let in_use = Some(active.replica.info.id);
+        let best = if active.replica.is_lagging() {
+            self.replicas.choose_follower(in_use)
+        } else if standby.is_older_than(MIN_STANDBY_LIFETIME) {
+            self.replicas.choose_replica(in_use)
+        } else {
+            None
+        };
+        if let Some(best) = best.filter(|best| best.info != standby.replica.info) {
             self.streams[STANDBY] = Some(SubmitStream::open(&self.replicas, best));
             // The previous standby's reply is lost, and a hedge without a reply blocks the next.
             self.hedger.cancel_hedge();
@@ -198,7 +203,8 @@ impl Submitter {
                 result = Err(Status::unavailable(refusal.to_string()));
             }
             if index == ACTIVE {
-                self.hedger.note_active_reply(reply.sequence);
+                let send_time = self.pending.get_send_time(reply.sequence);
+                self.hedger.note_active_reply(reply.sequence, send_time);
             } else if matches!(outcome, Outcome::Refused(_)) {
                 // The command still waits at the active replica.
                 continue;

@@ -128,6 +128,13 @@ impl PendingCommands {
         })
     }
 
+    pub fn get_send_time(&self, sequence: u64) -> Option<Instant> {
+        match self.commands.get(&sequence)?.state {
+            State::Sent { time } => Some(time),
+            _ => None,
+        }
+    }
+
     pub fn find_oldest_send_time(&self) -> Option<Instant> {
         self.iter_sent().map(|(.., time)| time).min()
     }

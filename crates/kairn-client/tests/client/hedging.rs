@@ -109,3 +109,36 @@ async fn leaves_replicas_less_often_while_all_stay_silent() {
     }
     assert!(copy_counts[0] > 2 && copy_counts[3] == copy_counts[8], "{copy_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_lagging_replica_for_a_follower_that_failed_lately() {
+    let (leader, mut fixture) = (find_standby().await, Fixture::start().await);
+    fixture.state.lock().leader = Some(leader);
+    let (client, active) = connect_client(&fixture).await;
+    let others: Vec<_> = list_replica_ids().filter(|id| ![leader, active].contains(id)).collect();
+    // After 10 s the client tries each of them as its standby, and returns to the leader.
+    others.iter().for_each(|id| fixture.kill_replica(*id));
+    sleep_ms(12_000).await;
+    others.iter().for_each(|id| fixture.start_replica(*id));
+    sleep_ms(2_000).await;
+    set_reply_delay(&fixture, active, 300);
+    time_submission(&client, 2).await;
+    assert_eq!(fixture.get_last_receiver(), leader);
+    sleep_ms(50).await;
+    time_submission(&client, 3).await;
+    assert!(others.contains(&fixture.get_last_receiver()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_promptly_again_after_every_replica_was_slow() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    for (delay_ms, sequences) in [(300, 2..20), (1, 20..50)] {
+        list_replica_ids().for_each(|replica| set_reply_delay(&fixture, replica, delay_ms));
+        for sequence in sequences {
+            time_submission(&client, sequence).await;
+        }
+    }
+    set_reply_delay(&fixture, active, 300);
+    assert!(time_submission(&client, 50).await < Duration::from_millis(60));
+}
