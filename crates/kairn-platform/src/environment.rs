@@ -39,8 +39,6 @@ const MAX_SCARCE_CORES: usize = 2;
 /// How far a thread yields its core to those that acknowledge trades. See `journal/peak.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LowPriority {
-    /// For a thread that applies the log, and yields only where cores are scarce.
-    Settlement,
     /// For threads that would otherwise occupy many cores at once.
     Netting,
     /// For work that a stage waits for only once its buffers are full.
@@ -52,9 +50,8 @@ impl LowPriority {
     pub fn apply_to_thread(self) {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let niceness_increment = match (self, core_count <= MAX_SCARCE_CORES) {
-            (Self::Settlement, false) => 0,
-            (Self::Settlement, true) => 4,
-            (Self::Netting, _) | (Self::Background, false) => 5,
+            (_, false) => 5,
+            (Self::Netting, true) => 3,
             (Self::Background, true) => 12,
         };
         if cfg!(target_os = "linux") {
@@ -131,17 +128,16 @@ impl Environment {
         }
     }
 
-    /// Like [`Self::spawn_worker`], at a lower `priority`.
-    pub fn spawn_low_priority_worker(
+    /// Like [`Self::spawn_worker`], at [`LowPriority::Background`].
+    pub fn spawn_background_worker(
         &self,
         name: &str,
-        priority: LowPriority,
         worker: impl Future<Output = ()> + Send + 'static,
     ) {
         let threading = self.threading;
         self.spawn_worker(name, async move {
             if threading == Threading::Threads {
-                priority.apply_to_thread();
+                LowPriority::Background.apply_to_thread();
             }
             worker.await;
         });

@@ -7,7 +7,7 @@ use kairn_api::{
     Connector, Listener, NetworkConfig, Prioritization, create_settlement_server, serve,
 };
 use kairn_consensus::{Consensus, ConsensusConfig};
-use kairn_platform::{Environment, LowPriority, Threading};
+use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
 use parking_lot::{Mutex, RwLock};
@@ -212,8 +212,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(snapshot::verify_reported_files(node.clone()));
     let spawn_background = |name, worker: BoxFuture<'static, _>| {
-        let worker = supervisor.supervise(worker);
-        node.environment.spawn_low_priority_worker(name, LowPriority::Background, worker);
+        node.environment.spawn_background_worker(name, supervisor.supervise(worker));
     };
     spawn_background("snapshot", snapshot::build_snapshots(node.clone()).boxed());
     spawn_background("maintenance", maintenance::maintain_history(node.clone()).boxed());

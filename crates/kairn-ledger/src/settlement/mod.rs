@@ -197,6 +197,11 @@ impl Settlement {
             .map(|batch| batch.frozen.batch_id)
     }
 
+    /// Returns whether the batch of [`Self::get_funding_batch`] has retried trades.
+    pub fn is_funding_retried_trades(&self) -> bool {
+        self.get_funding_batch().is_some() && self.open_batches[0].frozen.retried_count > 0
+    }
+
     /// Returns the result of the batch whose funding has closed, until it settles.
     pub fn proposal(&self) -> Option<&Arc<Proposal>> {
         self.closed_batch.as_ref().map(|batch| &batch.proposal)

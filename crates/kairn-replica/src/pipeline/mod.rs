@@ -9,7 +9,6 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
-use kairn_platform::LowPriority;
 use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
 use kairn_storage::{History, PartialLookup, TradeIndex};
 use tokio::sync::{mpsc, oneshot};
@@ -52,8 +51,7 @@ pub(crate) fn start_stages(
         supervisor.spawn(preparation);
         node.environment.spawn_worker("admission", supervisor.supervise(admission));
     }
-    let settlement = supervisor.supervise(settlement.run(admitted));
-    node.environment.spawn_low_priority_worker("settlement", LowPriority::Settlement, settlement);
+    node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
 }
 
 async fn prepare_output(

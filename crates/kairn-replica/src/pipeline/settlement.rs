@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_ledger::{AdmittedEntry, Progress, Settlement, Step};
+use kairn_platform::Threading;
 use kairn_protocol::{BatchTimings, EventBuffer, LogIndex};
 use kairn_storage::History;
 use tokio::{
@@ -69,24 +70,38 @@ impl SettlementStage {
         mut input: mpsc::UnboundedReceiver<Admitted>,
     ) -> Result<(), ReplicaError> {
         while let Some(admitted) = input.recv().await {
-            match admitted {
-                Admitted::Blank { index } => {
-                    // A member is ready once its cursor reaches the end of the log, which may be here.
-                    self.history.append(index, &EventBuffer::default())?;
-                    self.node.settlement_progress.send_modify(|progress| progress.index = index)
-                }
-                Admitted::Entry { index, entry, snapshot, _permit } => {
-                    self.apply_entry(index, entry, snapshot)?
-                }
-                Admitted::Snapshot { index, settlement, done } => {
-                    let mut current = self.node.settlement.lock();
-                    self.history.reset(settlement.chain().batch_id, index)?;
-                    *current = *settlement;
-                    publish_restored(&self.node, &mut current, index);
-                    let _ = done.send(());
-                }
+            let is_long_close = self.node.core_count == 1
+                && self.node.environment.threading == Threading::Threads
+                && self.node.settlement.lock().is_funding_retried_trades();
+            let mut apply = |admitted| {
+                self.apply_admitted(admitted)?;
+                while input.is_empty() && self.prepare_step() {}
+                Ok::<_, ReplicaError>(())
+            };
+            // Such a close takes several times the usual work, and acknowledgements would queue
+            // behind it. The netting pool has a lower priority.
+            if is_long_close { rayon::scope(|_| apply(admitted))? } else { apply(admitted)? }
+        }
+        Ok(())
+    }
+
+    fn apply_admitted(&mut self, admitted: Admitted) -> Result<(), ReplicaError> {
+        match admitted {
+            Admitted::Blank { index } => {
+                // A member is ready once its cursor reaches the end of the log, which may be here.
+                self.history.append(index, &EventBuffer::default())?;
+                self.node.settlement_progress.send_modify(|progress| progress.index = index)
             }
-            while input.is_empty() && self.prepare_step() {}
+            Admitted::Entry { index, entry, snapshot, _permit } => {
+                self.apply_entry(index, entry, snapshot)?
+            }
+            Admitted::Snapshot { index, settlement, done } => {
+                let mut current = self.node.settlement.lock();
+                self.history.reset(settlement.chain().batch_id, index)?;
+                *current = *settlement;
+                publish_restored(&self.node, &mut current, index);
+                let _ = done.send(());
+            }
         }
         Ok(())
     }
