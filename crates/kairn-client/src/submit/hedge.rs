@@ -8,8 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Above the round trip while a batch closes on one core, which hedges would slow further.
-const MIN_DELAY: Duration = Duration::from_millis(40);
-const FIRST_DELAY: Duration = Duration::from_millis(50);
+const MIN_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// The delay grows by a quarter with each hedge, and shrinks by this part with each answer. It
 /// settles where about one command in 45 is hedged, however slow or distant the whole cluster is.
@@ -45,7 +44,7 @@ pub(super) enum Action {
 
 impl Default for Hedger {
     fn default() -> Self {
-        Self { delay: FIRST_DELAY, state: State::Idle }
+        Self { delay: MIN_DELAY, state: State::Idle }
     }
 }
 
