@@ -25,6 +25,8 @@ const FREEZE_STEP_PAUSE_FACTOR: u32 = 8;
 const MIN_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(50);
 /// A step that page faults made slow must not postpone the others beyond the `Freeze`.
 const MAX_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(250);
+/// At the peak, a replica that keeps up starts to close a million retried trades within this time.
+const MAX_LOW_PRIORITY_TIME: Duration = Duration::from_millis(300);
 
 /// What `Admission` hands to `Settlement`, in log order.
 pub(super) enum Admitted {
@@ -49,6 +51,7 @@ pub(super) struct SettlementStage {
     history: History,
     events: EventBuffer,
     next_freeze_step: Instant,
+    last_freeze: Instant,
 }
 
 /// How long an entry and its steps took.
@@ -62,7 +65,14 @@ struct EntryTimes {
 impl SettlementStage {
     pub fn new(node: Arc<Node>, history: History, index: LogIndex) -> Self {
         publish_restored(&node, &mut node.settlement.lock(), index);
-        Self { node, history, events: EventBuffer::default(), next_freeze_step: Instant::now() }
+        let now = Instant::now();
+        Self {
+            node,
+            history,
+            events: EventBuffer::default(),
+            next_freeze_step: now,
+            last_freeze: now,
+        }
     }
 
     pub async fn run(
@@ -70,19 +80,21 @@ impl SettlementStage {
         mut input: mpsc::UnboundedReceiver<Admitted>,
     ) -> Result<(), ReplicaError> {
         while let Some(admitted) = input.recv().await {
-            let is_long_close = self.node.core_count == 1
-                && self.node.environment.threading == Threading::Threads
-                && self.node.settlement.lock().is_funding_retried_trades();
-            let mut apply = |admitted| {
-                self.apply_admitted(admitted)?;
-                while input.is_empty() && self.prepare_step() {}
-                Ok::<_, ReplicaError>(())
-            };
-            // Such a close takes several times the usual work, and acknowledgements would queue
-            // behind it. The netting pool has a lower priority.
-            if is_long_close { rayon::scope(|_| apply(admitted))? } else { apply(admitted)? }
+            self.run_step(|stage| stage.apply_admitted(admitted))?;
+            while input.is_empty() && self.run_step(Self::prepare_step) {}
         }
         Ok(())
+    }
+
+    /// A batch with retried trades takes several times the usual work to close, and on one core
+    /// acknowledgements would queue behind it. So its steps run in the netting pool, which has a
+    /// lower priority, until the batch is late.
+    fn run_step<T: Send>(&mut self, step: impl FnOnce(&mut Self) -> T + Send) -> T {
+        let is_low_priority = self.node.core_count == 1
+            && self.node.environment.threading == Threading::Threads
+            && self.last_freeze.elapsed() < MAX_LOW_PRIORITY_TIME
+            && self.node.settlement.lock().is_funding_retried_trades();
+        if is_low_priority { rayon::scope(|_| step(self)) } else { step(self) }
     }
 
     fn apply_admitted(&mut self, admitted: Admitted) -> Result<(), ReplicaError> {
@@ -150,8 +162,12 @@ impl SettlementStage {
 
         self.history.append(index, &self.events)?;
         if let Some(progress) = output.progress {
-            if let Progress::Settled { report, .. } = &progress {
-                self.history.seal(report.certificate.result.batch_id, index)?;
+            match &progress {
+                Progress::Frozen { .. } => self.last_freeze = start,
+                Progress::FundingClosed(_) => {}
+                Progress::Settled { report, .. } => {
+                    self.history.seal(report.certificate.result.batch_id, index)?
+                }
             }
             record_progress(node, progress, &times);
         }
