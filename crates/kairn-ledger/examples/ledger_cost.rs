@@ -310,8 +310,9 @@ fn run_benchmark(arguments: &Arguments) {
             finish_batch(&mut stages, &workload, BatchId(time_us / interval_us), is_prepared);
         } else if is_prepared {
             let Stages { admission, settlement, times, .. } = &mut stages;
-            let max_retry_trades = admission.directory().parameters().max_retry_trades as usize;
-            measure(&mut times.freeze_preparation, || settlement.prepare_freeze(max_retry_trades));
+            measure(&mut times.freeze_preparation, || {
+                settlement.prepare_freeze(admission.directory())
+            });
         }
     }
     println!("digest of the control entries' events: {}", stages.events_digest);

@@ -59,7 +59,24 @@ pub(crate) struct AdmittedFreeze {
     pub batch_id: BatchId,
     pub time_ms: u64,
     pub close_time_ms: u64,
-    pub max_retry_trades: usize,
+    pub retry_rules: RetryRules,
+}
+
+/// How one batch retries rolled trades.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RetryRules {
+    pub max_count: usize,
+    /// Whether a large backlog is retried with few of the absent members' trades.
+    pub limits_absent_members: bool,
+}
+
+impl RetryRules {
+    pub fn new(directory: &crate::Directory, batch_id: BatchId) -> Self {
+        Self {
+            max_count: directory.parameters().max_retry_trades as usize,
+            limits_absent_members: directory.get_rules_version(batch_id) >= 3,
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -122,8 +122,8 @@ impl Ledger {
     /// Does one step of [`Settlement::prepare_close`] or [`Settlement::prepare_freeze`], and returns
     /// whether there was one to do.
     pub fn prepare_step(&mut self) -> bool {
-        let max_retry_trades = self.admission.directory().parameters().max_retry_trades;
-        self.settlement.prepare_close() || self.settlement.prepare_freeze(max_retry_trades as usize)
+        self.settlement.prepare_close()
+            || self.settlement.prepare_freeze(self.admission.directory())
     }
 
     /// Returns the events of the last entry.

@@ -44,6 +44,6 @@ pub use trade_number_set::TradeNumberSet;
 pub const WIRE_VERSION: u32 = 1;
 
 /// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
-pub const RULES_VERSION: u32 = 2;
+pub const RULES_VERSION: u32 = 3;
 /// The rules of the first release.
 pub const FIRST_RULES_VERSION: u32 = 1;

@@ -9,7 +9,7 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
-use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle};
+use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle, RetryRules};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pipeline {
@@ -80,13 +80,8 @@ impl Admission {
         self.pipeline.collecting_trade_count = 0;
         self.pipeline.advance_clock(time_ms, parameters);
         self.index_checksums.retain(|date, _| *date >= self.pipeline.retention_floor);
-        let max_retry_trades = parameters.max_retry_trades as usize;
-        Some(AdmittedBody::Freeze(AdmittedFreeze {
-            batch_id,
-            time_ms,
-            close_time_ms,
-            max_retry_trades,
-        }))
+        let retry_rules = RetryRules::new(&self.directory, batch_id);
+        Some(AdmittedBody::Freeze(AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules }))
     }
 
     pub(super) fn close_funding(&mut self, batch_id: BatchId) -> Option<AdmittedBody> {

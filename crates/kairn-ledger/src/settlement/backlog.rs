@@ -1,7 +1,8 @@
 //! The trades that rolled out of a settled batch and have not settled since.
 //!
 //! Trades stay where they were first stored, in order of number, and a two-byte tag holds the state
-//! of each. Choosing a slice reads only the tags, so the trades outside it cost almost nothing.
+//! of each. Choosing a slice reads only the tags, and the parties if a member is absent, so the trades
+//! outside it cost little.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,7 +10,7 @@ use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    retry_slice::{BUCKET_COUNT, RetryCursor, compute_bucket},
+    retry_slice::{ABSENT_SLICE_DIVISOR, BUCKET_COUNT, RetryCursor, RetryPolicy, compute_bucket},
     trade_list::{TradeList, find_index},
 };
 
@@ -158,14 +159,7 @@ impl Backlog {
         }
     }
 
-    /// Returns at most `max_count` waiting trades, and marks them as in `batch_id`. The list has
-    /// room for `extra_capacity` more.
-    pub fn begin_retry(
-        &mut self,
-        batch_id: BatchId,
-        max_count: usize,
-        extra_capacity: usize,
-    ) -> TradeList {
+    fn count_waiting_trades(&self) -> [usize; BUCKET_COUNT] {
         let mut counts = [0; BUCKET_COUNT];
         for segment in self.segments.values() {
             for tag in segment.tags.iter() {
@@ -175,9 +169,58 @@ impl Backlog {
                 }
             }
         }
+        counts
+    }
+
+    /// Sets `flag` on every waiting trade without an absent party, and returns their number. If there
+    /// are more than `max_count`, it changes nothing.
+    fn mark_fundable_trades(
+        &mut self,
+        flag: u16,
+        is_absent: &[bool],
+        max_count: usize,
+    ) -> Option<usize> {
+        let (mut segments, mut count) = (self.segments.clone(), 0);
+        for Segment { list, tags, .. } in segments.values_mut() {
+            for (trade, tag) in list.trades.iter().zip(Arc::make_mut(tags)) {
+                let has_absent_party =
+                    is_absent[trade.buyer.to_index()] | is_absent[trade.seller.to_index()];
+                if !has_absent_party && usize::from(tag.0) < BUCKET_COUNT {
+                    tag.set_flag(flag, true);
+                    count += 1;
+                }
+            }
+            if count > max_count {
+                return None;
+            }
+        }
+        self.segments = segments;
+        Some(count)
+    }
+
+    /// Returns at most `policy.max_count` waiting trades, and marks them as in `batch_id`. The list
+    /// has room for `extra_capacity` more.
+    pub fn begin_retry(
+        &mut self,
+        batch_id: BatchId,
+        policy: &RetryPolicy,
+        extra_capacity: usize,
+    ) -> TradeList {
+        let (flag, mut max_count) = (Tag::get_batch_flag(batch_id), policy.max_count);
+        let mut counts = self.count_waiting_trades();
         let waiting_count: usize = counts.iter().sum();
         if waiting_count == 0 {
             return TradeList::default();
+        }
+        let mut capacity = waiting_count.min(max_count);
+        let absent_count = max_count.div_ceil(ABSENT_SLICE_DIVISOR);
+        if waiting_count > max_count
+            && policy.is_absent.contains(&true)
+            && let Some(marked_count) =
+                self.mark_fundable_trades(flag, &policy.is_absent, max_count - absent_count)
+        {
+            (counts, max_count) = (self.count_waiting_trades(), absent_count);
+            capacity = marked_count + absent_count;
         }
         let mut slice = self.cursor.select_slice(&counts, max_count, |bucket| {
             let items = self
@@ -191,11 +234,12 @@ impl Backlog {
         // Indexed by the whole tag, so that the scan needs no separate test of the flags.
         let mut is_candidate = Box::new([false; 1 << u16::BITS]);
         is_candidate[..BUCKET_COUNT].copy_from_slice(&slice.buckets[..]);
+        is_candidate[usize::from(flag)..][..BUCKET_COUNT].fill(true);
         if let Some(bucket) = slice.split_bucket {
             is_candidate[usize::from(bucket)] = true;
         }
 
-        let mut retried = TradeList::with_capacity(waiting_count.min(max_count) + extra_capacity);
+        let mut retried = TradeList::with_capacity(capacity + extra_capacity);
         for Segment { list, tags, .. } in self.segments.values_mut() {
             for_each_match(
                 Arc::make_mut(tags).as_mut_slice(),
@@ -205,7 +249,7 @@ impl Backlog {
                     if slice.split_bucket != Some(tag.0)
                         || split_numbers.next_if_eq(&&trade.number).is_some()
                     {
-                        tag.set_flag(Tag::get_batch_flag(batch_id), true);
+                        tag.set_flag(flag, true);
                         retried.push(*trade, list.submitters[index]);
                     }
                 },

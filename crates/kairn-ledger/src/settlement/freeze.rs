@@ -100,14 +100,15 @@ impl Settlement {
         freeze: &AdmittedFreeze,
         events: &mut EventBuffer,
     ) -> Progress {
-        let AdmittedFreeze { batch_id, time_ms, close_time_ms, max_retry_trades } = *freeze;
+        let AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules } = *freeze;
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         let new_count = new_trades.trades.len();
         let backlog = std::mem::take(&mut self.backlog);
+        let policy = self.build_retry_policy(retry_rules);
         let prepared = (self.prepared_freeze.0.take())
-            .filter(|prepared| prepared.max_retry_trades == max_retry_trades)
-            .unwrap_or_else(|| self.begin_freeze(backlog, max_retry_trades, new_count));
+            .filter(|prepared| prepared.policy == policy)
+            .unwrap_or_else(|| self.begin_freeze(backlog, policy, new_count));
         self.backlog = prepared.backlog;
         let list = prepared.retried.concatenate(new_trades);
         // The next batch is likely to be as large, and growth would copy it several times.

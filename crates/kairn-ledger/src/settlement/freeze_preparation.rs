@@ -3,7 +3,8 @@
 use kairn_netting::{Netter, Parallelism};
 use kairn_protocol::{Trade, TradeNumberSet};
 
-use super::{Settlement, backlog::Backlog, trade_list::TradeList};
+use super::{Settlement, backlog::Backlog, retry_slice::RetryPolicy, trade_list::TradeList};
+use crate::{Directory, admitted::RetryRules};
 
 /// A step copies all slots, so it waits until the new trades have grown by this fraction. The steps
 /// of a batch then cost about as much as this many copies.
@@ -35,7 +36,7 @@ impl NettedPrefix {
 /// The first steps of the next `Freeze`. A change of the backlog or the members discards it.
 #[derive(Debug)]
 pub(super) struct PreparedFreeze {
-    pub max_retry_trades: usize,
+    pub policy: RetryPolicy,
     /// The backlog after the selection of `retried`.
     pub backlog: Backlog,
     pub retried: TradeList,
@@ -43,33 +44,43 @@ pub(super) struct PreparedFreeze {
 }
 
 impl Settlement {
+    pub(super) fn build_retry_policy(&self, rules: RetryRules) -> RetryPolicy {
+        let members = self.members.iter().zip(&self.register.accounts);
+        let is_absent = members.map(|(state, account)| {
+            rules.limits_absent_members && state.is_absent && account.standing_caps.is_empty()
+        });
+        RetryPolicy { max_count: rules.max_count, is_absent: is_absent.collect() }
+    }
+
     /// Selects from `backlog` the trades that the collecting batch retries.
     pub(super) fn begin_freeze(
         &self,
         mut backlog: Backlog,
-        max_retry_trades: usize,
+        policy: RetryPolicy,
         new_count: usize,
     ) -> PreparedFreeze {
-        let retried = backlog.begin_retry(self.get_collecting_batch(), max_retry_trades, new_count);
+        let retried = backlog.begin_retry(self.get_collecting_batch(), &policy, new_count);
         let prefix = NettedPrefix::new(self.members.len());
-        PreparedFreeze { max_retry_trades, backlog, retried, prefix }
+        PreparedFreeze { policy, backlog, retried, prefix }
     }
 
     /// Does one bounded step of the next `Freeze`, and returns whether there was one to do.
     ///
-    /// It affects speed, never a result. `max_retry_trades` is the network's current parameter.
-    pub fn prepare_freeze(&mut self, max_retry_trades: usize) -> bool {
+    /// It affects speed, never a result. `directory` may be out of date.
+    pub fn prepare_freeze(&mut self, directory: &Directory) -> bool {
         // An unsettled batch will change the backlog.
         if self.iter_frozen().next().is_some() {
             return false;
         }
+        let policy =
+            self.build_retry_policy(RetryRules::new(directory, self.get_collecting_batch()));
         let cached = self.prepared_freeze.0.as_mut();
         let Some(PreparedFreeze { retried, prefix, .. }) =
-            cached.filter(|prepared| prepared.max_retry_trades == max_retry_trades)
+            cached.filter(|prepared| prepared.policy == policy)
         else {
             // The copy of the backlog shares its trades.
             let (backlog, new_count) = (self.backlog.clone(), self.collecting.trades.capacity());
-            let prepared = self.begin_freeze(backlog, max_retry_trades, new_count);
+            let prepared = self.begin_freeze(backlog, policy, new_count);
             self.prepared_freeze.0 = Some(prepared);
             return true;
         };

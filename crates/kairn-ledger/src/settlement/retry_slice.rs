@@ -6,6 +6,9 @@
 //!
 //! A bucket that is larger than a slice is split between legs, and a leg that is larger than a
 //! slice is split by age.
+//!
+//! From rules 3, the trades of absent members do not displace those that can settle. If all the others
+//! fit beside a small slice, they all rejoin, and only the absent members' trades are sliced.
 
 use kairn_protocol::{AssetId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,17 @@ const BUCKET_BITS: u32 = 12;
 pub(super) const BUCKET_COUNT: usize = 1 << BUCKET_BITS;
 /// 2^64 divided by the golden ratio. It is odd, so multiplication by it is a bijection.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A slice of the absent members' trades has at most `max_retry_trades` divided by this.
+pub(super) const ABSENT_SLICE_DIVISOR: usize = 10;
+
+/// What the choice of retried trades depends on, besides the backlog.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct RetryPolicy {
+    pub max_count: usize,
+    /// By member: whether it missed its last funding call, and has no standing authorisation.
+    pub is_absent: Vec<bool>,
+}
 
 #[inline]
 pub(super) fn compute_bucket(instrument: AssetId) -> u16 {

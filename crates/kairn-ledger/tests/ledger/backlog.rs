@@ -6,13 +6,65 @@ use kairn_protocol::*;
 
 use crate::network::*;
 
-/// Returns a network in which `trades` of the unfunded `ALICE` have rolled.
+/// Returns a network in which `trades` of `ALICE` have rolled. She has no cash, but a standing cap.
 fn roll_trades(max_retry_trades: u32, trades: impl IntoIterator<Item = TradeTerms>) -> Network {
     let mut network = Network::new(11, 100);
     network.change_parameters(|parameters| parameters.max_retry_trades = max_retry_trades);
+    for member in (0..11).map(MemberId) {
+        network.send(member, Command::Authorise(vec![AssetAmount { asset: CASH, amount: 1 }]));
+    }
     network.submit_trades(ALICE, trades);
     assert_eq!(network.run_batch().settled_count, 0);
     network
+}
+
+/// Returns a network that retries 100 trades, in which 400 of the absent `ALICE` have rolled, and
+/// `other_count` between two members that are short.
+fn roll_absent_trades(rules_version: u32, other_count: u32) -> Network {
+    let genesis = Genesis { rules_version, ..build_genesis() };
+    let mut network = Network::from_genesis(genesis, 11, 100, Default::default());
+    network.change_parameters(|parameters| parameters.max_retry_trades = 100);
+    (1..11).for_each(|member| network.fund(MemberId(member), CASH, 1));
+    network.submit_trades(ALICE, build_spread_trades(400, 100));
+    let others =
+        (0..other_count).map(|index| build_purchase(MemberId(2), AssetId(1 + index), 1, 1));
+    network.submit_trades(BOB, others);
+    assert_eq!(network.run_batch().settled_count, 0);
+    network
+}
+
+/// Runs a batch, and returns its numbers of retried trades with and without `ALICE`.
+fn count_retries(network: &mut Network) -> (usize, usize) {
+    let total_count = network.run_batch().retried_count as usize;
+    let absent_count = network.model.statements[&ALICE].retried.len();
+    (absent_count, total_count - absent_count)
+}
+
+#[test]
+fn absent_member_displaces_no_other_retry_and_none_of_its_trades_starves() {
+    let mut network = roll_absent_trades(RULES_VERSION, 90);
+    let mut retried = BTreeSet::new();
+    for _ in 0..50 {
+        assert_eq!(count_retries(&mut network), (8, 90));
+        retried.extend(network.model.statements[&ALICE].retried.iter());
+    }
+    assert_eq!(retried.len(), 400);
+    // Work that was prepared while she was absent is discarded.
+    while network.ledger.prepare_step() {}
+    network.send(ALICE, Command::ReportReady);
+    assert!(count_retries(&mut network).0 > 70);
+}
+
+#[test]
+fn all_trades_share_the_slices_under_rules_2_or_if_the_others_do_not_fit() {
+    for (rules_version, other_count) in [(2, 90), (RULES_VERSION, 91)] {
+        let (absent_count, other_count) =
+            count_retries(&mut roll_absent_trades(rules_version, other_count));
+        assert!(
+            absent_count > 70 && absent_count + other_count <= 100,
+            "{absent_count} {other_count}"
+        );
+    }
 }
 
 fn run_retry(network: &mut Network) -> BTreeSet<TradeNumber> {

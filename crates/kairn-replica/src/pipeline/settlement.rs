@@ -126,8 +126,7 @@ impl SettlementStage {
             return true;
         }
         if start >= self.next_freeze_step {
-            let max_retry_trades = self.node.get_directory().parameters().max_retry_trades;
-            settlement.prepare_freeze(max_retry_trades as usize);
+            settlement.prepare_freeze(&self.node.get_directory());
             let pause = start.elapsed() * FREEZE_STEP_PAUSE_FACTOR;
             self.next_freeze_step =
                 Instant::now() + pause.clamp(MIN_FREEZE_STEP_PAUSE, MAX_FREEZE_STEP_PAUSE);
