@@ -67,6 +67,34 @@ fn all_trades_share_the_slices_under_rules_2_or_if_the_others_do_not_fit() {
     }
 }
 
+#[test]
+fn trades_of_an_absent_seller_are_sliced_only_above_the_limit() {
+    for (trade_count, expected_count) in [(100, 100), (101, 10)] {
+        let mut network = Network::new(2, trade_count as usize);
+        network.change_parameters(|parameters| parameters.max_retry_trades = 100);
+        network.fund(BOB, CASH, 1000);
+        let sales = (1..=trade_count).map(|asset| TradeTerms {
+            side: Side::Sell,
+            ..build_purchase(BOB, AssetId(asset), 1, 1)
+        });
+        network.submit_trades(ALICE, sales);
+        assert_eq!(network.run_batch().settled_count, 0);
+        assert_eq!(count_retries(&mut network), (expected_count, 0));
+    }
+}
+
+#[test]
+fn activation_of_rules_3_discards_the_prepared_retries() {
+    let mut network = roll_absent_trades(2, 90);
+    for id in 1..=3 {
+        network.execute(Principal::Replica(ReplicaId(id)), Command::ReportRules { version: 3 });
+    }
+    while network.ledger.prepare_step() {}
+    let first_batch = network.get_pipeline().collecting_batch();
+    network.operate(Command::ActivateRules { version: 3, first_batch });
+    assert_eq!(count_retries(&mut network), (8, 90));
+}
+
 fn run_retry(network: &mut Network) -> BTreeSet<TradeNumber> {
     network.run_batch();
     network.model.statements[&ALICE].retried.iter().collect()

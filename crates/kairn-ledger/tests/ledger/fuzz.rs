@@ -72,7 +72,7 @@ impl Generator {
             2 => Command::AddReplica(build_replica(self.rng.random_range(0..7))),
             3 => Command::RemoveReplica { replica: ReplicaId(self.rng.random_range(0..7)) },
             4 => Command::ActivateRules {
-                version: self.pick(&[0, 1, 2]),
+                version: self.pick(&[0, 1, RULES_VERSION]),
                 first_batch: BatchId(self.generate_amount()),
             },
             5 => Command::SetParameters(Parameters {
