@@ -24,7 +24,8 @@ fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
     let mut workspace = Workspace::start_configured_trading_network(|workspace| {
         // The genesis and the replicas are those of the first release.
         let network = workspace.read_file("network/network.toml");
-        workspace.write_file("network/network.toml", &network.replace("rules_version = 2\n", ""));
+        let newest_rules = format!("rules_version = {}\n", kairn_protocol::RULES_VERSION);
+        workspace.write_file("network/network.toml", &network.replace(&newest_rules, ""));
         for id in 1..=3 {
             workspace.prepend_config(id, "fault_injection = { control_file = 'faults.toml' }");
             workspace
