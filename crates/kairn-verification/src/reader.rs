@@ -20,6 +20,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica sends a page every second, but a busy one serves many streams.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The other streams saturate the network, which then drops some packets of a new connection.
+const MAX_SUBSCRIBE_ATTEMPTS: u32 = 5;
 /// The reads that one replica has in flight after the load.
 const MAX_CONCURRENT_READS: usize = 8;
 
@@ -119,10 +121,17 @@ impl ReplicaReader {
     ) -> anyhow::Result<()> {
         let (start, mut cursor) = (Instant::now(), None);
         let read_pages = async {
-            let channel = self.connector.create_channel(&replica.address, replica.key);
-            let mut client = create_settlement_client(channel);
-            let request = SubscribeRequest { stream: stream.0, after_index: 0 };
-            let mut pages = timeout(PAGE_TIMEOUT, client.subscribe(request)).await??.into_inner();
+            let mut attempt_count = 0;
+            let mut pages = loop {
+                let channel = self.connector.create_channel(&replica.address, replica.key);
+                let mut client = create_settlement_client(channel);
+                let request = SubscribeRequest { stream: stream.0, after_index: 0 };
+                attempt_count += 1;
+                match timeout(PAGE_TIMEOUT, client.subscribe(request)).await? {
+                    Err(_) if attempt_count < MAX_SUBSCRIBE_ATTEMPTS => sleep(PROBE_INTERVAL).await,
+                    result => break result?.into_inner(),
+                }
+            };
             loop {
                 let page = timeout(PAGE_TIMEOUT, pages.message()).await??;
                 let page = page.context("the stream ended")?;
