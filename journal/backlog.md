@@ -53,3 +53,20 @@ and gathering a slice misses the cache more often in a larger backlog.
 In a run of 76 batches with the first version (the slices are the same in both), the backlog peaked at 7,221,698 trades and the process at
 0.9 GB. It drained in 8 batches, in each of which every new trade settled too. A snapshot with 4.3 million pending trades has 96 MB, and
 took 0.3 s to write and 0.5 s to read.
+
+## Slices in a long default (rules 3)
+
+With the dealer out, each slice held a million trades of which nearly all were the dealer's, and could not settle. That had two costs. Another member's
+rolled trade was retried only once in seven batches. And each close took 240 to 350 ms of a core that was already 55% busy, so some of the 59 batches
+took more than 1 s. Its profile was flat: the largest line had 16 ms.
+
+| Option | Result |
+|---|---|
+| Scheduling alone ([peak.md](peak.md#the-priority-of-settlement)) | batches with a full slice took 610 to 1,014 ms in a run of 22, and up to 1,267 ms in others |
+| Smaller slices for everybody while a member is absent | not built: the other members' retries would be rarer still |
+| An absent member's trades wait outside the batches, like a suspended one's | not built: a member without new trades is not waited for, so its answers could always be late and its trades could starve |
+| All other trades, and a tenth of a slice of the absent members' (chosen) | 260 to 640 ms for those batches, in two runs of 60 on a quiet machine |
+
+The rule applies only above `max_retry_trades`, so the slowest batches of a default are now the few in which the backlog approaches that limit. It changes
+results, hence the new rules version. The selection reads the parties of the whole backlog once per batch, ahead of `Freeze`; the tags have no bit left for it.
+Neither the auditor nor the independent check verifies which trades a slice holds, only its size; the ledger's tests do.

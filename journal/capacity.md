@@ -121,7 +121,7 @@ minutes among a thousand. The third was ended too early, while trades that had r
 | 993 | one member lost | 67 / 582 ms | 3.9 s |
 | 950 | the leader killed, and one member lost | 65 / 483 ms | 4.2 s |
 
-In the last, `kairn load verify` also timed out reading a stream from the restarted replica. The cause was not found (see below). In the run that was
+In the last, `kairn load verify` also timed out reading a stream from the restarted replica. [independent-check.md](independent-check.md#after-the-last-fix-of-030) has the likely cause, found after the attempt below. In the run that was
 ended early, the 74 members that had reported saw ack p99 1.4 s, and 19% of their trades not settled in their first batch.
 
 ### The timeout of `load verify` was not reproduced

@@ -84,3 +84,12 @@ includes the members of the lost replica, so it cannot show whether the others' 
 
 In the one traced run, no command was older than 200 ms at a tick. The likely cause is capacity, and it was not isolated: a 1-core
 replica used 60 to 70% of its core in one sample, and a lost follower's members and their handshakes go to the others.
+
+## A later first hedge, and the two remaining causes
+
+The least delay became 50 ms ([peak.md](peak.md#the-close-traced)), which would have made the first cause above worse. Two changes address both causes. An answer
+within 25 ms shrinks the delay by an eighth, so it recovers within a second of a slowdown's end; under overload no answer is that fast, so the rate of hedges there
+is unchanged. And while the active replica lags, a follower that failed lately ranks above the leader as a standby.
+
+`--batches 5 --faults kill,slow-follower,empty-disk,kill,slow-follower`, one run each, with the changes together: ack p99 fell from 1,090 to 50 ms, and the
+longest gap of a member from 920 to 103 ms. Always growing the delay was kept, also when the standby wins: it is what damps hedges under overload.

@@ -149,3 +149,18 @@ All at `cda73d2`, on separate machines, and without a violation:
 | 320 member machines, five 1-core replicas | those of `docs/performance.md`, "Many machines" | 5,600,000 |
 | 320 members at 1,050,000/s | the leader killed | 42,000,000 |
 | 949 member machines at 1,050,000/s | none | 31,500,000 |
+
+## After the last fix of 0.3.0
+
+On separate machines, and without a violation. The first row ran `eebe70c`, and the others `1a44bd8`, which differs only in tests and in the retry below.
+
+| Record | Faults | Trades |
+|---|---|--:|
+| 320 members at 1,050,000/s | the leader killed | 42,000,000 |
+| one recorder with 320 members at 40,000/s, five 4-core replicas, an MTU of 1,500 | power loss on two replicas and then on all five, a two-way and a one-way partition, an emptied disk, a pause | 4,650,127 |
+| three sites | the leader's site cut off for 20 s | 2,800,000 |
+| three, five and seven replicas | none | 1,200,000 each |
+
+`load verify` failed twice on the first record before it passed, each time with a connect timeout on a replica that had never restarted. The checking machine's counter of
+repeated SYNs rose by 9 during one failure: its other streams saturated the network. That also fits the earlier timeout at 950 members. It now opens a stream up
+to five times. The passing run did not have that change, and no later record was large enough to need it.

@@ -1,7 +1,7 @@
 # Peak load on one core
 
 The goal is 40,000 trades/s on five one-core replicas, with ack p99 within 50 ms and finality p99
-within 250 ms. This work met the first, and missed the second by 27 to 55 ms; [finality.md](finality.md) continues it.
+within 250 ms. The first work met the first, and missed the second by 27 to 55 ms; [finality.md](finality.md) continues it, and [the last section](#the-close-traced) meets both.
 
 All runs are `kairn bench --replica-cores 1 --audit never` on an otherwise idle 32-core virtual machine
 (AMD EPYC), with the replicas and 320 members on one disk unless "tmpfs" is stated. The members'
@@ -103,4 +103,68 @@ found two ways in which the members' clock could understate finality, and closed
 On a quiet host with every node on one disk, 544245b had a worse ack p99 than f735e81: 73 to 94 ms against 49 to 64, in three
 alternating pairs. On a tmpfs, single side-by-side runs gave 42 ms against 49, and finality p99 215 ms against 321. Turning off
 hedging, netting ahead, the headroom thread, the second runtime or half of the pacing gain, one at a time, changed nothing beyond the noise, on a tmpfs or with three
-clusters on one disk. Hedging, netting ahead and the headroom thread off together gave 82 ms against 102 in one run. The cause was not found.
+clusters on one disk. Hedging, netting ahead and the headroom thread off together gave 82 ms against 102 in one run. The cause was not found then.
+
+## The close, traced
+
+Temporary probes recorded each entry's stages on every replica and each submission at the members, beside a profile of the replicas' cores, in bins of 100 ms.
+A p99 allows 100 ms of slow acknowledgements per batch. 3.6% were slower than 48 ms, most of them in the 800 ms after a close:
+
+- For 300 ms the core was full: admission 33%, settlement 28%, clients 17%, Raft 14%, and the compression of the funding calls 6%.
+- For the next 300 to 500 ms the core was half idle and round trips took 16 ms, but acknowledgements still took 80 ms. The members' pacers had
+  taken the close for congestion, and kept waiting. Making large groups wait under congestion had widened that, which probably was the regression above.
+- Late commands were hedged after 15 ms, so the close also brought duplicates, and moved members from one follower to the others.
+
+| Kept | Why |
+|---|---|
+| Congestion counts only after 500 ms of slow round trips | a close or a burst is over sooner |
+| Small groups collect for 25 ms, not 20 | 15% fewer groups at 26 ms (10,200 to 8,600 a second) |
+| No hedge before 50 ms | above the round trip during a close |
+| Zeros are written ahead of small log appends | a 9 KB append and sync: 0.39 to 0.17 ms, and 0.17 to 0.09 ms of CPU, in a plain loop |
+| The funding calls are compressed after `Settle` | 15 ms less work before finality |
+| Background threads at nice 12 on one or two cores | writing an index run took a quarter of the core for 200 ms |
+| Headroom buffers are released 500 ms before a close | held at a `Freeze`, they coincided with freezes of 220 to 340 ms instead of 50; not measured alone |
+| No overflow checks in curve25519-dalek | 0.4 of 11 µs a signature, from the table above; not measured again |
+
+The first seven commits together, with settlement still at nice 4, alternately with 0.2.0: ack p99 46, 49 and 46 ms against 56, 71 and 60, and finality p99
+301, 324 and 287 ms against 221, 346 and 307. Then the final code, with one change at a time turned off. Three rounds of three batches, on a machine whose cores
+waited 4 to 16 s a round for the hypervisor (0.3 s in the next table):
+
+| Turned off | Ack p99 (ms) | Finality p99 (ms) |
+|---|--:|--:|
+| nothing | 58, 106, 48 | 240, 160, 186 |
+| the pacer's 500 ms | 97, 51, 83 | 258, 289, 389 |
+| 25 ms | 67, 47, 54 | 255, 202, 220 |
+| the zeros | 49, 49, 47 | 244, 236, 232 |
+| the later hedge | 56, 80, 105 | 221, 231, 433 |
+| the deferred compression | 49, 50, 48 | 251, 254, 214 |
+| nice 12 | 55, 48, 47 | 319, 211, 214 |
+
+Each change lowers the median of finality, by 28 to 103 ms, but only the pacer's ranges are clearly apart. The acknowledgements show nothing here: two of the
+three runs with everything on missed 50 ms, with single waits of 176 and 358 ms whose cause was not traced.
+
+### The priority of settlement
+
+Three runs of four batches each on a quiet machine, with the probes on:
+
+| Niceness of settlement | Other settings | Ack p99 (ms) | Finality p99 (ms) |
+|--:|---|--:|--:|
+| 4 | hedges after 15 ms, immediate compression | 47, 45, 51 | 294, 307, 408 |
+| 4 | hedges after 60 ms, immediate compression | 46, 45, 45 | 275, 295, 193 |
+| 2 | hedges after 50 ms | 46, 45, 46 | 198, 238, 274 |
+| 0 | the same (chosen) | 45, 47, 45 | 204, 226, 204 |
+| 0 | and large groups wait 20 ms | 45, 47, 46 | 206, 213, 179 |
+| 0 | and small groups wait 28 ms | 48, 48, 47 | 218, 219, 189 |
+
+The wrong guess was that acknowledgements needed a lower priority for settlement. Finality's p99 is that of the slowest follower in the worst batch, and
+a low priority let one follower take twice as long as the median. One follower's slow acknowledgements fit within the 1%. Large groups still wait 10 ms,
+because at 1,000,000/s every group is large.
+
+A close with retried trades is up to three times the work, so it runs in the netting pool at nice 3, for its first 300 ms. Without that
+bound, one replica in a batch took 1.2 s.
+
+| Not kept (one run each) | Result |
+|---|---|
+| entries every 7 ms | 4 ms more for every ack, and the same CPU time: the cost is per group, not per entry |
+| the clients' runtime sleeps 1 ms before it parks | 3 ms more for every ack, and no gain |
+| at 1,000,000/s, the two hashes of each trade in loops of their own, and a prefetch of the agreements | no change beyond the noise in a profile |
