@@ -143,6 +143,11 @@ impl Client {
         self.get_submitter();
     }
 
+    /// Returns the replica that a command would go to now, or `None` without a `Submit` stream.
+    pub fn get_submit_replica(&self) -> Option<ReplicaId> {
+        self.shared.submitter.get()?.get_active_replica()
+    }
+
     /// Follows `stream` from the first event after the log index `after_index`.
     pub fn subscribe(&self, stream: StreamId, after_index: LogIndex) -> EventStream {
         EventStream::new(self.clone(), stream, after_index)

@@ -24,7 +24,7 @@ mod report;
 mod run;
 
 pub use check::CheckFailure;
-pub use faults::{FaultKind, FaultRecord};
+pub use faults::{FaultKind, FaultRecord, MemberLatencies};
 pub use history::{
     DayReport, FloodReport, HistoryPlan, HistoryReport, RestartReport, Resubmissions, run_history,
 };

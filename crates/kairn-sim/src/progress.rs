@@ -33,7 +33,7 @@ pub enum Progress {
         finality_ms: u64,
         report: Box<BatchReport>,
     },
-    FaultRepaired(FaultRecord),
+    FaultRepaired(Box<FaultRecord>),
 }
 
 impl fmt::Display for Progress {

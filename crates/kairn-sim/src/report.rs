@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::{
     FaultRecord,
     check::{AckTimeline, Evidence},
+    faults::MemberLatencies,
 };
 
 /// The keys through `replica_peak_rss_bytes` are a fixed contract of the scenario format.
@@ -115,6 +116,10 @@ impl Report {
                 (1000 * summary.ack_timeline.compute_longest_gap_ms(period_ms.clone()), 1)
             });
             fault.member_gap_ms = Percentiles::from_samples(member_gaps);
+            let (struck, others): (Vec<_>, Vec<_>) = (summaries.iter())
+                .partition(|summary| fault.struck_member_ids.contains(&summary.member));
+            fault.struck_members = MemberLatencies::from_summaries(&struck, &period_ms);
+            fault.other_members = MemberLatencies::from_summaries(&others, &period_ms);
             fault.slow_ack_share = timeline.compute_slow_share(period_ms.clone());
             fault.longest_ack_gap_ms = timeline.compute_longest_gap_ms(period_ms);
         }

@@ -18,7 +18,10 @@ use std::{
 
 use futures::FutureExt;
 use kairn_api::proto::SubmitResponse;
-use kairn_protocol::{Outcome, Refusal, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{
+    Outcome, Refusal, ReplicaId, SignedCommand, decode, encode, limits::MAX_COMMAND_BYTES,
+};
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, sleep_until},
@@ -51,20 +54,28 @@ impl Future for Submission {
 
 pub(crate) struct SubmitterHandle {
     commands: mpsc::UnboundedSender<NewCommand>,
+    active_replica: Arc<Mutex<Option<ReplicaId>>>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl SubmitterHandle {
     pub fn spawn(replicas: Arc<ReplicaSet>) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
+        let active_replica = Arc::default();
         let submitter = Submitter {
             replicas,
+            active_replica: Arc::clone(&active_replica),
             streams: [None, None],
             pending: PendingCommands::default(),
             hedger: Hedger::default(),
             silences: Silences::default(),
         };
-        Self { commands, _task: AbortOnDropHandle::new(tokio::spawn(submitter.run(receiver))) }
+        let task = AbortOnDropHandle::new(tokio::spawn(submitter.run(receiver)));
+        Self { commands, active_replica, _task: task }
+    }
+
+    pub fn get_active_replica(&self) -> Option<ReplicaId> {
+        *self.active_replica.lock()
     }
 
     pub fn submit_command(&self, command: SignedCommand, deadline: Option<Instant>) -> Submission {
@@ -91,6 +102,8 @@ const STANDBY: usize = 1;
 struct Submitter {
     replicas: Arc<ReplicaSet>,
     streams: [Option<SubmitStream>; 2],
+    /// The replica of the active stream, published for the handle.
+    active_replica: Arc<Mutex<Option<ReplicaId>>>,
     pending: PendingCommands,
     hedger: Hedger,
     silences: Silences,
@@ -105,6 +118,7 @@ impl Submitter {
         loop {
             let hedge_deadline = self.get_hedge_deadline();
             let [active, standby] = &mut self.streams;
+            *self.active_replica.lock() = active.as_ref().map(|stream| stream.replica.info.id);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),

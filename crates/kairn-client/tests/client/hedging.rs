@@ -28,6 +28,19 @@ async fn leaves_a_lagging_replica_after_one_command_and_returns_later() {
     assert_eq!(fixture.get_last_receiver(), active);
 }
 
+#[tokio::test(start_paused = true)]
+async fn reports_the_replica_that_receives_its_commands() {
+    let fixture = Fixture::start().await;
+    let (client, active) = connect_client(&fixture).await;
+    assert_eq!(client.get_submit_replica(), Some(active));
+    set_reply_delay(&fixture, active, 300);
+    time_submission(&client, 2).await;
+    sleep_ms(20).await;
+    time_submission(&client, 3).await;
+    assert_ne!(fixture.get_last_receiver(), active);
+    assert_eq!(client.get_submit_replica(), Some(fixture.get_last_receiver()));
+}
+
 /// Returns the first standby of the fixture's client, which depends only on the client's key.
 async fn find_standby() -> ReplicaId {
     let fixture = Fixture::start().await;

@@ -14,4 +14,4 @@ mod timeline;
 pub use digest::{AssetDigest, SetDigest, hash_trade, hash_transfer};
 pub use merge::{CheckFailure, Evidence};
 pub use summary::{BatchSummary, MemberSummary, SUMMARY_FORMAT_VERSION};
-pub use timeline::AckTimeline;
+pub use timeline::{AckTimeline, LatencyTimeline};

@@ -3,7 +3,7 @@
 use kairn_protocol::{BatchId, Digest, MemberId, NetworkId};
 use serde::{Deserialize, Serialize};
 
-use super::{AckTimeline, AssetDigest, SetDigest};
+use super::{AckTimeline, AssetDigest, LatencyTimeline, SetDigest};
 
 pub const SUMMARY_FORMAT_VERSION: u32 = 1;
 
@@ -17,6 +17,9 @@ pub struct MemberSummary {
     /// The non-empty buckets of an HDR histogram, as `(microseconds, count)`.
     pub ack_latencies: Vec<(u64, u64)>,
     pub ack_timeline: AckTimeline,
+    /// Empty unless the run injects faults. Only a local run does, and it stores no summary.
+    #[serde(skip)]
+    pub latency_timeline: LatencyTimeline,
     /// Deposits less withdrawals, from the member's stream.
     pub movements: AssetDigest,
     /// The balances that a replica reported at the end, and its last settled batch at that time.
@@ -68,6 +71,7 @@ impl MemberSummary {
             first_submission_us: None,
             ack_latencies: Vec::new(),
             ack_timeline: AckTimeline::default(),
+            latency_timeline: LatencyTimeline::default(),
             movements: AssetDigest::default(),
             closing_balances: AssetDigest::default(),
             closing_batch: BatchId(0),

@@ -5,7 +5,12 @@ use kairn_protocol::{Certificate, *};
 use kairn_scenario::ScheduledTrade;
 
 use super::{CheckFailure::*, *};
-use crate::member::{AckRecord, NumberRanges, StreamRecord};
+use crate::{
+    FaultKind, FaultRecord, Report,
+    faults::MemberLatencies,
+    member::{AckRecord, NumberRanges, StreamRecord},
+    report::Percentiles,
+};
 
 const BUYER: MemberId = MemberId(0);
 const SELLER: MemberId = MemberId(1);
@@ -304,4 +309,45 @@ fn resubmitted_row_is_accepted_only_if_its_own_first_transmission_was() {
         [TradeAck::Accepted(answered), acks[0], TradeAck::Accepted(unanswered), acks[2], acks[3]];
     assert_eq!(record.complete_summary(&mut summary, &own_numbers), expected);
     assert_eq!(summary.batches[0].acknowledged.count, 2);
+}
+
+#[test]
+fn fault_report_splits_latencies_by_struck_member_and_not_by_latency() {
+    let mut evidence = build_evidence(|_| {});
+    // The struck member is the faster one. Only the samples at 1.1 s overlap the fault.
+    for (summary, latency_us) in evidence.summaries.iter_mut().zip([7_000, 50_001]) {
+        let samples = [(900_000, 800_000), (1_100_000, latency_us), (1_100_000, latency_us)];
+        for (scheduled_us, latency_us) in samples.into_iter().chain([(1_500_000, 900_000)]) {
+            summary.latency_timeline.record_latency(scheduled_us, latency_us);
+        }
+        let batch = &mut summary.batches[0];
+        (batch.final_time_us, batch.finality_us) = (1_100_000 + 2 * latency_us, 2 * latency_us);
+    }
+    let build_fault = |time_ms, repaired_ms| FaultRecord {
+        kind: FaultKind::Kill,
+        time_ms,
+        repaired_ms,
+        is_under_load: true,
+        longest_ack_gap_ms: 0,
+        member_gap_ms: Percentiles::default(),
+        slow_ack_share: 0.0,
+        struck_replicas: vec![REPLICA],
+        struck_member_ids: [BUYER].into(),
+        struck_members: MemberLatencies::default(),
+        other_members: MemberLatencies::default(),
+        detail: String::new(),
+    };
+    let faults = vec![build_fault(1000, 1500), build_fault(0, 1100), build_fault(1300, 2000)];
+    let faults = Report::from_evidence(&evidence, &[], faults).faults;
+    let build_percentiles = |ms| Percentiles { p50: ms, p99: ms, max: ms };
+    let build_expected = |ack_ms, finality_ms| MemberLatencies {
+        member_count: 1,
+        trade_count: 2,
+        ack_ms: build_percentiles(ack_ms),
+        finality_count: 1,
+        finality_ms: build_percentiles(finality_ms),
+    };
+    assert_eq!(faults[0].struck_members, build_expected(7.0, 14.0));
+    assert_eq!(faults[0].other_members, build_expected(51.0, 100.002));
+    assert!(faults[1..].iter().all(|fault| fault.other_members.finality_count == 0));
 }

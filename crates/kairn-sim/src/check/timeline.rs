@@ -1,5 +1,5 @@
-//! When trades were waiting and when acknowledgements arrived, at one bit per millisecond, and how
-//! many were slow.
+//! When trades were waiting and when acknowledgements arrived, at one bit per millisecond, and their
+//! latencies in each interval.
 
 use std::ops::Range;
 
@@ -8,6 +8,40 @@ use serde::{Deserialize, Serialize};
 /// The limit of the acknowledgements' p99.
 const SLOW_ACK_US: u64 = 50_000;
 const COUNT_INTERVAL_MS: u64 = 250;
+
+fn compute_interval_index(time_us: u64) -> usize {
+    (time_us / (1000 * COUNT_INTERVAL_MS)) as usize
+}
+
+/// Returns the items of `intervals` that overlap `period_ms`.
+fn select_intervals<T>(intervals: &[T], period_ms: Range<u64>) -> impl Iterator<Item = &T> {
+    let end_index = period_ms.end.div_ceil(COUNT_INTERVAL_MS) as usize;
+    intervals.iter().take(end_index).skip((period_ms.start / COUNT_INTERVAL_MS) as usize)
+}
+
+/// For each `COUNT_INTERVAL_MS`, the trades scheduled in it, as `(latency in ms, count)` in
+/// ascending order. Latencies are rounded up.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LatencyTimeline(Vec<Vec<(u32, u32)>>);
+
+impl LatencyTimeline {
+    #[inline]
+    pub fn record_latency(&mut self, scheduled_us: u64, latency_us: u64) {
+        let index = compute_interval_index(scheduled_us);
+        self.0.resize_with(self.0.len().max(index + 1), Vec::new);
+        let (buckets, latency_ms) = (&mut self.0[index], latency_us.div_ceil(1000) as u32);
+        match buckets.binary_search_by_key(&latency_ms, |bucket| bucket.0) {
+            Ok(index) => buckets[index].1 += 1,
+            Err(index) => buckets.insert(index, (latency_ms, 1)),
+        }
+    }
+
+    /// Returns `(microseconds, count)` for the trades of the intervals that overlap `period_ms`.
+    pub fn iter_samples(&self, period_ms: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let buckets = select_intervals(&self.0, period_ms).flatten();
+        buckets.map(|(latency_ms, count)| (1000 * u64::from(*latency_ms), u64::from(*count)))
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Bitmap(Vec<u64>);
@@ -48,7 +82,7 @@ impl AckTimeline {
 
     #[inline]
     pub fn count_trade(&mut self, scheduled_us: u64, latency_us: u64) {
-        let index = (scheduled_us / (1000 * COUNT_INTERVAL_MS)) as usize;
+        let index = compute_interval_index(scheduled_us);
         self.add_counts(index, (1, u64::from(latency_us > SLOW_ACK_US)));
     }
 
@@ -62,9 +96,7 @@ impl AckTimeline {
     /// Returns the share of slow acknowledgements among the trades of the intervals that overlap
     /// `period_ms`.
     pub fn compute_slow_share(&self, period_ms: Range<u64>) -> f64 {
-        let intervals =
-            self.trade_counts.iter().take(period_ms.end.div_ceil(COUNT_INTERVAL_MS) as usize);
-        let intervals = intervals.skip((period_ms.start / COUNT_INTERVAL_MS) as usize);
+        let intervals = select_intervals(&self.trade_counts, period_ms);
         let (trade_count, slow_count) =
             intervals.fold((0, 0), |sums, counts| (sums.0 + counts.0, sums.1 + counts.1));
         slow_count as f64 / trade_count.max(1) as f64

@@ -1,10 +1,10 @@
 //! Each fault and its repair.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use kairn_protocol::{ReplicaId, ReplicaStatus, limits::MAX_BATCHES_IN_FLIGHT};
+use kairn_protocol::{MemberId, ReplicaId, ReplicaStatus, limits::MAX_BATCHES_IN_FLIGHT};
 use kairn_replica::{CrashPoint, Faults};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -42,7 +42,12 @@ pub struct FaultInjector<'a> {
 }
 
 /// When a fault struck, and what it hit.
-type Strike = (u64, String);
+struct Strike {
+    time_ms: u64,
+    replicas: Vec<ReplicaId>,
+    /// The members that submitted through `replicas`.
+    members: BTreeSet<MemberId>,
+}
 
 fn format_replicas(replicas: &[ReplicaId]) -> String {
     format!("replicas {:?}", replicas.iter().map(|replica| replica.0).collect::<Vec<_>>())
@@ -75,9 +80,13 @@ impl FaultInjector<'_> {
     }
 
     /// Returns once every replica has caught up after `strike`.
-    async fn wait_for_repair(&self, kind: FaultKind, strike: Strike) -> Result<FaultRecord> {
+    async fn wait_for_repair(
+        &self,
+        kind: FaultKind,
+        (strike, detail): (Strike, String),
+    ) -> Result<FaultRecord> {
         self.monitor.wait_until_healthy().await?;
-        let (time_ms, detail) = strike;
+        let Strike { time_ms, replicas, members } = strike;
         let record = FaultRecord {
             kind,
             time_ms,
@@ -86,9 +95,13 @@ impl FaultInjector<'_> {
             longest_ack_gap_ms: 0,
             member_gap_ms: Default::default(),
             slow_ack_share: 0.0,
+            struck_replicas: replicas,
+            struck_member_ids: members,
+            struck_members: Default::default(),
+            other_members: Default::default(),
             detail,
         };
-        (self.progress)(&Progress::FaultRepaired(record.clone()));
+        (self.progress)(&Progress::FaultRepaired(Box::new(record.clone())));
         Ok(record)
     }
 
@@ -106,35 +119,51 @@ impl FaultInjector<'_> {
             std::iter::once(leader).chain(follower_minority.iter().skip(1).copied()).collect();
         let any_replica = *replicas.choose(rng).context("the cluster has no replica")?;
         let outage = Duration::from_millis(rng.random_range(OUTAGE_MS));
-        let mut time_ms = self.clock.get_time_ms();
+        let targets = match kind {
+            FaultKind::KillLeader | FaultKind::SlowDisk => vec![leader],
+            FaultKind::Kill => follower_minority,
+            FaultKind::SlowFollower => vec![follower_minority[0]],
+            FaultKind::Pause | FaultKind::Partition => leader_minority,
+            FaultKind::RestartAll | FaultKind::RollingRestart => replicas.clone(),
+            FaultKind::HistoryReads => {
+                std::iter::once(leader).chain(follower_minority.first().copied()).collect()
+            }
+            FaultKind::EmptyDisk | FaultKind::CorruptDisk | FaultKind::OldDisk => vec![any_replica],
+            FaultKind::KillMember | FaultKind::DelaySettle | FaultKind::KillLeaderAtFreeze => {
+                Vec::new()
+            }
+        };
+        let mut strike = self.capture_strike(&targets);
         let detail = match kind {
-            FaultKind::KillLeader => self.kill_replicas(&[leader], outage).await?,
-            FaultKind::Kill => self.kill_replicas(&follower_minority, outage).await?,
+            FaultKind::KillLeader | FaultKind::Kill => self.kill_replicas(&targets, outage).await?,
             FaultKind::RestartAll => self.restart_all_replicas(rng.random())?,
             FaultKind::RollingRestart => self.restart_replicas_in_turn().await?,
-            FaultKind::HistoryReads => {
-                let follower = follower_minority.first().copied();
-                self.read_history_from(&Vec::from_iter([leader].into_iter().chain(follower)))
-                    .await?
-            }
-            FaultKind::Pause => self.pause_replicas(&leader_minority, outage).await?,
-            FaultKind::Partition => self.cut_off_replicas(&leader_minority, outage).await?,
-            FaultKind::SlowDisk => self.slow_down_disk(leader, outage).await?,
-            FaultKind::SlowFollower => {
-                self.throttle_replica(follower_minority[0], 2 * outage).await?
-            }
-            FaultKind::EmptyDisk => self.erase_disk(any_replica)?,
-            FaultKind::CorruptDisk => self.corrupt_disk(any_replica, rng).await?,
+            FaultKind::HistoryReads => self.read_history_from(&targets).await?,
+            FaultKind::Pause => self.pause_replicas(&targets, outage).await?,
+            FaultKind::Partition => self.cut_off_replicas(&targets, outage).await?,
+            FaultKind::SlowDisk => self.slow_down_disk(targets[0], outage).await?,
+            FaultKind::SlowFollower => self.throttle_replica(targets[0], 2 * outage).await?,
+            FaultKind::EmptyDisk => self.erase_disk(targets[0])?,
+            FaultKind::CorruptDisk => self.corrupt_disk(targets[0], rng).await?,
             FaultKind::OldDisk => {
-                let detail = self.restore_old_disk(any_replica, outage).await?;
-                time_ms = self.clock.get_time_ms();
+                let detail;
+                (strike, detail) = self.restore_old_disk(targets[0], outage).await?;
                 detail
             }
             FaultKind::KillMember => self.crash_members(outage, rng).await?,
             FaultKind::DelaySettle => self.delay_settlement().await?,
             FaultKind::KillLeaderAtFreeze => return self.kill_leaders_at_freeze().await,
         };
-        Ok(vec![self.wait_for_repair(kind, (time_ms, detail)).await?])
+        Ok(vec![self.wait_for_repair(kind, (strike, detail)).await?])
+    }
+
+    /// Must be called before the fault acts on `replicas`, because their members then leave them.
+    fn capture_strike(&self, replicas: &[ReplicaId]) -> Strike {
+        let is_struck = |member: &&Arc<SimulatedMember>| {
+            member.get_submit_replica().is_some_and(|replica| replicas.contains(&replica))
+        };
+        let members = self.members.iter().filter(is_struck).map(|member| member.id).collect();
+        Strike { time_ms: self.clock.get_time_ms(), replicas: replicas.to_vec(), members }
     }
 
     fn set_faults(&self, replica: ReplicaId, faults: &Faults) -> Result<()> {
@@ -278,7 +307,12 @@ impl FaultInjector<'_> {
         Ok(format!("replica {replica} restarted with an empty disk"))
     }
 
-    async fn restore_old_disk(&self, replica: ReplicaId, age: Duration) -> Result<String> {
+    /// The strike is the second kill. The first only makes the copy consistent.
+    async fn restore_old_disk(
+        &self,
+        replica: ReplicaId,
+        age: Duration,
+    ) -> Result<(Strike, String)> {
         let directory = self.cluster.layout.get_replica_data_directory(replica);
         let copy = directory.with_extension("old");
         self.cluster.kill_replica(replica);
@@ -288,14 +322,13 @@ impl FaultInjector<'_> {
         self.cluster.start_replica(replica)?;
         self.monitor.wait_until_healthy().await?;
         sleep(age).await;
+        let strike = self.capture_strike(&[replica]);
         self.cluster.kill_replica(replica);
         fs::remove_dir_all(&directory)?;
         fs::rename(copy, directory)?;
         self.cluster.start_replica(replica)?;
-        Ok(format!(
-            "replica {replica} restarted with a disk that is {:.1?} old",
-            copy_time.elapsed()
-        ))
+        let age = copy_time.elapsed();
+        Ok((strike, format!("replica {replica} restarted with a disk that is {age:.1?} old")))
     }
 
     /// A replica may repair itself or stop. One that stops gets an empty disk, as from an operator.
@@ -354,23 +387,29 @@ impl FaultInjector<'_> {
         Ok(vec![first_record, self.wait_for_repair(kind, before_commit).await?])
     }
 
-    async fn kill_leader_at_freeze(&self, crash_point: CrashPoint) -> Result<Strike> {
+    async fn kill_leader_at_freeze(&self, crash_point: CrashPoint) -> Result<(Strike, String)> {
         let delay = Faults { delay_settle: true, ..Faults::default() };
         let crash = Faults { crash_at_freeze: Some(crash_point), ..delay.clone() };
         let poller = Poller::new("the leader dies at a Freeze", self.compute_trigger_timeout());
         // Only the current leader is armed, so that its successor survives.
-        let (leader, marker_file) = loop {
+        let (leader, marker_file, strike) = loop {
             let leader = self.monitor.wait_for_leader().await?.replica;
             let marker_file =
                 self.cluster.layout.get_fault_control_file(leader).with_added_extension("fired");
             let mut process = self.cluster.take_process(leader)?;
+            let mut strike = self.capture_strike(&[leader]);
             self.set_faults(leader, &crash)?;
             while !marker_file.exists() && self.monitor.wait_for_leader().await?.replica == leader {
+                // The leader writes the marker before it exits.
+                let latest = self.capture_strike(&[leader]);
+                if !marker_file.exists() {
+                    strike = latest;
+                }
                 poller.wait_for_retry().await?;
             }
             self.set_faults(leader, &delay)?;
             if marker_file.exists() {
-                break (leader, marker_file);
+                break (leader, marker_file, strike);
             }
             process.ensure_running()?;
             self.cluster.supervise_process(leader, process);
@@ -387,7 +426,7 @@ impl FaultInjector<'_> {
         let order = if crash_point == CrashPoint::AfterCommit { "after" } else { "before" };
         let batch_count = status.pipeline.count_batches_in_flight();
         Ok((
-            time_ms,
+            Strike { time_ms, ..strike },
             format!(
                 "leader {leader} died {order} a Freeze committed, with {batch_count} batches in flight"
             ),

@@ -5,14 +5,17 @@
 
 mod disk;
 mod history_reads;
+mod impact;
 mod injector;
 mod probe;
 mod schedule;
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use anyhow::{Result, ensure};
+pub use impact::MemberLatencies;
 pub use injector::FaultInjector;
+use kairn_protocol::{MemberId, ReplicaId};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 
 use crate::report::Percentiles;
@@ -112,6 +115,14 @@ pub struct FaultRecord {
     pub member_gap_ms: Percentiles,
     /// Of the trades of all members in that period, the share acknowledged after more than 50 ms.
     pub slow_ack_share: f64,
+    /// The replicas that the fault acted on. There are none for a fault of members or of settlement.
+    pub struck_replicas: Vec<ReplicaId>,
+    /// The members whose `Submit` stream went to one of `struck_replicas` just before `time_ms`.
+    #[serde(skip)]
+    pub struck_member_ids: BTreeSet<MemberId>,
+    /// What those members saw between `time_ms` and `repaired_ms`, and what all others saw.
+    pub struck_members: MemberLatencies,
+    pub other_members: MemberLatencies,
     pub detail: String,
 }
 

@@ -8,7 +8,7 @@ use kairn_scenario::ScheduledTrade;
 
 use super::stream_record::get_batch_summary;
 use crate::{
-    check::{AckTimeline, BatchSummary, MemberSummary, hash_trade},
+    check::{AckTimeline, BatchSummary, LatencyTimeline, MemberSummary, hash_trade},
     report::create_histogram,
 };
 
@@ -51,6 +51,7 @@ pub struct AckRecord {
     first_submission_us: Option<u64>,
     latencies_us: Histogram<u64>,
     timeline: AckTimeline,
+    latency_timeline: Option<LatencyTimeline>,
 }
 
 impl AckRecord {
@@ -66,7 +67,13 @@ impl AckRecord {
             first_submission_us: None,
             latencies_us: create_histogram(),
             timeline: AckTimeline::default(),
+            latency_timeline: None,
         }
+    }
+
+    /// With `is_enabled`, also keeps the latencies by time, which only the report of a fault needs.
+    pub fn with_latency_timeline(self, is_enabled: bool) -> Self {
+        Self { latency_timeline: is_enabled.then(LatencyTimeline::default), ..self }
     }
 
     /// Records the `acks` that arrived at `time_us` for the next `trades` of the member.
@@ -84,6 +91,9 @@ impl AckRecord {
             let latency_us = time_us.saturating_sub(trade.time_us);
             self.latencies_us += latency_us;
             self.timeline.count_trade(trade.time_us, latency_us);
+            if let Some(timeline) = &mut self.latency_timeline {
+                timeline.record_latency(trade.time_us, latency_us);
+            }
             match *ack {
                 TradeAck::Accepted(number) => self.record_acceptance(trade, number),
                 TradeAck::Duplicate(number) if is_resubmission => {
@@ -132,6 +142,7 @@ impl AckRecord {
         summary.ack_latencies =
             buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect();
         summary.ack_timeline = self.timeline;
+        summary.latency_timeline = self.latency_timeline.unwrap_or_default();
         summary.first_submission_us = self.first_submission_us;
         self.acks.unwrap_or_default()
     }

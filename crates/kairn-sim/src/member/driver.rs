@@ -42,12 +42,12 @@ struct Driver<'a, Trades: Iterator> {
     recorder: Option<&'a MemberRecorder>,
 }
 
-/// Returns once every trade of `member` has an answer.
+/// Returns `record` once it has an answer to every trade of `member`.
 pub async fn play_trades(
     member: &SimulatedMember,
     clock: RunClock,
     counters: &LoadCounters,
-    keeps_acks: bool,
+    record: AckRecord,
 ) -> Result<AckRecord> {
     let plan = &member.plan;
     let trades = plan
@@ -60,7 +60,7 @@ pub async fn play_trades(
         clock,
         counters,
         unanswered: VecDeque::new(),
-        record: AckRecord::new(keeps_acks),
+        record,
         recorder: member.recorder.as_ref(),
     };
     loop {

@@ -16,7 +16,7 @@ pub use events::play_events;
 use kairn_api::{NetworkConfig, TlsConnector};
 use kairn_member::{MemberConfig, MemberError, MemberNode, NodeConfig};
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Command, MemberId, SecretKey, TradeAck, TradeNumber};
+use kairn_protocol::{BatchId, Command, MemberId, ReplicaId, SecretKey, TradeAck, TradeNumber};
 use kairn_verification::{MemberRecorder, RecordSink};
 pub use stream_record::StreamRecord;
 use stream_record::{SharedStreamRecord, StreamObserver};
@@ -132,6 +132,11 @@ impl SimulatedMember {
         if let Some(incarnation) = self.incarnation.send_replace(None) {
             incarnation.node.shut_down().await;
         }
+    }
+
+    /// Returns the replica that the node sends its trades to now, or `None` if it has none.
+    pub fn get_submit_replica(&self) -> Option<ReplicaId> {
+        self.incarnation.borrow().as_ref()?.node.client().get_submit_replica()
     }
 
     pub fn set_clock(&self, clock: RunClock) {

@@ -17,7 +17,7 @@ use crate::{
     FaultKind, FaultRecord, Progress, ProgressSink, Report, RunPlan,
     check::MemberSummary,
     faults::FaultInjector,
-    member::{SimulatedMember, play_events},
+    member::{AckRecord, SimulatedMember, play_events},
     network::{
         CoreAssignment, LocalCluster, NetworkLayout, Provisioner, ReplicaMonitor, Topology,
         pin_thread,
@@ -220,9 +220,11 @@ impl LocalRun<'_> {
         let follower = NetworkFollower::new(monitor.client.clone(), plan);
         let injector =
             FaultInjector { cluster, monitor, members: &group.members, plan, clock, progress };
+        let create_record =
+            || AckRecord::new(files.is_some()).with_latency_timeline(!options.faults.is_empty());
         let record_run = async {
             let (records, last_event_batch, faults) = tokio::try_join!(
-                group.play_trades(clock, files.is_some()),
+                group.play_trades(clock, create_record),
                 play_events(plan, &group.members, &issuers, &monitor.client, clock),
                 injector.inject_faults(&options.faults, options.fault_seed),
             )?;

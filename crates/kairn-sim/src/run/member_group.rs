@@ -79,11 +79,15 @@ impl MemberGroup {
     }
 
     /// Returns each member's record once all its trades have answers.
-    pub async fn play_trades(&self, clock: RunClock, keeps_acks: bool) -> Result<Vec<AckRecord>> {
+    pub async fn play_trades(
+        &self,
+        clock: RunClock,
+        create_record: impl Fn() -> AckRecord,
+    ) -> Result<Vec<AckRecord>> {
         self.members.iter().for_each(|member| member.set_clock(clock));
         run_tasks(self.members.iter().cloned().map(|member| {
-            let counters = Arc::clone(&self.counters);
-            async move { play_trades(&member, clock, &counters, keeps_acks).await }
+            let (counters, record) = (Arc::clone(&self.counters), create_record());
+            async move { play_trades(&member, clock, &counters, record).await }
         }))
         .await
     }

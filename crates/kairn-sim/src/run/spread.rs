@@ -25,7 +25,7 @@ use crate::{
     check::{MemberSummary, SUMMARY_FORMAT_VERSION},
     clock::{Poller, RunClock},
     files::find_files,
-    member::SimulatedMember,
+    member::{AckRecord, SimulatedMember},
     network::{NetworkLayout, Provisioner, ReplicaMonitor, fetch_current_status},
 };
 
@@ -140,7 +140,8 @@ async fn play_members(
         try_join_all(group.members.iter().map(|member| member.start_node())).await.map(drop)
     };
     let record_run = async {
-        let (records, ()) = tokio::try_join!(group.play_trades(clock, false), crash_nodes)?;
+        let (records, ()) =
+            tokio::try_join!(group.play_trades(clock, || AckRecord::new(false)), crash_nodes)?;
         let last_batch = group.wait_for_workload_end(client).await?;
         group.wait_for_batch(last_batch.max(plan.compute_min_last_batch())).await?;
         group.summarise_members(records).await

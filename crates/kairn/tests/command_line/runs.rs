@@ -117,6 +117,23 @@ fn bench_keeps_every_promise_under_every_fault() {
 }
 
 #[test]
+fn bench_reports_the_members_of_a_killed_follower_apart_from_the_others() {
+    // With 32 members on two followers, either has none with a probability of 2^-32.
+    let arguments = "bench --rate 400 --members 32 --instruments 30 --batch-interval-ms 1000 \
+                     --batches 6 --replicas 3 --faults kill";
+    let report = get_report(&Workspace::new(), arguments);
+    let fault = &report["faults"][0];
+    let detail = fault["detail"].as_str().unwrap();
+    assert!(detail.starts_with(&format!("replicas {} ", fault["struck_replicas"])), "{fault}");
+    let get_counts =
+        |key: &str| ["struck_members", "other_members"].map(|it| fault[it][key].as_u64().unwrap());
+    assert_eq!(get_counts("member_count").iter().sum::<u64>(), 32);
+    for key in ["member_count", "trade_count", "finality_count"] {
+        assert!(!get_counts(key).contains(&0), "{key} in {fault}");
+    }
+}
+
+#[test]
 fn bench_settles_everything_while_old_history_is_read() {
     let arguments = format!("bench {SMALL_WORKLOAD} --batches 6 --faults history-reads");
     let report = get_report(&Workspace::new(), &arguments);
