@@ -71,10 +71,14 @@ pub(crate) struct RetryRules {
 }
 
 impl RetryRules {
+    /// The first rules that limit the retries of absent members.
+    const ABSENCE_RULES_VERSION: u32 = 3;
+
     pub fn new(directory: &crate::Directory, batch_id: BatchId) -> Self {
         Self {
             max_count: directory.parameters().max_retry_trades as usize,
-            limits_absent_members: directory.get_rules_version(batch_id) >= 3,
+            limits_absent_members: directory.get_rules_version(batch_id)
+                >= Self::ABSENCE_RULES_VERSION,
         }
     }
 }

@@ -1,11 +1,12 @@
 //! The trades that rolled out of a settled batch and have not settled since.
 //!
 //! Trades stay where they were first stored, in order of number, and a two-byte tag holds the state
-//! of each. Choosing a slice reads only the tags, and the parties if a member is absent, so the trades
-//! outside it cost little.
+//! of each. Choosing a slice reads only the tags, so the trades outside it cost little. Their parties
+//! are read only once for each set of absent members.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use fixedbitset::{Block, FixedBitSet};
 use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,11 @@ impl Tag {
 
     fn get_batch_flag(batch_id: BatchId) -> u16 {
         Self::IN_BATCH[batch_id.to_index() % 2]
+    }
+
+    #[inline]
+    fn is_waiting(self) -> bool {
+        usize::from(self.0) < BUCKET_COUNT
     }
 
     #[inline]
@@ -74,9 +80,25 @@ struct Segment {
     list: Arc<TradeList>,
     tags: Arc<Vec<Tag>>,
     removed_count: usize,
+    /// A cache of the indexes of the trades that have no party in [`Backlog::is_absent`].
+    fundable_indexes: Option<Arc<FixedBitSet>>,
 }
 
 impl Segment {
+    /// Returns the indexes of the trades without an absent party, whatever their tags.
+    fn get_fundable_indexes(&mut self, is_absent: &[bool]) -> Arc<FixedBitSet> {
+        let is_fundable = |trade: &Trade| {
+            !(is_absent[trade.buyer.to_index()] | is_absent[trade.seller.to_index()])
+        };
+        let indexes = self.fundable_indexes.get_or_insert_with(|| {
+            let blocks = self.list.trades.chunks(Block::BITS as usize).map(|chunk| {
+                chunk.iter().rfold(0, |block, trade| (block << 1) | Block::from(is_fundable(trade)))
+            });
+            Arc::new(FixedBitSet::with_capacity_and_blocks(self.tags.len(), blocks))
+        });
+        Arc::clone(indexes)
+    }
+
     fn iter_live(&self) -> impl Iterator<Item = (Trade, MemberId, Tag)> {
         let items = self.list.iter().zip(self.tags.iter());
         items
@@ -92,6 +114,7 @@ impl Segment {
 
 impl Extend<(Trade, MemberId, Tag)> for Segment {
     fn extend<I: IntoIterator<Item = (Trade, MemberId, Tag)>>(&mut self, items: I) {
+        self.fundable_indexes = None;
         let (list, tags) = (Arc::make_mut(&mut self.list), Arc::make_mut(&mut self.tags));
         for (trade, submitter, tag) in items {
             list.push(trade, submitter);
@@ -104,6 +127,8 @@ impl Extend<(Trade, MemberId, Tag)> for Segment {
 pub(super) struct Backlog {
     segments: BTreeMap<BatchId, Segment>,
     pub cursor: RetryCursor,
+    /// By member: the absences that [`Segment::fundable_indexes`] are valid for.
+    is_absent: Vec<bool>,
 }
 
 /// Appends trades whose numbers are above all that the backlog holds.
@@ -172,30 +197,39 @@ impl Backlog {
         counts
     }
 
-    /// Sets `flag` on every waiting trade without an absent party, and returns their number. If there
-    /// are more than `max_count`, it changes nothing.
+    /// Sets `flag` on every waiting trade without an absent party, subtracts those from `counts`, and
+    /// returns their number. If there are more than `max_count`, it marks none.
     fn mark_fundable_trades(
         &mut self,
         flag: u16,
         is_absent: &[bool],
         max_count: usize,
+        counts: &mut [usize; BUCKET_COUNT],
     ) -> Option<usize> {
-        let (mut segments, mut count) = (self.segments.clone(), 0);
-        for Segment { list, tags, .. } in segments.values_mut() {
-            for (trade, tag) in list.trades.iter().zip(Arc::make_mut(tags)) {
-                let has_absent_party =
-                    is_absent[trade.buyer.to_index()] | is_absent[trade.seller.to_index()];
-                if !has_absent_party && usize::from(tag.0) < BUCKET_COUNT {
-                    tag.set_flag(flag, true);
-                    count += 1;
-                }
-            }
-            if count > max_count {
+        if self.is_absent != is_absent {
+            self.is_absent = is_absent.to_vec();
+            self.segments.values_mut().for_each(|segment| segment.fundable_indexes = None);
+        }
+        let mut fundable_count = 0;
+        for segment in self.segments.values_mut() {
+            let indexes = segment.get_fundable_indexes(is_absent);
+            fundable_count +=
+                indexes.ones().filter(|index| segment.tags[*index].is_waiting()).count();
+            if fundable_count > max_count {
                 return None;
             }
         }
-        self.segments = segments;
-        Some(count)
+        for segment in self.segments.values_mut() {
+            let indexes = segment.get_fundable_indexes(is_absent);
+            let tags = Arc::make_mut(&mut segment.tags);
+            for index in indexes.ones() {
+                if tags[index].is_waiting() {
+                    counts[usize::from(tags[index].0)] -= 1;
+                    tags[index].set_flag(flag, true);
+                }
+            }
+        }
+        Some(fundable_count)
     }
 
     /// Returns at most `policy.max_count` waiting trades, and marks them as in `batch_id`. The list
@@ -216,11 +250,14 @@ impl Backlog {
         let absent_count = max_count.div_ceil(ABSENT_SLICE_DIVISOR);
         if waiting_count > max_count
             && policy.is_absent.contains(&true)
-            && let Some(marked_count) =
-                self.mark_fundable_trades(flag, &policy.is_absent, max_count - absent_count)
+            && let Some(marked_count) = self.mark_fundable_trades(
+                flag,
+                &policy.is_absent,
+                max_count - absent_count,
+                &mut counts,
+            )
         {
-            (counts, max_count) = (self.count_waiting_trades(), absent_count);
-            capacity = marked_count + absent_count;
+            (max_count, capacity) = (absent_count, marked_count + absent_count);
         }
         let mut slice = self.cursor.select_slice(&counts, max_count, |bucket| {
             let items = self

@@ -56,6 +56,16 @@ fn absent_member_displaces_no_other_retry_and_none_of_its_trades_starves() {
 }
 
 #[test]
+fn trades_of_a_member_that_returns_all_rejoin_while_another_stays_absent() {
+    let mut network = roll_absent_trades(RULES_VERSION, 90);
+    network.send(BOB, Command::Revoke { asset: CASH });
+    network.run_batch();
+    assert!(network.run_batch().retried_count <= 10);
+    network.send(BOB, Command::ReportReady);
+    assert_eq!(count_retries(&mut network), (8, 90));
+}
+
+#[test]
 fn all_trades_share_the_slices_under_rules_2_or_if_the_others_do_not_fit() {
     for (rules_version, other_count) in [(2, 90), (RULES_VERSION, 91)] {
         let (absent_count, other_count) =
