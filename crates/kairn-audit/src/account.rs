@@ -13,11 +13,17 @@ pub(crate) struct Holding {
 pub(crate) struct Account {
     pub(crate) holdings: HashMap<AssetId, Holding>,
     pub(crate) movements_digest: Digest,
+    /// Whether the member missed a funding call, and has not answered or reported ready since.
+    pub(crate) is_absent: bool,
 }
 
 impl Account {
     pub(crate) fn new() -> Self {
-        Self { holdings: HashMap::new(), movements_digest: Digest::ZERO }
+        Self { holdings: HashMap::new(), movements_digest: Digest::ZERO, is_absent: false }
+    }
+
+    pub(crate) fn has_standing_cap(&self) -> bool {
+        self.holdings.values().any(|holding| holding.standing_cap > 0)
     }
 
     #[inline]

@@ -92,6 +92,9 @@ impl Auditor {
         .map_err(ViolationKind::WrongReport)?;
 
         let roll_reasons = self.check_rolled_trades(&batch, &outcomes)?;
+        if roll_reasons.iter().any(Option::is_some) {
+            self.mark_absent_members(&batch);
+        }
         check_transfers_match(&outcomes, &self.workers)?;
         for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
             for draw in &outcome.standing_draws {

@@ -100,7 +100,9 @@ impl Auditor {
                     self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
                 let call = &mut batch.expect("the command is valid").calls[member.to_index()];
                 call.authorisation = Some(answer.clone());
+                account.is_absent = false;
             }
+            Command::ReportReady => account.is_absent = false,
             Command::Withdraw(withdrawal) => {
                 account.get_holding_mut(withdrawal.asset).balance -= withdrawal.amount;
                 account.movements_digest =

@@ -10,8 +10,8 @@ use crate::{
     Auditor, TradeStep, ViolationKind,
     account::net_trades,
     chunk::Streams,
-    pending::{FrozenBatch, MemberCall, PendingTrade, get_parties},
-    violation::{Check, find_mismatch, require},
+    pending::{FrozenBatch, MemberCall, get_parties},
+    violation::{Check, find_mismatch},
 };
 
 /// Returns the ids from 0, in order.
@@ -41,7 +41,7 @@ impl Auditor {
             Event::FundingCalled(call) => Ok(call),
             _ => Err(ViolationKind::MissingEvent { stream: member.into(), event: "FundingCalled" }),
         })?;
-        let mut trades = self.take_retried_trades(&calls)?;
+        let mut trades = self.take_retried_trades(batch_id, &calls)?;
         let retried_count = trades.len();
         if trades.is_empty() {
             let next_trades = Vec::with_capacity(self.pending.collecting.len());
@@ -66,30 +66,6 @@ impl Auditor {
         self.trace.record_batch(self.log_position.0, &batch, |_| TradeStep::Frozen { batch_id });
         self.pending.frozen.push_back(batch);
         Ok(())
-    }
-
-    /// Moves the trades that `calls` retry out of the rolled trades.
-    ///
-    /// The ledger chooses the slice of a backlog that exceeds `max_retry_trades`. A smaller backlog
-    /// must rejoin whole.
-    fn take_retried_trades(&mut self, calls: &[Box<FundingCall>]) -> Check<Vec<PendingTrade>> {
-        let mut numbers: Vec<_> = calls.iter().flat_map(|call| call.retried.iter()).collect();
-        self.workers.sort_items(&mut numbers);
-        numbers.dedup();
-        let retried =
-            self.pending.rolled.take_trades(&numbers).map_err(ViolationKind::InvalidRetry)?;
-
-        let room = (self.directory.parameters.max_retry_trades as usize).checked_sub(retried.len());
-        let room = room.ok_or(ViolationKind::ExcessRetries(retried.len()))?;
-        let omitted_count = (self.pending.rolled.iter())
-            .filter(|it| self.pending.find_withholding(&it.trade, &self.directory).is_none())
-            .take(room + 1)
-            .count();
-        require(
-            !(1..=room).contains(&omitted_count),
-            ViolationKind::MissingRetries(omitted_count),
-        )?;
-        Ok(retried)
     }
 }
 

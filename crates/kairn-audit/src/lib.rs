@@ -15,6 +15,7 @@ mod directory;
 mod freeze;
 mod intake;
 mod pending;
+mod retries;
 mod rolled;
 mod schedule;
 mod source;

@@ -51,6 +51,10 @@ pub enum ViolationKind {
     ExcessRetries(usize),
     #[error("trade {0} is retried, but it is not a rolled trade outside every batch")]
     InvalidRetry(TradeNumber),
+    #[error("trade {0} is retried, but it is held, cancelled or of a suspended member")]
+    WithheldRetry(TradeNumber),
+    #[error("{0} trades of absent members are retried, which exceeds a tenth of max_retry_trades")]
+    ExcessAbsentRetries(usize),
     #[error("{0} rolled trades could rejoin the batch, but did not")]
     MissingRetries(usize),
     #[error("the parties of trade {0} were told different outcomes")]
@@ -109,6 +113,8 @@ impl ViolationKind {
             | Self::FalseRepeat { .. }
             | Self::ExcessRetries(_)
             | Self::InvalidRetry(_)
+            | Self::WithheldRetry(_)
+            | Self::ExcessAbsentRetries(_)
             | Self::MissingRetries(_)
             | Self::PartiesDisagree(_)
             | Self::WrongWithholding(_)

@@ -4,5 +4,6 @@ mod fuzz;
 mod history;
 mod network;
 mod random_history;
+mod retries;
 mod sources;
 mod tampering;

@@ -283,21 +283,6 @@ fn detects_a_close_time_or_rules_that_the_operator_did_not_set() {
 }
 
 #[test]
-fn detects_more_retries_than_the_limit() {
-    let mut network =
-        Network::new(2, 100, Parameters { max_retry_trades: 1, ..Default::default() });
-    let terms = build_purchase(1, BOND, 5, 50);
-    network.submit_trades(MemberId(0), &[("a", terms), ("b", terms)]);
-    for _ in 0..2 {
-        network.run_batch();
-    }
-    let mut chunks = network.get_settled_chunks().to_vec();
-    chunks[1].get_call_mut(0).retried = [RETRIED, TradeNumber(RETRIED.0 + 1)].into_iter().collect();
-    let violation = audit_chunks(Auditor::new(&network.genesis), &chunks).unwrap_err();
-    assert_eq!(violation.kind, ExcessRetries(2));
-}
-
-#[test]
 fn detects_wrong_frozen_positions() {
     assert_detects!(WrongFundingCall { field: "positions", .. }, |chunk, _| {
         chunk.get_call_mut(0).positions[0].net += 1;
