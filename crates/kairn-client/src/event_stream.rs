@@ -11,7 +11,8 @@ use tonic::Status;
 
 use crate::{
     Client, ClientError,
-    replica_set::{Penalty, Replica, convert_status},
+    replica::{Penalty, Replica},
+    replica_set::convert_status,
 };
 
 /// A replica sends a page every second.

@@ -30,6 +30,7 @@ mod error;
 mod event_stream;
 mod execute;
 mod query;
+mod replica;
 mod replica_set;
 mod submit;
 

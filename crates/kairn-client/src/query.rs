@@ -14,7 +14,8 @@ use tonic::{Code, Status};
 use crate::{
     Client, ClientError,
     error::convert_decode_error,
-    replica_set::{Replica, ReplicaSet, add_jitter, convert_status},
+    replica::{Replica, add_jitter},
+    replica_set::{ReplicaSet, convert_status},
 };
 
 /// Each attempt that times out adds this to the next one's timeout, so a slow answer still arrives.

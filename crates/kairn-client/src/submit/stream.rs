@@ -12,7 +12,7 @@ use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Status;
 
-use crate::replica_set::{Replica, ReplicaSet};
+use crate::{replica::Replica, replica_set::ReplicaSet};
 
 /// While commands wait, a replica responds every two ticks. Five ticks are 400 to 500 ms.
 const MAX_SILENT_TICKS_WAITING: u32 = 5;
