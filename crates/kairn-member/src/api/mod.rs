@@ -11,6 +11,7 @@ pub(crate) mod names;
 mod server;
 mod state;
 mod statements;
+mod submission;
 mod trades;
 pub mod types;
 
@@ -18,4 +19,4 @@ pub use client::{ApiClient, ApiClientError};
 pub use server::build_openapi;
 pub(crate) use server::serve_api;
 pub(crate) use state::{ApiState, RotationReply};
-pub use trades::MAX_REQUEST_TRADES;
+pub use submission::MAX_REQUEST_TRADES;

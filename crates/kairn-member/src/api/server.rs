@@ -16,8 +16,8 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    ApiState, account, batches, commands, error::ApiError, events, monitoring, statements, trades,
-    types::ErrorBody,
+    ApiState, account, batches, commands, error::ApiError, events, monitoring, statements,
+    submission, trades, types::ErrorBody,
 };
 use crate::ApiConfig;
 
@@ -36,7 +36,7 @@ fn create_protected_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(account::list_funding_calls))
         .routes(routes!(account::list_agreements))
         .routes(routes!(batches::list_batches))
-        .routes(routes!(trades::submit_trades))
+        .routes(routes!(submission::submit_trades))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::list_pending))
         .routes(routes!(commands::execute_command))

@@ -18,8 +18,10 @@ mod amounts;
 mod error;
 mod events;
 mod net;
+mod outcomes;
 mod settlement;
 mod trade_table;
+mod verification;
 mod views;
 
 use std::{
@@ -35,10 +37,10 @@ use kairn_protocol::{
     AssetId, BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
     MemberId, Outcome, Position, RequestKey, Signature, TradeDate, TradeNumber,
 };
+pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 use serde::{Deserialize, Serialize};
-pub(crate) use settlement::sum_transfers;
-pub use settlement::{BatchTrades, SettledBatch, TradeOutcome};
 pub use trade_table::{BookedTrade, PendingTrade};
+pub(crate) use verification::sum_transfers;
 pub use views::CallState;
 
 use self::{

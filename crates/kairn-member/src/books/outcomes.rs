@@ -1,0 +1,61 @@
+//! What became of the trades of a settled batch.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use kairn_protocol::{BatchId, CertifiedStatement, FundingCall, RollReason, Statement};
+
+use super::{BookedTrade, trade_table::Rows};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TradeOutcome {
+    Settled,
+    Rolled(RollReason),
+    Cancelled,
+}
+
+/// A batch whose statement has passed every check.
+pub struct SettledBatch<'a> {
+    pub call: &'a FundingCall,
+    pub certified: &'a CertifiedStatement,
+    pub statement: &'a Statement,
+    pub trades: BatchTrades,
+}
+
+impl SettledBatch<'_> {
+    /// See [`BatchTrades::iter`].
+    pub fn iter_trades(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
+        self.trades.iter()
+    }
+}
+
+/// The trades of a settled batch. A clone copies none, so an observer can read them later.
+#[derive(Clone)]
+pub struct BatchTrades {
+    pub(super) backlog_rows: BTreeMap<BatchId, Arc<Rows>>,
+    pub(super) new_rows: Arc<Rows>,
+    pub(super) outcomes: Arc<Outcomes>,
+}
+
+impl BatchTrades {
+    /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
+    pub fn iter(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
+        let earlier = self.outcomes.earlier.iter().map(|(batch_id, index, outcome)| {
+            (self.backlog_rows[batch_id].get_trade(*index), *outcome)
+        });
+        let mut rolled = self.outcomes.new_rolled.iter().peekable();
+        earlier.chain((0..self.new_rows.row_count()).map(move |index| {
+            let roll = rolled.next_if(|(rolled_index, _)| *rolled_index == index);
+            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(*reason));
+            (self.new_rows.get_trade(index), outcome.unwrap_or(TradeOutcome::Settled))
+        }))
+    }
+}
+
+/// The outcomes of a batch's trades, by table index. New trades that settled are not listed, so
+/// that the work is proportional to the exceptions.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    /// The retried and cancelled trades, with the batch that acknowledged each.
+    pub(super) earlier: Vec<(BatchId, usize, TradeOutcome)>,
+    pub(super) new_rolled: Vec<(usize, RollReason)>,
+}
