@@ -3,8 +3,14 @@
 //!
 //! The policy marks its holds in the signed payload, so their owners are a function of the stream. A
 //! file stores them for the part of the stream that the checkpoint skips.
+//!
+//! One replica could omit a hold by the back office, so those do not depend on the books' stream. This
+//! process notes its own when they are requested, and the fence confirms those of earlier processes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kairn_protocol::{Command, TradeNumber};
 use parking_lot::Mutex;
@@ -20,16 +26,24 @@ fn get_holds_file() -> ValueFile {
 
 pub(crate) struct HoldOwners {
     state: Mutex<State>,
+    /// Held while the file is written.
+    file_lock: Mutex<()>,
     /// Held while the policy releases trades. It delays a hold by the back office until then.
     pub release_lock: tokio::sync::Mutex<()>,
 }
 
 struct State {
-    /// The trades that only the policy holds.
+    /// The trades that only the policy holds, according to the books' stream.
     policy: BTreeSet<TradeNumber>,
-    is_policy_stored: bool,
-    /// The holds that the back office has requested, and that the stream may not show yet.
-    back_office: BTreeSet<TradeNumber>,
+    is_stored: bool,
+    /// Whether the last known request of the back office for a trade is a hold, or a release.
+    back_office: BTreeMap<TradeNumber, bool>,
+}
+
+impl State {
+    fn iter_policy_holds(&self) -> impl Iterator<Item = TradeNumber> {
+        self.policy.iter().copied().filter(|trade| self.back_office.get(trade) != Some(&true))
+    }
 }
 
 impl HoldOwners {
@@ -38,17 +52,20 @@ impl HoldOwners {
     }
 
     pub fn new(policy: BTreeSet<TradeNumber>, back_office: BTreeSet<TradeNumber>) -> Arc<Self> {
-        let state = Mutex::new(State { policy, is_policy_stored: true, back_office });
-        Arc::new(Self { state, release_lock: Default::default() })
+        let is_stored = back_office.is_empty();
+        let back_office = back_office.into_iter().map(|trade| (trade, true)).collect();
+        let state = Mutex::new(State { policy, is_stored, back_office });
+        Arc::new(Self { state, file_lock: Mutex::default(), release_lock: Default::default() })
     }
 
-    /// Must complete before a checkpoint is written.
+    /// Must complete before a checkpoint is written, and before the fence is stored as placed.
     pub fn store_changes(&self, disk: &Disk) -> Result<(), MemberError> {
+        let _guard = self.file_lock.lock();
         let mut state = self.state.lock();
-        if std::mem::replace(&mut state.is_policy_stored, true) {
+        if std::mem::replace(&mut state.is_stored, true) {
             return Ok(());
         }
-        let policy = state.policy.clone();
+        let policy: BTreeSet<_> = state.iter_policy_holds().collect();
         drop(state);
         disk.write(&get_holds_file(), &policy)
     }
@@ -59,11 +76,11 @@ impl HoldOwners {
 
     /// Each of `changes` says whether only the policy holds a trade.
     pub fn apply_changes(&self, changes: impl IntoIterator<Item = (TradeNumber, bool)>) {
-        let State { policy, is_policy_stored, .. } = &mut *self.state.lock();
+        let State { policy, is_stored, .. } = &mut *self.state.lock();
         for (trade, is_policy_hold) in changes {
             let has_changed =
                 if is_policy_hold { policy.insert(trade) } else { policy.remove(&trade) };
-            *is_policy_stored &= !has_changed;
+            *is_stored &= !has_changed;
         }
     }
 
@@ -72,25 +89,37 @@ impl HoldOwners {
         match command {
             Command::Hold { trade } => {
                 let _guard = self.release_lock.lock().await;
-                self.state.lock().back_office.insert(*trade);
+                let mut state = self.state.lock();
+                state.back_office.insert(*trade, true);
+                state.is_stored &= !state.policy.contains(trade);
             }
-            Command::Release { trade } => _ = self.state.lock().back_office.remove(trade),
+            Command::Release { trade } => _ = self.state.lock().back_office.insert(*trade, false),
             _ => {}
+        }
+    }
+
+    /// Adds the back office's holds that two replicas have confirmed. A request to this process is
+    /// newer, and takes precedence.
+    pub fn note_confirmed_holds(&self, trades: BTreeSet<TradeNumber>) {
+        let mut state = self.state.lock();
+        state.is_stored &= state.policy.is_disjoint(&trades);
+        for trade in trades {
+            state.back_office.entry(trade).or_insert(true);
         }
     }
 
     /// Returns the policy's holds on trades that now have an own record, and forgets the trades
     /// that are final.
     pub fn list_releasable(&self, books: &Books) -> Vec<TradeNumber> {
-        let State { policy, back_office, .. } = &mut *self.state.lock();
+        let mut state = self.state.lock();
         let may_be_pending = |trade: &TradeNumber| {
             trade.batch_id() > books.settled_batch() || books.find_pending(*trade).is_some()
         };
-        policy.retain(may_be_pending);
-        back_office.retain(may_be_pending);
+        state.policy.retain(may_be_pending);
+        state.back_office.retain(|trade, _| may_be_pending(trade));
         let has_own_record = |trade: &TradeNumber| {
             books.find_pending(*trade).is_some_and(|pending| pending.has_own_record)
         };
-        policy.difference(back_office).copied().filter(has_own_record).collect()
+        state.iter_policy_holds().filter(has_own_record).collect()
     }
 }

@@ -7,18 +7,19 @@
 //! stream, or can never apply.
 //!
 //! One replica could omit such a command, so the fence reads that part of the stream a second time,
-//! and two replicas must agree on it. Only this reading restores idempotency keys.
+//! and two replicas must agree on it. Only this reading restores idempotency keys, and it confirms
+//! the back office's holds.
 //!
 //! A node cannot tell an old disk from a current one, so every start needs a fence. It is placed
 //! when the first request needs it, or after [`MAX_UNFENCED_DURATION`].
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use kairn_client::ClientError;
 use kairn_protocol::{
-    Command, DecodeError, Event, FIRST_RULES_VERSION, LogIndex, MemberId, Principal,
-    RecordedCommand, RequestKey, decode_events, limits::SEQUENCE_WINDOW,
+    Command, DecodeError, Event, FIRST_RULES_VERSION, LogIndex, MemberId, Outcome, Principal,
+    RecordedCommand, RequestKey, TradeNumber, decode_events, limits::SEQUENCE_WINDOW,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -102,12 +103,18 @@ pub(crate) async fn place_fence(context: &Context) -> Result<(), MemberError> {
     fence.completed.cancel();
     context.funding_changed.notify_one();
     context.flush_outbox().await?;
-    context.disk.run(|disk| disk.write(&get_confirmed_index_file(), &None::<LogIndex>)).await
+    let hold_owners = context.hold_owners.clone();
+    let stored = context.disk.run(move |disk| {
+        hold_owners.store_changes(disk)?;
+        disk.write(&get_confirmed_index_file(), &None::<LogIndex>)
+    });
+    stored.await
 }
 
 /// Passes the outbox the commands up to `end_index`, and returns once the books are there too.
 async fn confirm_commands(context: &Context, end_index: LogIndex) -> Result<(), MemberError> {
     let (member, mut cursor) = (context.member, context.fence.confirmed_index);
+    let mut held_trades = BTreeSet::new();
     while cursor < end_index {
         let page = match read_confirmed_page(&context.client, member, cursor, end_index).await {
             Err(error @ ClientError::Unavailable { .. }) => {
@@ -120,29 +127,52 @@ async fn confirm_commands(context: &Context, end_index: LogIndex) -> Result<(), 
         cursor = page.through_index;
         let decode = move || decode_own_commands(&page.frames, member);
         let commands = context.disk.environment.run_blocking(decode).await;
-        let commands = commands.map_err(BooksError::from).map_err(MemberError::Unverifiable)?;
+        let OwnCommands { outcomes, holds } =
+            commands.map_err(BooksError::from).map_err(MemberError::Unverifiable)?;
+        for (trade, is_held) in holds {
+            if is_held {
+                held_trades.insert(trade)
+            } else {
+                held_trades.remove(&trade)
+            };
+        }
         context.wait_for_progress(|progress| progress.cursor >= cursor).await;
-        context.send_message(Message::Confirmed(commands))?;
+        context.send_message(Message::Confirmed(outcomes))?;
     }
+    context.hold_owners.note_confirmed_holds(held_trades);
     Ok(())
 }
 
-/// Returns the commands of `member` in `frames` that are not trade groups, with their idempotency keys.
-fn decode_own_commands(
-    frames: &[u8],
-    member: MemberId,
-) -> Result<Vec<(RecordedOutcome, Option<RequestKey>)>, DecodeError> {
-    let mut commands = Vec::new();
+/// The member's commands in a page that are not trade groups.
+#[derive(Default)]
+struct OwnCommands {
+    /// With their idempotency keys.
+    outcomes: Vec<(RecordedOutcome, Option<RequestKey>)>,
+    /// True for a hold by the back office, and false for any release.
+    holds: Vec<(TradeNumber, bool)>,
+}
+
+fn decode_own_commands(frames: &[u8], member: MemberId) -> Result<OwnCommands, DecodeError> {
+    let mut commands = OwnCommands::default();
     for event in decode_events(frames) {
         let (_, Event::CommandRecorded(recorded)) = event? else { continue };
         let RecordedCommand { command, outcome, .. } = *recorded;
-        if command.signer == Principal::Member(member) && !command.is_trade_group() {
-            // The ledger also records its rejection of a malformed payload.
-            let request_key = command.decode_payload().ok().and_then(|(_, key)| key);
-            let (sequence, signature) = (command.sequence, command.signature);
-            let recorded = RecordedOutcome { sequence, signature, outcome };
-            commands.push((recorded, request_key.filter(|key| *key != POLICY_HOLD_KEY)));
+        if command.signer != Principal::Member(member) || command.is_trade_group() {
+            continue;
         }
+        // The ledger also records its rejection of a malformed payload.
+        let (decoded, request_key) = command.decode_payload().ok().unzip();
+        let (request_key, is_applied) =
+            (request_key.flatten(), matches!(outcome, Outcome::Applied(_)));
+        let is_from_policy = request_key == Some(POLICY_HOLD_KEY);
+        match decoded.filter(|_| is_applied && !is_from_policy) {
+            Some(Command::Hold { trade }) => commands.holds.push((trade, true)),
+            Some(Command::Release { trade }) => commands.holds.push((trade, false)),
+            _ => {}
+        }
+        let (sequence, signature) = (command.sequence, command.signature);
+        let recorded = RecordedOutcome { sequence, signature, outcome };
+        commands.outcomes.push((recorded, request_key.filter(|_| !is_from_policy)));
     }
     Ok(commands)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use kairn_member::{BooksError, MemberError, Rollback, read_confirmed_page};
+use kairn_member::{BooksError, FundingPolicy, MemberError, Rollback, read_confirmed_page};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use kairn_replica::testing::describe_replica;
@@ -139,6 +139,40 @@ async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fenc
     await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
     wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 7, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn policy_keeps_a_hold_of_the_back_office_that_a_replica_omits() {
+    for restarts_after_fence in [false, true] {
+        let mut fixture = Fixture::start(13, create_parameters()).await;
+        let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
+        let seller = fixture.start_node(SELLER).await;
+        falsify_streams(&mut fixture, BUYER, 1, |event| match &event {
+            Event::CommandRecorded(it)
+                if matches!(it.command.decode_payload(), Ok((Command::Hold { .. }, None))) =>
+            {
+                None
+            }
+            _ => Some(event),
+        });
+        let buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
+        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..2).await[0] else { panic!() };
+        wait_for_batches(&buyer, 2).await;
+        buyer.execute_command(Command::Hold { trade }, None).await.unwrap();
+        fixture.cut_power(buyer);
+        fixture.disks[0] = MemoryFileSystem::new(9);
+        let mut buyer = fixture.try_start_node(BUYER, policy.clone(), None).await.unwrap();
+        if restarts_after_fence {
+            // The key places the fence, so the next start confirms only what follows the checkpoint.
+            await_bounded(buyer.execute_command(Command::ReportReady, Some("key"))).await.unwrap();
+            wait_for_batches(&buyer, 6).await;
+            fixture.cut_power(buyer);
+            buyer = fixture.try_start_node(BUYER, policy, None).await.unwrap();
+        }
+        submit_trades(&buyer, 0..2).await;
+        wait_for_batches(&buyer, 6).await;
+        assert_buyer_books(&buyer, 10, 1).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
