@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use kairn_api::{generate_key_file, load_key};
+use kairn_api::{generate_key_file, load_key, save_key};
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{Command, Principal, PublicKey};
 use serde_json::json;
@@ -26,7 +26,7 @@ enum KeyCommand {
     /// Print the public key of a key file
     Show { file: PathBuf },
     /// Replace the key of the operator, an issuer or an auditor, or a recovery key, in the ledger
-    /// and in its file. Safe to repeat after a failure
+    /// and in its file. The old key stays in FILE.replaced-*. Safe to repeat after a failure
     Rotate,
     /// Replace a member's lost or stolen signing key, and revoke its authorisations
     Recover {
@@ -83,9 +83,21 @@ async fn rotate_key(session: &SessionArgs, key_file: &Path) -> anyhow::Result<Pu
         }
         Err(error) => return Err(error.into()),
     }
+    preserve_replaced_key(key_file)?;
     let rename_error = || format!("cannot rename {}", new_key_file.display());
     fs::rename(&new_key_file, key_file).with_context(rename_error)?;
     Ok(load_key(key_file)?.public_key())
+}
+
+/// A restore from a backup before the rotation makes the old key the valid one again, and nobody
+/// can recover the key of the operator or an issuer.
+fn preserve_replaced_key(key_file: &Path) -> anyhow::Result<()> {
+    let key = load_key(key_file)?;
+    let copy = key_file.with_added_extension(format!("replaced-{:.16}", key.public_key()));
+    if !copy.exists() {
+        save_key(&copy, &key)?;
+    }
+    Ok(())
 }
 
 async fn recover_key(
