@@ -35,6 +35,8 @@ pub(crate) enum PeerRequest {
     ReportCorruptFile { digest: Digest },
     /// Answered with the bytes of a bundle to which the peer's append referred.
     ReadBundle(BundleId),
+    /// Answered with the batch's certified digest, or `None` if the peer's history lacks the batch.
+    ReadSettlementDigest(BatchId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     node::Node,
     readiness,
-    service::{to_invalid_argument, to_unavailable},
+    service::{find_report, to_invalid_argument, to_unavailable},
     spread::decode_bundle,
 };
 
@@ -83,6 +83,11 @@ impl PeerService {
             PeerRequest::ReadBundle(id) => {
                 let bundle = node.spreader.bundles.get_bundle(id);
                 return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
+            }
+            PeerRequest::ReadSettlementDigest(batch_id) => {
+                let report = node.run_blocking(move |node| find_report(node, batch_id)).await;
+                let digest = report.ok().flatten().map(|it| it.certificate.result.compute_digest());
+                return Ok(encode(&digest));
             }
             PeerRequest::ReadChunk { batch_id, offset } => {
                 node.run_blocking(move |node| {

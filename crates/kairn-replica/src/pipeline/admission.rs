@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_consensus::ApplyPoint;
+use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_ledger::{Admission, PreparedEntry};
 use kairn_protocol::LogIndex;
 use kairn_storage::{PartialLookup, TradeIndex};
@@ -52,9 +52,14 @@ impl AdmissionStage {
                     let state = snapshot::download_snapshot(&self.node, &snapshot, sender).await;
                     let result = state.as_ref().map(drop).map_err(|error| format!("{error:#}"));
                     tracing::info!(index = snapshot.point.get_index(), %sender, ?result, "snapshot download ended");
-                    if let Ok(state) = state {
-                        self.node.peers.set_voters(snapshot.point.get_voters());
-                        self.replace_state(state).await;
+                    match state.map_err(anyhow::Error::downcast::<FatalError>) {
+                        Ok(state) => {
+                            self.node.peers.set_voters(snapshot.point.get_voters());
+                            self.replace_state(state).await;
+                        }
+                        Err(Ok(fatal_error)) => return Err(fatal_error.into()),
+                        // The sender offers a snapshot again.
+                        Err(Err(_)) => {}
                     }
                     let _ = done.send(result);
                 }

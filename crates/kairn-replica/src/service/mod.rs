@@ -15,6 +15,7 @@ use kairn_protocol::{BatchId, StreamId, decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
+pub(crate) use self::history::find_report;
 use crate::node::Node;
 
 #[derive(Clone)]

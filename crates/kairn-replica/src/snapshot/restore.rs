@@ -4,11 +4,11 @@ use std::{io, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use kairn_consensus::SnapshotPoint;
+use kairn_consensus::{FatalError, SnapshotPoint};
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority,
+    BatchId, Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority,
 };
 use kairn_storage::{
     Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
@@ -152,8 +152,33 @@ pub(crate) async fn download_snapshot(
     );
     let state = load_snapshot(&node.environment, &node.config.tuning, store, &snapshot)?;
     verify_snapshot(&snapshot, &state, node.network_id)?;
-    node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
+    let batch_id = state.admission.chain().batch_id;
+    check_history_is_continued(node, batch_id, sender).await?;
+    node.snapshots.publish(snapshot, batch_id)?;
     Ok(state)
+}
+
+/// Fails with [`FatalError::AbandonedHistory`] unless the history of `sender`, whose snapshot
+/// follows `snapshot_batch`, includes the last batch that this replica settled.
+///
+/// An installation keeps the local history chunks, which are wrong if a restore has abandoned them.
+async fn check_history_is_continued(
+    node: &Node,
+    snapshot_batch: BatchId,
+    sender: ReplicaId,
+) -> anyhow::Result<()> {
+    let progress = *node.admission_progress.borrow();
+    let settled_batch = progress.pipeline.last_settled;
+    let request = PeerRequest::ReadSettlementDigest(settled_batch);
+    let digest: Option<Digest> = match node.peers.call(sender, &request).await {
+        // Release 0.3.0 and earlier cannot decode the request.
+        Err(status) if status.code() == tonic::Code::InvalidArgument => None,
+        result => result?,
+    };
+    let is_continued = snapshot_batch >= settled_batch
+        && digest.is_none_or(|digest| digest == progress.settled_digest);
+    ensure!(is_continued, FatalError::AbandonedHistory { index: progress.index });
+    Ok(())
 }
 
 /// Fails, so that the replica is rebuilt, if a file that a peer reported is corrupt on this disk.

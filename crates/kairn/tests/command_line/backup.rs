@@ -92,11 +92,12 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
     workspace.get_text("backup later-backup --verify-only");
 }
 
-#[test]
-fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
+/// Restores replicas 1 and 2, with `settings`, to the time before a trade that replica 3 has settled.
+fn restore_without_third_replica(settings: &str) -> Workspace {
     let mut workspace = start_settling_network();
     workspace.get_text("backup backup");
     workspace.submit_purchases(&["LOST"]);
+    workspace.wait_for_trade_status("LOST", "settled");
     workspace.wait_for_snapshot();
     MEMBERS.iter().for_each(|bic| workspace.kill_node(&format!("members/{bic}")));
     (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
@@ -104,6 +105,7 @@ fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
         remove_data(&workspace, &format!("replicas/{id}"));
         restore_replica(&workspace, id);
         workspace.prepend_config(id, "allow_lost_majority = true\nlost_replicas = [3]");
+        workspace.prepend_config(id, settings);
         workspace.start_replica(id);
     }
     workspace.wait_until("status", |_| true);
@@ -114,10 +116,33 @@ fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
         workspace.start_replica(id);
     }
     workspace.wait_until("status", |_| true);
+    workspace
+}
+
+fn expect_third_replica_to_stop(workspace: &mut Workspace) {
     workspace.start_replica(3);
     workspace.wait_for_log("replicas/3", "the cluster has abandoned entries");
     assert!(!workspace.wait_for_exit("replicas/3").success());
     assert!(!workspace.read_file("network/replicas/3/log").contains("readiness: serving"));
+}
+
+#[test]
+fn a_replica_with_an_abandoned_history_installs_no_snapshot() {
+    let mut workspace = restore_without_third_replica(
+        "consensus = { retained_log_bytes = 0, max_retained_log_bytes = 0 }",
+    );
+    let history = fs::read_dir(workspace.get_path("network/replicas/3/data/history")).unwrap();
+    // The log is then purged far beyond the last index of replica 3.
+    let later_batch = history.count() + 20;
+    workspace.wait_until(&format!("batch {later_batch}"), |it| !it["certificate"].is_null());
+    expect_third_replica_to_stop(&mut workspace);
+    assert!(workspace.read_file("network/replicas/3/log").contains("snapshot download ended"));
+}
+
+#[test]
+fn a_replica_with_the_history_that_a_restore_abandoned_stops() {
+    let mut workspace = restore_without_third_replica("");
+    expect_third_replica_to_stop(&mut workspace);
 
     remove_data(&workspace, "replicas/3");
     workspace.start_replica(3);
