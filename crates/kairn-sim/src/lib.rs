@@ -37,5 +37,5 @@ pub use progress::{Progress, ProgressSink};
 pub use report::{BatchRow, Percentiles, Report};
 pub use run::{
     AuditMode, LatencyLimits, LocalRunOptions, MemberRunOptions, find_max_rate, merge_run,
-    probe_run, provision_network, run_locally, run_members, verify_run,
+    probe_run, provision_network, run_locally, run_members, run_until_signal, verify_run,
 };

@@ -2,7 +2,9 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use kairn_client::ClientError;
+use kairn_sim::run_until_signal;
 
 use crate::output::Output;
 
@@ -13,6 +15,15 @@ const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the outcome is unknown (to finish safely, repeat the command with {0})")]
 pub struct OutcomeUnknown(pub String);
+
+impl OutcomeUnknown {
+    /// Runs `request`, and returns this error if a signal interrupts it. The request may still
+    /// apply, and the default action of the signal would not print the option for the repeat.
+    pub async fn run_request<T>(&self, request: impl Future<Output = T>) -> anyhow::Result<T> {
+        let result = run_until_signal(async { Ok(request.await) }).await?;
+        result.context("a signal interrupted the command").context(self.clone())
+    }
+}
 
 /// Prints `error` on standard error, and returns its exit code.
 pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {

@@ -125,18 +125,23 @@ async fn apply_deposits(
     if chunks.len() > 1 {
         tracing::info!("if interrupted, repeat the command with --sequence {first_sequence}");
     }
-    for (index, chunk) in chunks.enumerate() {
-        let command = Command::Deposit(chunk.to_vec());
-        let result = client.execute_with_sequence(&command, first_sequence + index as u64).await;
-        if let Err(error) = result {
-            let applied_count = index * MAX_COMMAND_ITEMS;
-            let ClientError::Rejected(rejection) = error else {
-                return Err(error).context(OutcomeUnknown(format!("--sequence {first_sequence}")));
-            };
+    let unknown = OutcomeUnknown(format!("--sequence {first_sequence}"));
+    let execute_chunks = async {
+        for (index, chunk) in chunks.enumerate() {
+            let command = Command::Deposit(chunk.to_vec());
+            let result =
+                client.execute_with_sequence(&command, first_sequence + index as u64).await;
+            result.map_err(|error| (index * MAX_COMMAND_ITEMS, error))?;
+        }
+        Ok(())
+    };
+    match unknown.run_request(execute_chunks).await? {
+        Ok(()) => Ok(first_sequence),
+        Err((applied_count, ClientError::Rejected(rejection))) => {
             let cause = rejection.describe(|asset| directory.get_asset_name(asset), None);
-            ensure!(index > 0, "no deposit was applied: {cause}");
+            ensure!(applied_count > 0, "no deposit was applied: {cause}");
             bail!("only the first {applied_count} rows were applied: {cause}");
         }
+        Err((_, error)) => Err(error).context(unknown),
     }
-    Ok(first_sequence)
 }

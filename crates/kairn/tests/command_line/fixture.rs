@@ -45,6 +45,15 @@ pub fn allocate_address() -> String {
     candidates.take(5_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 
+#[track_caller]
+pub fn wait_for_condition(failure_message: &str, condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < WAIT_TIMEOUT, "{failure_message}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
 impl Workspace {
     pub fn new() -> Self {
         let trade_date = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
@@ -252,11 +261,9 @@ impl Workspace {
 
     #[track_caller]
     pub fn wait_for_log(&self, name: &str, expected: &str) {
-        let start = Instant::now();
-        while !self.read_file(&format!("network/{name}/log")).contains(expected) {
-            assert!(start.elapsed() < WAIT_TIMEOUT, "{name} has not logged {expected:?}");
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        wait_for_condition(&format!("{name} has not logged {expected:?}"), || {
+            self.read_file(&format!("network/{name}/log")).contains(expected)
+        });
     }
 
     pub fn wait_for_exit(&mut self, name: &str) -> ExitStatus {

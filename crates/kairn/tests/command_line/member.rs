@@ -1,6 +1,19 @@
 //! A member's day, from a CSV file to a verified statement.
 
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::fixture::*;
+
+/// Waits until `process` catches SIGINT, which it does from the start of its request.
+fn wait_for_interrupt_handler(process: &Child) {
+    wait_for_condition("the command does not catch SIGINT", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        u64::from_str_radix(mask.trim(), 16).unwrap() & (1 << (Signal::INT.as_raw() - 1)) != 0
+    });
+}
 
 /// Writes trades.csv with the buyer's purchases, each a trade id, a quantity and an amount.
 fn write_trades(workspace: &Workspace, purchases: &[(&str, &str, &str)]) {
@@ -80,6 +93,24 @@ fn a_command_with_an_idempotency_key_applies_once() {
 }
 
 #[test]
+fn an_interrupted_withdrawal_prints_the_key_with_which_it_applies_once() {
+    let mut workspace = Workspace::start_trading_network("");
+    (1..=2).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    let withdrawal = format!("withdraw EUR 100 --as {BUYER}");
+    let process = workspace.create_command(&withdrawal).stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_interrupt_handler(&process);
+    kill_process(Pid::from_child(&process), Signal::INT).unwrap();
+    let output = process.wait_with_output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(3) && message.contains("a signal"), "{message}");
+    let option = &message[message.find("--idempotency-key").unwrap()..message.find(')').unwrap()];
+
+    (1..=2).for_each(|id| workspace.start_replica(id));
+    workspace.wait_until(&format!("{withdrawal} {option}"), |_| true);
+    workspace.expect_error(&format!("withdraw EUR 9901 --as {BUYER}"), 1, "only 9900");
+}
+
+#[test]
 fn an_auditor_recomputes_the_history_from_the_cluster_and_from_files() {
     let workspace = Workspace::start_trading_network("");
     write_trades(&workspace, &[("T1", "10", "1000"), ("SHORT", "500", "10")]);
@@ -114,6 +145,14 @@ fn a_trade_without_a_date_is_refused() {
         let report = workspace.get_json(&format!("{submit} --trade-date {}", workspace.trade_date));
         assert_eq!(report[status], 1);
     }
+}
+
+#[test]
+fn a_padded_trade_id_is_refused() {
+    let workspace = Workspace::start_trading_network("");
+    write_trades(&workspace, &[("T1  ", "1", "10")]);
+    let submit = format!("submit trades.csv --as {BUYER}");
+    workspace.expect_error(&submit, 1, "line 2: trade_id \"T1  \" starts or ends with a space");
 }
 
 #[test]

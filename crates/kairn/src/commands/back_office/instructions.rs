@@ -61,9 +61,10 @@ impl IdempotencyArgs {
         let generate_key = || format!("cli-{:016x}", Environment::from_system().generate_u64());
         let key = self.idempotency_key.unwrap_or_else(generate_key);
         check_node_is_reachable(client).await?;
-        match client.execute_command(request, &key).await {
+        let unknown = OutcomeUnknown(format!("--idempotency-key {key}"));
+        match unknown.run_request(client.execute_command(request, &key)).await? {
             Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
-            result => result.context(OutcomeUnknown(format!("--idempotency-key {key}"))),
+            result => result.context(unknown),
         }
     }
 }

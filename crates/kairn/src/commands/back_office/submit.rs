@@ -97,8 +97,15 @@ fn parse_trade(row: Row, default_date: Option<TradeDate>) -> Result<TradeRequest
         "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
         text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?,
     };
+    let trade_id = String::from_utf8_lossy(row.get_bytes(0)).into_owned();
+    if trade_id != trade_id.trim() {
+        return Err(row.build_error(format!(
+            "trade_id {trade_id:?} starts or ends with a space, so it would settle beside the same \
+             id without one; remove the spaces"
+        )));
+    }
     Ok(TradeRequest {
-        trade_id: String::from_utf8_lossy(row.get_bytes(0)).into_owned(),
+        trade_id,
         trade_date: trade_date.to_string(),
         buyer: row.get_text(1)?.to_owned(),
         seller: row.get_text(2)?.to_owned(),
