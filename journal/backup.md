@@ -63,8 +63,9 @@ below an applied index. A follower that sees one now stops, and it refuses a rea
 same. The term is now raised whenever a lost disk starts with `allow_lost_majority`, because that path
 abandons entries without any restore.
 
-One case remains. If the leader has purged its log past the old snapshot, it sends a snapshot, and the
-replica gets the right state but keeps the abandoned history chunks. The runbook empties such disks.
+If the leader has purged its log past the old snapshot, it sends a snapshot, and the
+replica would get the right state but keep the abandoned history chunks. It therefore
+[compares its last settled digest](safe-defaults.md#changed-in-the-third-review) with the sender's first.
 
 ## Other choices
 

@@ -71,6 +71,32 @@ separate small pool for handshakes was dropped, because after a failover the mem
 **A mistyped key in `add-replica` stopped a network of one replica for good.** It became one of two signers, so no batch could settle, and
 it could not be removed. Under rules 2 the first replica signs alone until the second has sent `ReportRules`, which proves its key.
 
+## Changed in the third review
+
+This review rehearsed every runbook on real processes, and combined steps that the runbooks only warned about.
+
+**`key rotate` destroyed the old key.** After a backup, a rotation and a restore, the ledger knew only the old operator key, which no longer
+existed. No member or replica could ever be changed again. The runbook's advice, a backup after each rotation, leaves older backups useless.
+The old key now stays in `FILE.replaced-*`. It is revoked, so the file exposes nothing until a restore. A member's node still discards its
+old key, because the recovery key replaces any.
+
+**Ctrl-C hid the way to repeat a command.** A `withdraw` that was interrupted during an outage printed nothing, and applied when the replicas
+returned. Its idempotency key was random, so a repeat would have withdrawn again. `deposit` had the same fault with its sequence.
+
+| option | verdict |
+|---|---|
+| Require `--idempotency-key`, as the Python client does | It breaks every existing script, and `deposit` has no such key. |
+| Print the key before each request | It also covers SIGKILL, but adds a line to standard error, where `--json` promises one object. |
+| Treat SIGINT, SIGTERM and SIGHUP as an unknown outcome | Chosen: exit code 3, with the usual message. |
+
+**A replica that missed a restore kept the abandoned history**, if it was far enough behind to get a snapshot. It then served old
+batches with valid certificates and lost trades. It now asks the snapshot's sender for the digest of its own last settled batch, and stops
+if that differs, or if the snapshot is of an earlier batch. Withholding the local chunks until one equals a peer's, as for the archive, was
+dropped on paper: two replicas that install snapshots in turn would both withhold chunks that a third needs.
+
+**`submit` kept the spaces around a trade id.** A padded export and the counterparty's plain id would be two trades, and both would settle.
+Trimming would do the same to a padded id that is already in the ledger, so the file is refused. The HTTP API takes ids exactly as given.
+
 ## Kept
 
 | Default | Why |
@@ -78,12 +104,15 @@ it could not be removed. Under rules 2 the first replica signs alone until the s
 | A member that reports ready and never answers delays batches | The delay is at most `funding_timeout_ms`, no result changes, and the operator can suspend it. |
 | `Query::Status`, trade numbers and log indexes show network-wide counts | They name no member, instrument or amount, and certified trade numbers need one order. With three members, a count does show how often the other two traded. |
 | `ConflictingTerms` shows that a trade id is taken | One id space per date is what de-duplicates both parties' submissions. It shows no terms or parties. |
-| `bench --workload ordinary` played 300 trades/s | Changed later. The rate was its only difference from `peak`, but the fixed contract gives `--rate` one default, 40,000, and other programs can rely only on that. It now differs by having no bursts. |
+| `keygen --bic` writes the recovery key beside the signing key | Only its owner can take it offline. A node that refused to start beside it would stop every member that has not, at an upgrade. |
+| A network that 0.1.0 created stays on rules 1 until the operator activates later ones | Only the operator's signed command may change a result, because auditors must upgrade first. |
 | Scenario results keep trade ids as given | Programs read them. The statement, the only other CSV output, escapes formulas. |
 
 ## Remaining limits
 
 - A rebuilt node does not release the holds that the policy of release 0.1.0 made. They stay held.
+- A replica that missed a restore still keeps its history if the snapshot's sender lacks that batch's chunk, or runs 0.3.0 or earlier.
+- SIGKILL for `deposit` or a member's command prints nothing. A script should choose `--idempotency-key` itself, and check the balance before it repeats a deposit.
 - `allow_lost_majority` stays in force until the operator unsets it. It is off by default.
 
 ## Input files
@@ -92,6 +121,9 @@ The readers of `submit`, `deposit`, `list-instruments` and `agreements` got 220 
 as spreadsheets and people save them. None was misread. Numbers with an exponent or separators, and
 dates not in ISO form, are refused with their line: a spreadsheet rounds the first, and the others are
 ambiguous.
+
+The third review gave 588 variants to the six scenario files, `submit`, `deposit`, `agreements`, `member.toml`, `replica.toml` and
+`network.toml`. None was misread.
 
 A hand-made scenario with duplicates, invalid rows, 2^63 - 1 amounts and every event action gave the
 results of the file format in both `replay` and `simulate`.

@@ -35,3 +35,8 @@ moves to the nearest one held. Each row is one batch of 400,000 trades:
 | 256 (chosen) | (r + 2)^-0.875 | 869,922 | 40,701 | 39,984 | 324,703 |
 
 Generating a trade takes 75 to 107 ns on a loaded machine, against a goal of 60.
+
+## `ordinary`
+
+It first differed from `peak` only by a default of 300 trades/s. The scenario contract gives `--rate` one default, 40,000, and other
+programs can rely only on that. It now differs by having no bursts.
