@@ -16,7 +16,7 @@ mod trade_index;
 pub use error::{Result, StorageError};
 pub use format::{Format, read_value, write_value};
 pub use history::{Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage};
-pub use log::{Log, LogOptions};
+pub use log::{Log, LogOptions, compute_unpadded_length};
 pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
 pub use trade_index::{
     IndexCheckpoint, PartialLookup, TradeIndex, TradeIndexOptions, TradeIndexReader,

@@ -9,6 +9,7 @@ use kairn_replica::{
     CrashPoint, Faults, ReplicaError,
     testing::{CONTROL_FILE, DATA_DIRECTORY, MemoryCluster},
 };
+use kairn_storage::compute_unpadded_length;
 
 use super::{Fault, MAX_DURATION_MS, network::list_replica_links, timing::stall_log_writers};
 use crate::{failure::Verdict, world::sleep_ms};
@@ -199,7 +200,8 @@ pub(super) async fn restore_old_disk(fault: Fault<'_>) -> Verdict {
 pub(super) async fn corrupt_disk(fault: Fault<'_>) -> Verdict {
     let Some(claim) = fault.claim_damage(is_disk_error).await else { return Ok(()) };
     let random = &fault.world.random;
-    let flips = (0..random.draw_from(1..=6)).map(|_| claim.get_disk().flip_random_bit());
+    let flips = (0..random.draw_from(1..=6))
+        .map(|_| claim.get_disk().flip_random_bit(compute_unpadded_length));
     let paths: Vec<_> = flips.flatten().collect();
     tracing::info!(?paths, "flipped bits");
     claim.set_faults(&Faults::default());

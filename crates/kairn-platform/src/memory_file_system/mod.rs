@@ -85,17 +85,18 @@ impl MemoryFileSystem {
         is_flipped.then_some(()).ok_or_else(|| build_error(io::ErrorKind::UnexpectedEof, path))
     }
 
-    /// Flips one bit of a random non-empty file, and returns its path. It skips the trailing zeros of
-    /// a log segment, which are padding. In other files they are data.
-    pub fn flip_random_bit(&self) -> Option<PathBuf> {
+    /// Flips one bit of a random non-empty file, and returns its path. The bit is within the length
+    /// that `compute_data_length` returns for the file's path and contents, or else in the first byte.
+    pub fn flip_random_bit(
+        &self,
+        compute_data_length: impl Fn(&Path, &[u8]) -> usize,
+    ) -> Option<PathBuf> {
         let Disk { files, rng, .. } = &mut *self.disk.lock();
         let files: Vec<_> =
             files.iter().filter(|(_, inode)| !inode.lock().get_contents().is_empty()).collect();
         let (path, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
         let mut inode = inode.lock();
-        let is_padded = path.extension().is_some_and(|extension| extension == "segment");
-        let last_offset = inode.get_contents().iter().rposition(|byte| !is_padded || *byte != 0);
-        let bit_count = (last_offset.unwrap_or(0) as u64 + 1) * 8;
+        let bit_count = compute_data_length(path, inode.get_contents()).max(1) as u64 * 8;
         inode.flip_bit(rng.random_range(0..bit_count));
         Some(path.to_path_buf())
     }

@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kairn_storage::compute_unpadded_length;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use crate::files::list_files;
@@ -23,7 +24,7 @@ pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
 /// Flips one bit in each file of the replicated log, and in one random other file. Returns the
 /// number of damaged files.
 ///
-/// The bit is in the first half of a file without its trailing zeros, because a damaged last record
+/// The bit is in the first half of a file without its padding, because a damaged last record
 /// looks like a torn write, and the end of a segment may be unused.
 pub fn corrupt_directory(directory: &Path, rng: &mut impl Rng) -> io::Result<usize> {
     let is_non_empty =
@@ -35,7 +36,7 @@ pub fn corrupt_directory(directory: &Path, rng: &mut impl Rng) -> io::Result<usi
     for target in &targets {
         let path = directory.join(target);
         let bytes = fs::read(&path)?;
-        let last_offset = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        let last_offset = compute_unpadded_length(&path, &bytes).saturating_sub(1);
         let offset = rng.random_range(0..=last_offset / 2);
         let byte = bytes[offset] ^ (1 << rng.random_range(0..8));
         File::options().write(true).open(path)?.write_all_at(&[byte], offset as u64)?;

@@ -20,6 +20,7 @@ use std::{
 use bytes::Bytes;
 use kairn_platform::Environment;
 use parking_lot::Mutex;
+pub use segment::compute_unpadded_length;
 use segment::{Segment, SegmentFile, get_segment_path};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -30,6 +30,15 @@ pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_suffix(".segment")?.parse().ok()
 }
 
+/// Returns the length of `contents`, the file at `path`, without the zeros that pad a log segment.
+/// The trailing zeros of any other file are data. Fault injection uses it to damage only data.
+pub fn compute_unpadded_length(path: &Path, contents: &[u8]) -> usize {
+    match path.file_name().and_then(|name| parse_segment_name(name.to_str()?)) {
+        Some(_) => contents.iter().rposition(|byte| *byte != 0).map_or(0, |offset| offset + 1),
+        None => contents.len(),
+    }
+}
+
 /// The immutable attributes of a segment.
 pub(super) struct SegmentFile {
     pub file: Arc<dyn File>,

@@ -128,6 +128,13 @@ fn crash_of_a_padded_log_keeps_synced_records_and_restores_no_removed_record() {
 }
 
 #[test]
+fn only_the_trailing_zeros_of_a_segment_are_padding() {
+    let lengths = ["/log/000000000001.segment", "/log/start"]
+        .map(|path| kairn_storage::compute_unpadded_length(Path::new(path), &[7, 0, 7, 0, 0]));
+    assert_eq!(lengths, [3, 5]);
+}
+
+#[test]
 fn damage_to_a_padded_log_is_corruption_or_loses_no_record() {
     let (disk, environment) = create_environment(0);
     let log = open_log_with(&environment, PADDING_OPTIONS).unwrap();
