@@ -166,3 +166,70 @@ impl ReplicaReader {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use kairn_api::Channel;
+    use kairn_platform::MemoryFileSystem;
+    use kairn_protocol::{Command, Parameters, PublicKey};
+    use kairn_replica::testing::{MemoryCluster, derive_key};
+
+    use super::*;
+    use crate::RecordFile;
+
+    /// Its first `failure_count` channels go to an in-memory address without a listener.
+    struct FailingConnector {
+        connector: Arc<dyn Connector>,
+        failure_count: u32,
+        channel_count: AtomicU32,
+    }
+
+    impl Connector for FailingConnector {
+        fn create_channel(&self, address: &str, server_key: PublicKey) -> Channel {
+            let is_failing = self.channel_count.fetch_add(1, Relaxed) < self.failure_count;
+            self.connector.create_channel(if is_failing { "absent:1" } else { address }, server_key)
+        }
+    }
+
+    /// Returns the frames of the network's stream, and the number of connection attempts.
+    async fn read_after_failures(failure_count: u32) -> (anyhow::Result<Vec<u8>>, u32) {
+        let mut cluster = MemoryCluster::new(1, 1, Parameters::default());
+        cluster.start_all();
+        let [(operator, _), (client, connector)] =
+            ["operator", "auditor"].map(derive_key).map(|key| {
+                let connector = cluster.create_connector("clients", &key);
+                let environment = cluster.create_environment(&MemoryFileSystem::new(0));
+                (Client::new(&cluster.config, key, environment, connector.clone()), connector)
+            });
+        operator.execute(&Command::AdmitAuditor { key: client.key().public_key() }).await.unwrap();
+        let through_index = client.get_identity().await.unwrap().log_index;
+        let connector =
+            Arc::new(FailingConnector { connector, failure_count, channel_count: 0.into() });
+        let directory = tempfile::tempdir().unwrap();
+        let sink = Arc::new(RecordFile::create(&directory.path().join("record")).unwrap());
+        let reader = ReplicaReader { auditor: client, connector: connector.clone(), sink };
+        let (replica, mut frames) = (&cluster.config.replicas[0], Vec::new());
+        let read = reader
+            .read_stream(replica, StreamId::NETWORK, through_index, |page| frames.extend(page));
+        (read.await.map(|()| frames), connector.channel_count.load(Relaxed))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_the_same_stream_after_four_failed_connections() {
+        let (expected, attempt_count) = read_after_failures(0).await;
+        assert_eq!(attempt_count, 1);
+        assert!(!expected.as_ref().unwrap().is_empty());
+        let (frames, attempt_count) = read_after_failures(4).await;
+        assert_eq!((frames.unwrap(), attempt_count), (expected.unwrap(), 5));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fails_after_five_failed_connections() {
+        let (result, attempt_count) = read_after_failures(5).await;
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("of replica 1 (no page arrived"), "{message}");
+        assert_eq!(attempt_count, 5);
+    }
+}
