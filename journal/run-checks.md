@@ -56,3 +56,27 @@ other's outcome, unless an asset can reach its maximum supply; then all its even
 - A member's record is in memory, so a `load members` process that is killed fails the run.
 - `--rate max` takes one trial per rate. On the shared machine, one stall (ack p99 147 ms, against 32 to
   35 ms in the five other trials) ended a search at 7,500/s. Use it on idle machines.
+
+## The members of a lost follower, and the others
+
+`slow_ack_share` covered all members, so it could not show whether a lost follower affects those of the other replicas.
+The injector now asks each client for its active `Submit` replica just before a strike. Deriving the replica from the
+rendezvous hash was not built: hedges, failures and the leader's role all move members.
+
+The first run showed a trap. `kill` struck a follower 3.5 s after the repair of its `empty-disk`, and it had no member,
+because a client ranks a failed replica last for 30 s. Repeated faults in a short run can therefore understate the cost.
+
+## Why `old-disk` struck after the load
+
+Before it strikes, it kills the replica, copies its data, and waits for the catch-up. The schedule allowed 4 s for that, and
+could start it 7 s before the end of a 60 s load. The copy and the catch-up grow with the history and the rate.
+
+`--rate 200000 --batches 12 --batch-interval-ms 5000 --faults old-disk --seed 2`, one run each on a busy host:
+
+| schedule | start | strike | repaired |
+|---|--:|--:|--:|
+| random within its share | 47.1 s | 54.3 s | 58.9 s |
+| at the start of its share | 3.0 s | 6.9 s | 9.4 s |
+
+The second applies from 200,000 trades/s on, so the schedules of the fault tests are unchanged. Its cost is that the
+restored copy holds little history. Behind other faults `old-disk` can still be late, because each waits for the last repair.

@@ -9,14 +9,15 @@ pub(super) const HISTORY_READ_BATCHES: u64 = 3;
 
 /// A typical time from a fault until its repair, for those that do not wait for batches.
 const TYPICAL_FAULT_DURATION_MS: u64 = 4000;
-/// Above this many trades a second, a restarted replica may need most of a run to catch up.
+/// From this many trades a second, a restarted replica may need most of a run to catch up.
 const HIGH_RATE: u64 = 200_000;
 
 /// Returns `kinds` in a random order, each with its earliest start. At a high `rate`, those that
 /// need the load most come first, before any slow repair has used it up.
 ///
 /// Each fault gets a share of `load_duration_ms` in proportion to its typical duration, and starts
-/// at a random time that leaves it room in that share.
+/// at a random time that leaves it room in that share. At a high `rate`, `old-disk` starts with its
+/// share: it strikes only after a copy of the data and a catch-up, and both grow with the history.
 pub fn schedule_faults(
     kinds: &[FaultKind],
     load_duration_ms: u64,
@@ -32,7 +33,8 @@ pub fn schedule_faults(
     };
     let mut kinds = kinds.to_vec();
     kinds.shuffle(rng);
-    if rate > HIGH_RATE {
+    let is_high_rate = rate >= HIGH_RATE;
+    if is_high_rate {
         kinds.sort_by_key(|kind| match kind {
             FaultKind::Pause | FaultKind::Partition => 0,
             FaultKind::KillLeaderAtFreeze => 1,
@@ -46,7 +48,9 @@ pub fn schedule_faults(
     let schedule_fault = |kind| {
         let duration_ms = estimate_duration_ms(kind);
         let share_ms = (duration_ms as f64 * scale) as u64;
-        let start_ms = share_start_ms + rng.random_range(0..=share_ms.saturating_sub(duration_ms));
+        let delay_ms = rng.random_range(0..=share_ms.saturating_sub(duration_ms));
+        let is_immediate = is_high_rate && kind == FaultKind::OldDisk;
+        let start_ms = share_start_ms + if is_immediate { 0 } else { delay_ms };
         share_start_ms += share_ms;
         (kind, start_ms)
     };
@@ -65,6 +69,16 @@ mod tests {
         let schedule = schedule_faults(&FaultKind::ALL, 60_000, 5_000, 1_000_000, rng);
         assert!(schedule[..2].iter().any(|(kind, _)| *kind == FaultKind::Pause));
         assert_eq!(schedule[2].0, FaultKind::KillLeaderAtFreeze);
+    }
+
+    #[test]
+    fn starts_old_disk_directly_after_the_warm_up_only_at_a_high_rate() {
+        let compute_start_ms = |rate| {
+            let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+            schedule_faults(&[FaultKind::OldDisk], 60_000, 5_000, rate, rng)[0].1
+        };
+        assert_eq!(compute_start_ms(HIGH_RATE), 3_000);
+        assert!(compute_start_ms(40_000) > 3_000);
     }
 
     #[test]
