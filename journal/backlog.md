@@ -68,5 +68,19 @@ took more than 1 s. Its profile was flat: the largest line had 16 ms.
 | All other trades, and a tenth of a slice of the absent members' (chosen) | 260 to 640 ms for those batches, in two runs of 60 on a quiet machine |
 
 The rule applies only above `max_retry_trades`, so the slowest batches of a default are now the few in which the backlog approaches that limit. It changes
-results, hence the new rules version. The selection reads the parties of the whole backlog once per batch, ahead of `Freeze`; the tags have no bit left for it.
-Neither the auditor nor the independent check verifies which trades a slice holds, only its size; the ledger's tests do.
+results, hence the new rules version.
+The auditor checks the rule; the independent check verifies only the size of a slice.
+
+The selection first read the parties of the whole backlog in each batch, and counted the tags twice. The tags have no bit left, so each segment now
+caches a bit per trade until the set of absent members changes, and marking decrements the counts. These are the times of `begin_retry` in five
+batches with 6.8 to 7.3 million trades waiting, in alternate runs of `ledger_cost --workload dealer-default --batches 64 --outage-batches 61` with a
+temporary timer, on one core of a loaded machine. All six runs gave the same digest of events.
+
+| Run | Before, ms | After, ms | Slowest batch of the default, before and after |
+|--:|---|---|---|
+| 1 | 48 to 65 | 31 to 34 | 121 and 81 |
+| 2 | 38 to 51 | 30 to 34 | 100 and 78 |
+| 3 | 31 to 39 | 20 to 22 | 92 and 50 |
+
+The two changes were not timed apart. Two passes over the tags remain. Counts that every change of a tag maintains would remove one, but would
+add an invariant to six functions for a step that runs once per batch, ahead of `Freeze`.

@@ -3,7 +3,7 @@
 A model that wrote none of the code read the path of a trade: outbox, client, intake, consensus, log,
 both ledger stages, netting, attestation, snapshots and the trade-id index. A [second review](#the-second-review)
 read the member's books, its API and the harness, and a [third](#the-third-review) the changes between
-releases 0.1.0 and 0.2.0. All findings came from reading; none came from a failing run.
+releases 0.1.0 and 0.2.0. A [fourth](#the-fourth-review) read those up to 0.3.0. All findings came from reading; none came from a failing run.
 
 ## Defects fixed
 
@@ -158,6 +158,35 @@ No call failed, and the slowest submission took 361 and 932 ms. All 349,400 and 
 and after the activation gave `duplicate`, or a rejection with other terms. Each release verified the other's statements, and both auditors
 passed. `activate-rules` was rejected while an old replica remained.
 
+## The fourth review
+
+It read the incremental netting, the production code that changed from 0.2.0 to 0.3.0 outside the harness, intake, the access checks, and the auditor's replay of batches.
+
+| Defect | Consequence | Fix |
+|---|---|---|
+| The owners of holds came from one replica's stream. | After a lost disk, a replica that omitted a hold by the back office made the policy release the trade, and it settled. A test reproduced that. | The fence, which two replicas confirm and every release waits for, also reads those holds. The file of policy holds excludes them, and a rebuild adds none. The last has no test. |
+| The auditor checked only the size of a retry slice. | It would have passed the retry of a held trade, and any breach of rules 3. | It derives absence itself, and checks both. A planted defect in the ledger's selection now fails the audit of random histories. |
+| The selection of a slice read the whole backlog. | 31 to 65 ms a batch at 7 million trades. | [A cache](backlog.md#slices-in-a-long-default-rules-3). |
+
+Release 0.1.0 did not mark the policy's holds. After an upgrade straight from it, those since the last checkpoint now count as the back office's,
+and need a manual release. Telling them apart would need the holds at that checkpoint, and the error is on the safe side.
+
+Reading found nothing in these:
+
+- **Zeros ahead of log appends.** They are written only past the last record, under the lock that markers take too. Twelve zeros are a record only if the salted
+  checksum of no bytes is 0. After a torn write, recovery stops at the first invalid record and truncates the file there, so no later sector that reached
+  the disk can become valid again. A marker after the gap reports corruption only if it covers that record.
+- **Netting in steps.** Slots keep the order of first appearance however the trades are divided, and the number of shards changes no output.
+- **openraft.** A pre-vote carries the next term and changes no state, so the recorded grant matches the term that `campaign` tests, and can only delay it.
+- **Priorities.** `rustix::process::nice` acts on the calling thread. No low-priority worker calls `run_blocking`, whose new threads would inherit its priority.
+  Only `Settlement` uses the netting pool, so a step that holds its lock there cannot steal a job that needs it.
+- **Deferred history writes.** `seal` and the size limit still wake the writer, and `reset` discards only what a snapshot replaces.
+- **The crate table** of `ARCHITECTURE.md` matches `cargo metadata`. No third-party version changed since the third review, nor did the use of tonic, rustls or signatures.
+
+`cargo audit -D warnings` found nothing in 436 packages, with the same database of 2027-01-01, the newest available. It did not check for yanked
+versions. RustSec has no Python advisories, so the Python client's two dependencies are unchecked. One unused dependency was removed, and three files
+with two jobs were split. The 50 largest repeated passages were signatures, field lists or test set-up.
+
 ## Known weaknesses, not fixed
 
 - Trade ids are one namespace per date, so a member can learn that an id is in use, or take it first.
@@ -165,4 +194,5 @@ passed. `activate-rules` was rejected while an old replica remained.
 - Under rules 1, and for ids accepted before rules 2, terms are still compared by xxh3.
 - The first keyed command after a start waits for two more readings of the stream since the checkpoint: the whole history after a lost
   disk, and otherwise about an hour's at most. That was not timed on a large stream.
-- The owners of holds are one replica's word.
+- A hold that another program places with the member's key, while the node runs, is known from one replica's stream only.
+- The auditor does not check that the slices of a large backlog reach every trade in turn.
