@@ -14,9 +14,11 @@ const MIN_DELAY: Duration = Duration::from_millis(25);
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// The first trade after this long without a group is sent at once.
 const IDLE_TIME: Duration = Duration::from_secs(1);
-/// A group of this size is worth its cost, so it waits less. The larger it is, the less congestion
-/// delays it.
-const LARGE_GROUP_TRADES: usize = 16;
+/// From this size, a group waits less, and the larger it is, the less congestion delays it.
+const MEDIUM_GROUP_TRADES: usize = 16;
+const MEDIUM_GROUP_DELAY: Duration = Duration::from_millis(20);
+/// The fixed cost of a group of this size is small beside that of its trades.
+const LARGE_GROUP_TRADES: usize = 256;
 const LARGE_GROUP_DELAY: Duration = Duration::from_millis(10);
 /// The delay per unit of the round trip's excess over its minimum and `NORMAL_JITTER`.
 const CONGESTION_GAIN: u32 = 4;
@@ -82,9 +84,11 @@ impl Pacer {
             if self.is_congested { compute_delay(smoothed, minimum) } else { MIN_DELAY };
         let delay = if was_idle {
             Duration::ZERO
-        } else if queued_count >= LARGE_GROUP_TRADES {
-            let congestion_delay = (small_group_delay - MIN_DELAY) * LARGE_GROUP_TRADES as u32;
-            LARGE_GROUP_DELAY + congestion_delay / queued_count as u32
+        } else if queued_count >= MEDIUM_GROUP_TRADES {
+            let is_large = queued_count >= LARGE_GROUP_TRADES;
+            let base_delay = if is_large { LARGE_GROUP_DELAY } else { MEDIUM_GROUP_DELAY };
+            let congestion_delay = (small_group_delay - MIN_DELAY) * MEDIUM_GROUP_TRADES as u32;
+            base_delay + congestion_delay / queued_count as u32
         } else {
             small_group_delay
         };
@@ -145,7 +149,9 @@ mod tests {
     fn only_congestion_delays_groups_further_and_large_ones_least() {
         let congested = || [10].into_iter().chain([200; 50]);
         assert_eq!(get_delay(congested(), 1), MAX_DELAY);
-        assert_eq!(get_delay(congested(), 10 * LARGE_GROUP_TRADES), Duration::from_micros(32_500));
+        assert_eq!(get_delay(congested(), 10 * MEDIUM_GROUP_TRADES), Duration::from_micros(42_500));
+        assert_eq!(get_delay(congested(), 360), Duration::from_millis(20));
+        assert_eq!(get_delay([10; 50], LARGE_GROUP_TRADES - 1), MEDIUM_GROUP_DELAY);
         assert_eq!(get_delay([10; 50], LARGE_GROUP_TRADES), LARGE_GROUP_DELAY);
         assert_eq!(get_delay([70; 50], 1), MIN_DELAY, "a distant leader");
         assert_eq!(get_delay([10, 10, 1000, 10], 1), MIN_DELAY, "one failover");
