@@ -20,9 +20,10 @@ pub(super) fn get_proposal_interval(node: &Node) -> Duration {
     compute_interval(node.config.tuning.proposal_interval_ms, node.core_count, latency)
 }
 
-/// More cores afford more messages, so `configured_ms` is divided by half of `core_count`.
+/// More cores afford more messages, so `configured_ms` is halved from 4 cores.
 fn compute_interval(configured_ms: u64, core_count: usize, latency: Option<Duration>) -> Duration {
-    let least = Duration::from_millis(configured_ms / (core_count as u64 / 2).clamp(1, 4));
+    let least =
+        Duration::from_millis(if core_count >= 4 { configured_ms / 2 } else { configured_ms });
     let overload = latency.unwrap_or_default().saturating_sub(NORMAL_LATENCY) / OVERLOAD_DIVISOR;
     least.max(overload.min(MAX_OVERLOAD_INTERVAL))
 }
@@ -35,7 +36,7 @@ mod tests {
     fn shrinks_with_cores_and_grows_with_overload() {
         // Cores, latency and the expected interval, both in milliseconds.
         for (core_count, latency_ms, expected_ms) in
-            [(1, 30, 4), (8, 10, 1), (1, 75, 10), (8, 900, 25)]
+            [(1, 30, 4), (8, 10, 2), (1, 75, 10), (8, 900, 25)]
         {
             let interval = compute_interval(4, core_count, Some(Duration::from_millis(latency_ms)));
             assert_eq!(interval, Duration::from_millis(expected_ms));
