@@ -36,6 +36,8 @@ pub struct Status {
     pub leader: Option<ReplicaId>,
     /// The voters of the newest membership, of both halves if it is joint.
     pub voters: BTreeSet<ReplicaId>,
+    /// The same for the newest membership that is known to be committed.
+    pub committed_voters: BTreeSet<ReplicaId>,
     pub learners: BTreeSet<ReplicaId>,
     pub is_joint: bool,
     /// The log is complete. The state machine may still be replaying it.
@@ -118,6 +120,8 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
         ServerState::Learner | ServerState::Shutdown => Role::Learner,
     };
     let membership = from_raft_membership(metrics.membership_config.membership());
+    let committed_membership =
+        from_raft_membership(metrics.committed_membership_config.membership());
     let voters = membership.collect_voters();
     let (detector, ballot) = (&node.detector, get_ballot(&metrics.vote));
     if role == Role::Leader {
@@ -135,6 +139,7 @@ fn build_status(node: &Node, metrics: &Metrics) -> Status {
         term: metrics.current_term,
         leader: metrics.current_leader.map(ReplicaId),
         voters,
+        committed_voters: committed_membership.collect_voters(),
         is_joint: membership.voter_sets.len() > 1,
         learners: membership.learners,
         is_rejoined: true,

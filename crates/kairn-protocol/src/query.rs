@@ -100,6 +100,7 @@ pub struct ReplicaStatus {
     pub role: ReplicaRole,
     pub term: u64,
     pub leader: Option<ReplicaId>,
+    /// Includes a removed replica until its removal is committed. Empty while the replica rejoins.
     pub voters: Vec<ReplicaId>,
     /// Whether the replica takes commands and linearizable reads.
     pub is_serving: bool,
@@ -115,6 +116,13 @@ pub struct ReplicaStatus {
     pub cpu_time_ms: u64,
     pub peak_rss_bytes: u64,
     pub version: String,
+}
+
+impl ReplicaStatus {
+    /// Returns whether this status shows that no majority can need the vote of `removed` again.
+    pub fn confirms_removal(&self, removed: ReplicaId) -> bool {
+        self.is_serving && !self.voters.is_empty() && !self.voters.contains(&removed)
+    }
 }
 
 /// One asset of a member's account.

@@ -83,7 +83,7 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
         },
         term: status.term,
         leader: status.leader,
-        voters: status.voters.into_iter().collect(),
+        voters: status.voters.union(&status.committed_voters).copied().collect(),
         is_serving: *node.is_serving.borrow(),
         applied_index: admission.index,
         snapshot_index: node.snapshots.store.get_latest().map_or(0, |snapshot| snapshot.index),

@@ -1,6 +1,6 @@
 //! Replaces a replica as an operator does: add the new one, wait for it, and remove the old one.
 
-use kairn_protocol::{Command, ReplicaId};
+use kairn_protocol::{Command, ReplicaId, ReplicaStatus};
 use kairn_replica::testing::describe_replica;
 
 use super::Fault;
@@ -43,15 +43,13 @@ pub(super) async fn replace_replica(fault: Fault<'_>) -> Verdict {
         result.map_err(|error| Check::Progress.to_failure(format!("{command:?}: {error}")))
     };
     execute(Command::AddReplica(describe_replica(added))).await?;
-    let wait_for_voter = |id, is_voter| {
-        wait_until(async move || {
-            world.get_status(added).await.filter(|status| status.voters.contains(&id) == is_voter)
-        })
+    let wait_for_status = |is_reached: fn(&ReplicaStatus, ReplicaId) -> bool, id| {
+        wait_until(async move || world.get_status(added).await.filter(|it| is_reached(it, id)))
     };
-    wait_for_voter(added, true).await;
+    wait_for_status(|status, id| status.voters.contains(&id), added).await;
     world.wait_until_repaired(added).await;
     execute(Command::RemoveReplica { replica: removed }).await?;
-    wait_for_voter(removed, false).await;
+    wait_for_status(ReplicaStatus::confirms_removal, removed).await;
     // The removed replica signs until a certificate that does not name it has settled.
     world.wait_until_repaired(added).await;
 

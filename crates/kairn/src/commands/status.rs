@@ -34,7 +34,7 @@ pub struct NetworkStatus {
 pub struct ReplicaEntry {
     pub id: ReplicaId,
     address: String,
-    status: Option<ReplicaStatus>,
+    pub status: Option<ReplicaStatus>,
     error: Option<String>,
 }
 

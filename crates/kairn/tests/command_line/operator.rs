@@ -97,6 +97,17 @@ fn a_lost_replica_is_replaced_while_batches_settle() {
 }
 
 #[test]
+fn remove_replica_returns_once_the_replica_can_be_stopped() {
+    let mut workspace = Workspace::start_network();
+    workspace.get_text("operator remove-replica 3");
+    workspace.kill_node("replicas/3");
+    let status = workspace.get_json("status");
+    for replica in status["replicas"].as_array().unwrap() {
+        assert_eq!(replica["status"]["voters"], serde_json::json!([1, 2]), "{status}");
+    }
+}
+
+#[test]
 fn a_replica_without_a_majority_takes_no_deposit() {
     let mut workspace = Workspace::start_network();
     workspace.kill_node("replicas/1");

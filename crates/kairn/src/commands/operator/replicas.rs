@@ -1,6 +1,6 @@
 //! Changes of the replica set.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, validate_address};
@@ -13,6 +13,9 @@ use crate::{
     output::{Output, format_table},
     session::SessionArgs,
 };
+
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct AddReplicaArgs {
@@ -102,7 +105,27 @@ pub async fn remove_replica(
     let replica = ReplicaId(args.id);
     args.guard.check_change(client, Some(replica), None).await?;
     client.execute(&Command::RemoveReplica { replica }).await?;
+    let result = tokio::time::timeout(REMOVAL_TIMEOUT, wait_for_removal(client, replica)).await;
+    result.ok().with_context(|| {
+        format!(
+            "replica {replica} was removed, but still votes after {REMOVAL_TIMEOUT:?}; keep it \
+             running until `kairn status --json` lists it among no serving replica's voters"
+        )
+    })??;
     print_replicas(client, output).await
+}
+
+/// Raft follows the ledger's replica set with a delay. If `removed` stopped before that, the loss of
+/// one more replica could leave no majority.
+async fn wait_for_removal(client: &Client, removed: ReplicaId) -> anyhow::Result<()> {
+    loop {
+        let replicas = collect_status(client).await.context("the change was applied")?.replicas;
+        let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
+        if statuses.filter(|status| status.confirms_removal(removed)).count() > replicas.len() / 2 {
+            return Ok(());
+        }
+        tokio::time::sleep(REMOVAL_POLL_INTERVAL).await;
+    }
 }
 
 /// The removal goes first: the other order would count two absent replicas against the majority.
