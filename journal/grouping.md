@@ -32,8 +32,8 @@ members' data in memory it collapsed too.
 No fixed wait suits both kinds of machine: 60 ms breaks the 50 ms limit everywhere, and 20 ms overloads a
 machine with expensive packets. So the member measures. The wait is four times the queueing delay
 (the smoothed round trip above its minimum), between 20 and 250 ms. Using the excess, not the round trip
-itself, keeps a distant leader from counting as congestion. A group of 16 or more trades is worth its
-cost and waits 10 ms, and under congestion a share of the longer wait that falls with its size. The first trade after an idle second goes at once, so a person at a command line
+itself, keeps a distant leader from counting as congestion. A group of 16 or more trades waited 10 ms
+([now 20, and 10 from 256](capacity.md#fewer-groups-and-messages)), and under congestion a share of the longer wait that falls with its size. The first trade after an idle second goes at once, so a person at a command line
 does not wait.
 
 Always waiting, instead of sending the first trade at once, has the same worst-case wait and makes a

@@ -91,3 +91,13 @@ seeds then all passed at 2dde56c, in about 3 minutes on 320 cores.
 |---|---|---|
 | 1073261 | `MinorityRefusal` | A deposed leader's heartbeats, held up by a partition, arrived at the cut-off new leader and counted as contact with a majority. It went on taking commands for over 2 s, though it could acknowledge none. Only a message with a current ballot counts now. This fix has no direct test. |
 | 1026067, 1039626, 1075315 | `Progress` | A client that polled the replica set just before `AddReplica` applied forgot the new replica, and could not ask for its status for most of a minute. The network itself kept settling. |
+
+## A removed replica that still voted
+
+Seed 6181 was the one failure of 10,000 at ff52c42: `Progress`, with no wrong result. The simulated operator removed replica 3, and waited until
+another replica no longer listed it as a voter. That replica was rejoining, so it listed none. Replica 3 was stopped while Raft still counted it,
+a second replica was then destroyed, and two of four voters were no majority. The runbook was weaker still: it waited only for a batch.
+
+`remove-replica` now waits until a majority of serving replicas confirms that the removal is committed, and the simulated operator uses the same
+predicate. The change also alters the seed's trace, so its passing showed nothing. A model that did not write the change suppressed the added status
+updates, got the original trace up to the wait, and saw the seed pass for the intended reason. Seeds 0 to 11,999 then passed.

@@ -18,7 +18,7 @@ use crate::fixture::*;
 async fn acknowledged_trade_survives_power_loss_on_every_replica() {
     let mut fixture = Fixture::start().await;
     let early = fixture.purchase("early").await;
-    fixture.wait_for_status(ReplicaId(1), |status| status.snapshot_index > 0).await;
+    fixture.wait_for_status(ReplicaId, ReplicaStatus(1), |status| status.snapshot_index > 0).await;
     let late = fixture.purchase("late").await;
     (1..=5).for_each(|id| fixture.cluster.cut_power(ReplicaId(id)));
     fixture.cluster.start_all();
@@ -128,7 +128,10 @@ async fn new_replica_replaces_the_leader_and_signs_certificates() {
         .await;
     sleep_ms(3_000).await;
     fixture.operator.execute(&Command::RemoveReplica { replica: removed }).await.unwrap();
-    let status = fixture.wait_for_status(added, |status| !status.voters.contains(&removed)).await;
+    let status = fixture.wait_for_status(added, |status| status.confirms_removal(removed)).await;
+    assert!(!status.voters.contains(&removed));
+    let rejoining_status = ReplicaStatus { voters: Vec::new(), ..status.clone() };
+    assert!(!rejoining_status.confirms_removal(removed));
     fixture.wait_for_batch(added, BatchId(status.pipeline.last_settled.0 + 2)).await;
     assert!(!fixture.get_status(removed).await.unwrap().is_serving);
 
