@@ -18,7 +18,7 @@ use crate::fixture::*;
 async fn acknowledged_trade_survives_power_loss_on_every_replica() {
     let mut fixture = Fixture::start().await;
     let early = fixture.purchase("early").await;
-    fixture.wait_for_status(ReplicaId, ReplicaStatus(1), |status| status.snapshot_index > 0).await;
+    fixture.wait_for_status(ReplicaId(1), |status| status.snapshot_index > 0).await;
     let late = fixture.purchase("late").await;
     (1..=5).for_each(|id| fixture.cluster.cut_power(ReplicaId(id)));
     fixture.cluster.start_all();
