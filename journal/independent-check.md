@@ -164,3 +164,38 @@ On separate machines, and without a violation. The first row ran `eebe70c`, and 
 `load verify` failed twice on the first record before it passed, each time with a connect timeout on a replica that had never restarted. The checking machine's counter of
 repeated SYNs rose by 9 during one failure: its other streams saturated the network. That also fits the earlier timeout at 950 members. It now opens a stream up
 to five times. The passing run did not have that change, and no later record was large enough to need it.
+
+## After the last fix of 0.4.0
+
+At `18ea1ea`, without a violation. Five 2-core replicas on their own machines, and 320 members in four `load members` processes on one 8-core
+machine, with `dealer-default` at 40,000 trades/s. Times are from the start of the load, and a status read each second confirms that trades flowed at each fault.
+
+| Run | Load | Faults | Trades, all settled | Rolls | Slowest acknowledgement |
+|--:|--:|---|--:|--:|--:|
+| 1 | 140 s | the leader killed 19 ms after a close (20 s); two replicas cut off for 7 s, three times, twice with the leader (24, 35, 46 s); power loss on two (59 s) and on all five (79 s); one replica killed and its disk emptied (110 s); crashes of 32 members (30 s), the dealer (70 s) and 32 others (82 s) | 5,600,000 | 1,294,622 | 14.7 s |
+| 2 | 50 s | an emptied disk (23 s), serving again 8 s after its start; crashes of 32 members (21 s), 32 others (30 s) and the dealer (40 s) | 2,000,000 | 663,889 | 2.5 s |
+
+The injected power loss keeps `/dev/shm`, so the script removed the resume file before each restart, as a reboot does. After the loss on all five, no trade was
+acknowledged for 11.6 s: 3 s without power, and the rest replaying the logs.
+
+| Promise | `load verify` lines | Checks in run 1 |
+|---|---|--:|
+| An acknowledged trade survives, and settles once or rolls | TradeDurability, ExactlyOnce, Liveness | 11,200,000; 38,776,857; 9,168,692 |
+| Frozen positions never change, sum to zero, and read the same everywhere | FrozenPositions, IdenticalStreams | 28,350; 321 |
+| A batch applies whole, and before the next | Atomicity, OrderedFinality | 523,315; 48,204 |
+| No balance is negative or exceeds its authorisation | Balances, Authorisation, CommandsOnce | 4,465,764; 7,740,510; 784,561 |
+| Exclusion is bounded, and starts from the short members | Exclusion | 11,209,660 |
+| A replica that is cut off refuses, and no account read is stale | MinorityRefusal, LinearizableReads | 866; 5,237 |
+
+`load merge` and `kairn audit` of the whole history also passed in both runs.
+
+**A wrong script.** In run 1 it restarted the emptied replica 29 ms after SIGKILL. The console's port was still in use, so the replica exited, and `load verify` and `load merge`
+waited for it until the script's timeout. It was started after the load and rebuilt itself, and the figures above are from the same record. Run 2 waits 2 s, and
+was added so that an empty disk returns under load.
+
+**Controls.** Run 1 failed MinorityRefusal when a replica of the majority was declared isolated. A record of 360,000 trades on one machine, with a slightly earlier build, failed four
+guarantees without the dealer's record. It failed six, with 199,033 violations of TradeDurability, after every replica was restarted from a copy taken during the load.
+
+**What the record cannot show.** At most two batches were in flight, so no leader crashed with three. No trade was sent straight to an isolated replica. The workload has no
+conflicting terms, holds, cancellations, withdrawals or standing caps, so no cap was drawn by two batches. A member's crash ends its tasks, and drops no unsynced write.
+Custody, privacy, a replica with a wrong result and the cost of exclusion leave no trace in it. The tests in `docs/guarantees.md` cover these.
