@@ -72,6 +72,34 @@ to 74 ms. After that machine was lost and replaced by a slow one, three more set
 | forwarding and entries every 2 ms | 40 / 165 ms |
 | large groups wait 15 ms | 44 / 169 ms; the dealer missed the first funding timeout |
 
+## Fewer groups and messages
+
+With all five replicas and the members on one quiet 32-core machine, 5 to 6% of the trades took over 48 ms, in the bursts and in the 700 ms after each close. Both
+saturate the machine. The profile was flat: signatures 11%, the two hashes of a trade 4%, the search of the index 3%, and the rest in smaller parts.
+
+The wrong guess had been that the cost at this rate is per trade. Letting every group of 16 or more wait 20 ms took the groups from 20,000 to 13,000 a second, and a replica's CPU time
+from 103 to 90 s. That is about 65 µs a group on each replica, or over a third of its work. Most members had been sending 20 to 50 trades every 10 ms.
+
+Three rounds of three batches on a tmpfs, in turn. The first run of the first two rows lost time to other tenants.
+
+| Setting | Ack p50 | Ack p99 (ms) | A follower's CPU (s) |
+|---|--:|--:|--:|
+| 0.3.0 | 22 to 26 | 103, 73, 76 | 95 to 104 |
+| groups of 16 to 255 wait 20 ms, larger ones still 10 (kept) | 23 to 24 | 87, 58, 51 | 87 to 93 |
+| and forwarding every 1 ms and entries every 2, not 0 and 1 (kept); `Settlement` at nice 5 (not kept) | 26 to 27 | 65, 57, 56 | 78 to 86 |
+| the same groups, forwarding every 2 ms and entries every 3 | 30 to 31 | 62, 67, 63 | 75 to 84 |
+
+The longer intervals save a tenth of the processor, and gain nothing in latency on loopback. They were kept because a packet costs far more between virtual machines. There, one
+run of both changes gave ack p99 86 ms, against 116 to 191 for 0.3.0 on other machines of the same kind. On one core, side by side with 0.3.0, they changed nothing: 44, 56 and 47 ms
+against 44, 54 and 48 at 40,000/s, and 57, 77 and 62 against 55, 90 and 63 at 100,000/s.
+
+| Not kept | Result |
+|---|---|
+| `Settlement` at nice 5 alone (one run) | ack p99 77 ms against 81 |
+| jemalloc's thread caches up to 1 MiB (one run) | the same CPU time |
+| the members verify their pages at nice 5; or all long computations at nice 12 | nothing beyond the noise, in three rounds on a machine with much steal time |
+| all long computations under `SCHED_IDLE` | ack p99 124 to 204 ms against 190 to 332 on that machine, but finality p99 up to 6.8 s against 1.4. Any other load on a replica's machine could starve settlement |
+
 ## Beyond
 
 At 1,500,000/s the network settled 1,443,454/s, with ack p99 2.5 s and finality p99 8.8 s. Next would be

@@ -93,3 +93,10 @@ is unchanged. And while the active replica lags, a follower that failed lately r
 
 `--batches 5 --faults kill,slow-follower,empty-disk,kill,slow-follower`, one run each, with the changes together: ack p99 fell from 1,090 to 50 ms, and the
 longest gap of a member from 920 to 103 ms. Always growing the delay was kept, also when the standby wins: it is what damps hedges under overload.
+
+## The members of the other replicas
+
+The report now splits each fault's latencies by the replica that a member used just before it. The first guess was that a lost follower would not show in the others'
+latency at all. One killed follower costs them about 10 ms at the 99th percentile, and two cost 55 to 75: the two that remain take twice the members on one core, and every commit
+needs both. A slow follower leaves their acknowledgements alone, but delayed finality for everyone to as much as 830 ms. The likely cause is that its members read their funding calls late,
+because an event stream leaves a replica only after a persistent lag. Neither cause was isolated, and neither was fixed.

@@ -43,3 +43,8 @@ One run each, four or five servers at once on the twelve cores, so only large ef
 One run each on five 8-core machines: 127,866 trades/s with four sessions, 145,412 with eight, and 71,192 with random ids. On five other
 machines, just after runs of Kairn had written and deleted about 20 GB on them, eight sessions gave 24,366 and 27,252, and a paced run
 held only 26,039. The disks are the likely cause, but were not measured. The higher figures are the ones compared.
+
+## Side by side on one machine
+
+Five TigerBeetle replicas that share one disk gave 54,942 trades/s, and 126,230 on a tmpfs (one run each). They wrote 22 GB for 1,000,000 trades. So the disk does
+matter that much, which supports the guess above, and the comparison in `docs/performance.md` uses a tmpfs for all three systems.
