@@ -44,7 +44,7 @@ third to a half fewer groups for a member with 50 trades a second.
 A plain request and reply between 80 connections and one 1-core machine, 2,000 a second, took 35 to 60% of
 the core when the requests were spread evenly, and 13 to 24% when they all came in one burst every 40 ms.
 The tunnel pays per wake-up more than per packet. So members were made to send on multiples of a tick, with
-their clocks set to within 2 ms (`experiments/common-tick.patch`). Single runs of two batches, 320 members on
+their clocks set to within 2 ms (`experiments/common-tick.patch`, which applies to `bbaaa01`). Single runs of two batches, 320 members on
 40 machines:
 
 | Tick | Followers' idle time | Ack p50 / p99 |
