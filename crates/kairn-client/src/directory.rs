@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, DirectoryView, IssuerId, MemberId, Parameters};
+use kairn_protocol::{AssetId, DirectoryView, IssuerId, MemberId, Parameters, find_by_bic};
 use parking_lot::RwLock;
 
 use crate::{Client, ClientError};
@@ -42,8 +42,9 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// `bic` may have the branch code `XXX`, or omit it.
     pub fn find_member(&self, bic: &str) -> Option<MemberId> {
-        self.members.indexes.get(bic).map(|index| MemberId(*index as u16))
+        find_by_bic(bic, |name| self.members.indexes.get(name)).map(|index| MemberId(*index as u16))
     }
 
     pub fn find_instrument(&self, isin: &str) -> Option<AssetId> {
