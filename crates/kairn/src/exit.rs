@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use kairn_client::ClientError;
-use kairn_sim::run_until_signal;
+use kairn_testkit::process::run_until_signal;
 
 use crate::output::Output;
 

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use clap::{Args, FromArgMatches};
 use kairn_scenario::WorkloadSpec;
-use kairn_sim::{NetworkLayout, Topology, WorkloadPlan, create_network, read_replica_addresses};
+use kairn_testkit::process::{
+    NetworkLayout, Topology, WorkloadPlan, create_network, read_replica_addresses,
+};
 
 use super::run::WorkloadArgs;
 use crate::output::Output;

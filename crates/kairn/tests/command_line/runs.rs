@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use kairn_verification::{Exchange, RecordFile, RecordSink, read_records};
+use kairn_testkit::verification::{Exchange, RecordFile, RecordSink, read_records};
 use serde_json::Value;
 
 use crate::fixture::{Workspace, allocate_address};

@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use kairn_sim::{
+use kairn_testkit::process::{
     MemberRunOptions, NetworkLayout, RunPlan, merge_run, probe_run, provision_network, run_members,
     verify_run,
 };
-use kairn_verification::Isolation;
+use kairn_testkit::verification::Isolation;
 
 use super::{AuditChoice, create_progress_sink, print_report};
 use crate::{

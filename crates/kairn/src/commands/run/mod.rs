@@ -11,7 +11,9 @@ use std::{io::Write, path::PathBuf, sync::Arc};
 use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kairn_scenario::{WorkloadKind, WorkloadSpec};
-use kairn_sim::{AuditMode, FaultKind, LocalRunOptions, Progress, ProgressSink, Report};
+use kairn_testkit::process::{
+    AuditMode, FaultKind, LocalRunOptions, Progress, ProgressSink, Report,
+};
 
 use crate::output::Output;
 

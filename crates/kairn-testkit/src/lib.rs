@@ -1,0 +1,6 @@
+//! Kairn's test harness.
+
+pub mod process;
+#[cfg(feature = "simulation")]
+pub mod simulation;
+pub mod verification;
