@@ -4,19 +4,18 @@
 //! never held. The [`ResultCollector`] turns event streams into result files, whether a cluster or
 //! a replay produced them. `docs/scenarios.md` defines the files.
 
-mod jobs;
 mod name_index;
 mod replay;
 mod results;
 mod scenario;
 mod scenario_reader;
-mod table;
 mod trade_reader;
 mod workload;
 
+pub use kairn_table::InputError;
+use kairn_table::jobs;
 pub use replay::*;
 pub use results::*;
 pub use scenario::*;
-pub use table::*;
 pub use trade_reader::*;
 pub use workload::*;

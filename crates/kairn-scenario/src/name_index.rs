@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, MemberId};
+use kairn_protocol::{AssetId, MemberId, find_by_bic};
 
 use crate::Scenario;
 
@@ -54,7 +54,10 @@ impl NameIndex {
 
     #[inline]
     pub(crate) fn find_member(&self, bic: &[u8]) -> Option<MemberId> {
-        self.members.get(&build_key(bic)?).copied()
+        let find_exact = |bic: &[u8]| self.members.get(&build_key(bic)?).copied();
+        find_exact(bic).or_else(|| {
+            find_by_bic(str::from_utf8(bic.trim_ascii()).ok()?, |bic| find_exact(bic.as_bytes()))
+        })
     }
 
     #[inline]

@@ -4,13 +4,15 @@ use std::{collections::HashSet, path::Path, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{
-    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, is_valid_bic, is_valid_isin,
+    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, ParseError,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
+    parse_bic, parse_currency, parse_isin,
 };
+use kairn_table::{InputError, Row, Table};
 
 use crate::{
-    Action, InputError, Row, Scenario, ScenarioEvent, ScenarioMember, Settings, Table,
-    name_index::NameIndex, scenario::MAX_SCENARIO_DAYS,
+    Action, Scenario, ScenarioEvent, ScenarioMember, Settings, name_index::NameIndex,
+    scenario::MAX_SCENARIO_DAYS,
 };
 
 impl Scenario {
@@ -42,10 +44,8 @@ fn read_settings(path: &Path) -> Result<Settings, InputError> {
     };
     let settings: Settings = toml::from_str(&text)
         .map_err(|error| build_error(error.span().map(|span| span.start), error.message()))?;
-    let currency = settings.currency.as_bytes();
-    if currency.len() != 3 || !currency.iter().all(u8::is_ascii_uppercase) {
-        let cause = format!("currency {:?} is not three upper-case letters", settings.currency);
-        return Err(build_error(text.find("currency"), &cause));
+    if let Err(error) = parse_currency(&settings.currency) {
+        return Err(build_error(text.find("currency"), &format!("currency {error}")));
     }
     if !(1..=DAY_MS).contains(&settings.batch_interval_ms) {
         let cause = "batch_interval_ms must be from 1 to 86400000";
@@ -57,17 +57,15 @@ fn read_settings(path: &Path) -> Result<Settings, InputError> {
 /// The values of a table's first column, which must be valid, distinct and not too many.
 struct KeyColumn {
     seen: HashSet<String>,
-    is_valid: fn(&str) -> bool,
-    invalid_predicate: &'static str,
+    /// Returns a key's normal form.
+    parse_key: fn(&str) -> Result<&str, ParseError>,
     max_count: usize,
 }
 
 impl KeyColumn {
     fn read_key(&mut self, row: Row) -> Result<String, InputError> {
         let key = row.get_text(0)?;
-        if !(self.is_valid)(key) {
-            Err(row.build_field_error(0, self.invalid_predicate))
-        } else if !self.seen.insert(key.to_owned()) {
+        if !self.seen.insert(row.parse_field(0, self.parse_key)?.to_owned()) {
             Err(row.build_field_error(0, "is listed twice"))
         } else if self.seen.len() > self.max_count {
             Err(row.build_error(format!("the file has more than {} rows", self.max_count)))
@@ -79,12 +77,7 @@ impl KeyColumn {
 
 fn read_members(path: &Path) -> Result<Vec<ScenarioMember>, InputError> {
     let mut table = Table::open(path, &["member", "batch_cash_limit"], &[])?;
-    let mut bics = KeyColumn {
-        seen: HashSet::new(),
-        is_valid: is_valid_bic,
-        invalid_predicate: "is not a BIC of 8 or 11 upper-case characters, such as BANKDEFF",
-        max_count: MAX_MEMBERS,
-    };
+    let mut bics = KeyColumn { seen: HashSet::new(), parse_key: parse_bic, max_count: MAX_MEMBERS };
     let mut members = Vec::new();
     while let Some(row) = table.read_row()? {
         let bic = bics.read_key(row)?;
@@ -98,12 +91,8 @@ fn read_members(path: &Path) -> Result<Vec<ScenarioMember>, InputError> {
 
 fn read_instruments(path: &Path) -> Result<Vec<String>, InputError> {
     let mut table = Table::open(path, &["isin"], &[])?;
-    let mut column = KeyColumn {
-        seen: HashSet::new(),
-        is_valid: is_valid_isin,
-        invalid_predicate: "is not an ISIN of 12 upper-case characters with a correct check digit",
-        max_count: MAX_INSTRUMENTS,
-    };
+    let mut column =
+        KeyColumn { seen: HashSet::new(), parse_key: parse_isin, max_count: MAX_INSTRUMENTS };
     let mut isins = Vec::new();
     while let Some(row) = table.read_row()? {
         isins.push(column.read_key(row)?);

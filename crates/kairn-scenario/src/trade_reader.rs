@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use kairn_protocol::{AssetId, MemberId, Side, TradeId, TradeRejection, TradeTerms};
+use kairn_table::{InputError, ParsedBlock, Row, Table};
 
 use crate::{
-    InputError, ParsedBlock, Row, Scenario, Table,
+    Scenario,
     name_index::NameIndex,
     scenario_reader::{describe_time_order, read_time_ms},
 };

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::anyhow;
 use kairn_client::ClientError;
-use kairn_testkit::process::run_until_signal;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Output;
 
@@ -20,8 +20,16 @@ impl OutcomeUnknown {
     /// Runs `request`, and returns this error if a signal interrupts it. The request may still
     /// apply, and the default action of the signal would not print the option for the repeat.
     pub async fn run_request<T>(&self, request: impl Future<Output = T>) -> anyhow::Result<T> {
-        let result = run_until_signal(async { Ok(request.await) }).await?;
-        result.context("a signal interrupted the command").context(self.clone())
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut hangup = signal(SignalKind::hangup())?;
+        tokio::select! {
+            result = request => return Ok(result),
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => {}
+        }
+        Err(anyhow!("a signal interrupted the command").context(self.clone()))
     }
 }
 

@@ -7,7 +7,7 @@ use kairn_client::{Client, ClientError, Directory, DirectoryCache};
 use kairn_protocol::{
     Command, Deposit, IssuerId, Principal, is_valid_isin, limits::MAX_COMMAND_ITEMS,
 };
-use kairn_scenario::Table;
+use kairn_table::Table;
 use serde_json::json;
 
 use crate::{

@@ -6,7 +6,7 @@ use kairn_member::api::{
     ApiClient,
     types::{AgreementLimitView, AgreementView, CommandRequest, U64},
 };
-use kairn_scenario::Table;
+use kairn_table::Table;
 
 use super::instructions::IdempotencyArgs;
 use crate::{

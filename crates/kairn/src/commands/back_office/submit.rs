@@ -8,7 +8,7 @@ use kairn_member::api::{
     types::{SubmissionStatus, TradeRequest, TradeResult, U64},
 };
 use kairn_protocol::TradeDate;
-use kairn_scenario::{InputError, Row, Table};
+use kairn_table::{InputError, Row, Table};
 use serde::Serialize;
 
 use super::instructions::check_node_is_reachable;

@@ -8,7 +8,7 @@ use kairn_client::{Client, Directory, DirectoryCache};
 use kairn_protocol::{
     AuditorId, Command, IssuerId, Receipt, is_valid_isin, limits::MAX_COMMAND_ITEMS,
 };
-use kairn_scenario::Table;
+use kairn_table::Table;
 use serde_json::json;
 
 use crate::{

@@ -7,13 +7,19 @@ use super::{InputError, build_reader};
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROWS: usize = 20;
 
+/// Returns `name` in lower case, without spaces and punctuation. A unit stays, because
+/// `Amount ($)` is not an amount in minor units.
+pub fn normalize_name(name: &str) -> String {
+    let is_kept =
+        |it: &char| it.is_ascii_alphanumeric() || matches!(it, '$' | '€' | '£' | '¥' | '%');
+    name.chars().filter(is_kept).map(|character| character.to_ascii_lowercase()).collect()
+}
+
 /// Returns the indexes of the fields that spell `column_name`: `Trade ID` matches `trade_id`.
 pub(super) fn find_column(header: &ByteRecord, column_name: &str) -> impl Iterator<Item = usize> {
-    fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
-        name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
-    }
+    let expected = normalize_name(column_name);
     (0..header.len())
-        .filter(|index| normalize_name(&header[*index]).eq(normalize_name(column_name.as_bytes())))
+        .filter(move |index| normalize_name(&String::from_utf8_lossy(&header[*index])) == expected)
 }
 
 /// Returns the separator, and the index of the header among the records of `head`.

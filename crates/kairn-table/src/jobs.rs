@@ -9,10 +9,10 @@ use std::{
 };
 
 /// The result of a job on the thread pool.
-pub(crate) struct Job<T>(Receiver<T>);
+pub struct Job<T>(Receiver<T>);
 
 impl<T: Send + 'static> Job<T> {
-    pub(crate) fn spawn(compute: impl FnOnce() -> T + Send + 'static) -> Self {
+    pub fn spawn(compute: impl FnOnce() -> T + Send + 'static) -> Self {
         let (sender, receiver) = sync_channel(1);
         // The receiver is gone only if nobody needs the result any more.
         rayon::spawn_fifo(move || drop(sender.send(compute())));
@@ -20,7 +20,7 @@ impl<T: Send + 'static> Job<T> {
     }
 
     /// Blocks, so it must not be called on the thread pool.
-    pub(crate) fn wait_for_result(self) -> T {
+    pub fn wait_for_result(self) -> T {
         self.0.recv().expect("a panic on the thread pool aborts the process")
     }
 }

@@ -1,13 +1,15 @@
 //! Reads a CSV table by column name, as programs and spreadsheets save it.
 //!
 //! The header is the first row that names every required column, whatever their case, order and
-//! separator. Rows above it and empty rows are skipped. Values are never guessed: `1,000` and `1.5`
-//! are errors, because an amount is an integer in minor units.
+//! separator. Rows above it are titles, and empty rows are skipped. Values are never guessed:
+//! `1,000` and `1.5` are errors, because an amount is an integer in minor units.
 
 mod blocks;
 mod header;
+pub mod jobs;
 
 use std::{
+    borrow::Cow,
     fmt::{self, Display},
     fs::File,
     io::{Cursor, Read},
@@ -18,8 +20,9 @@ use std::{
 use blocks::{BlockSplitter, TextBlock};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+pub use header::normalize_name;
 use header::{find_column, find_header};
-use kairn_protocol::limits::MAX_AMOUNT;
+use kairn_protocol::{ParseError, parse_amount};
 
 use crate::jobs::map_ahead;
 
@@ -53,6 +56,8 @@ impl Display for InputError {
 pub struct Table {
     splitter: BlockSplitter,
     block: RowBlock,
+    title_rows: Vec<(u64, Vec<String>)>,
+    extra_columns: Vec<(usize, String)>,
 }
 
 /// What the header says about every row.
@@ -131,9 +136,14 @@ impl Table {
             field_count: 0,
         };
         let text = splitter.next().expect("the file is not empty")?;
-        let mut table = Self { splitter, block: RowBlock::new(Arc::new(layout.clone()), text) };
-        for _ in 0..=header_index {
+        let block = RowBlock::new(Arc::new(layout.clone()), text);
+        let mut table = Self { splitter, block, title_rows: Vec::new(), extra_columns: Vec::new() };
+        for index in 0..=header_index {
             while !table.block.read_record() && table.advance_block()? {}
+            if index < header_index {
+                let fields = table.block.iter_texts().filter(|text| !text.is_empty());
+                table.title_rows.push((Row(&table.block).get_line(), fields.collect()));
+            }
         }
         let header = &table.block;
         layout.field_count = header.count_fields_without_padding();
@@ -148,8 +158,21 @@ impl Table {
                 return Err(Row(header).build_error(cause));
             }
         }
+        table.extra_columns = (header.iter_texts().take(layout.field_count).enumerate())
+            .filter(|(index, _)| layout.fields.iter().flatten().all(|field| field.index != *index))
+            .collect();
         table.block.layout = Arc::new(layout);
         Ok(table)
+    }
+
+    /// Returns the line and the non-empty fields of each row above the header.
+    pub fn get_title_rows(&self) -> &[(u64, Vec<String>)] {
+        &self.title_rows
+    }
+
+    /// Returns the field index and the name of each column that is neither required nor optional.
+    pub fn get_extra_columns(&self) -> &[(usize, String)] {
+        &self.extra_columns
     }
 
     /// Returns the next non-empty row, or `None` at the end of the file.
@@ -241,6 +264,10 @@ impl RowBlock {
         }
     }
 
+    fn iter_texts(&self) -> impl Iterator<Item = String> {
+        self.record.iter().map(|field| String::from_utf8_lossy(field).trim().to_owned())
+    }
+
     fn count_fields_without_padding(&self) -> usize {
         let padding = self.record.iter().rev().take_while(|field| field.trim_ascii().is_empty());
         self.record.len() - padding.count()
@@ -263,6 +290,27 @@ impl<'a> Row<'a> {
         text.map(str::trim).map_err(|_| self.build_field_error(column, "is not UTF-8 text"))
     }
 
+    /// `field_index` is from [`Table::get_extra_columns`].
+    pub fn get_extra_text(&self, field_index: usize) -> Cow<'a, str> {
+        String::from_utf8_lossy(self.0.get_field(field_index))
+    }
+
+    /// Returns whether the header has the optional `column`.
+    pub fn has_column(&self, column: usize) -> bool {
+        self.0.layout.fields[column].is_some()
+    }
+
+    /// Applies `parse` to [`Self::get_text`].
+    pub fn parse_field<T>(
+        &self,
+        column: usize,
+        parse: impl FnOnce(&'a str) -> Result<T, ParseError>,
+    ) -> Result<T, InputError> {
+        parse(self.get_text(column)?).map_err(|error| {
+            self.build_error(format!("{} {error}", self.0.layout.column_names[column]))
+        })
+    }
+
     /// Parses an integer from 0 to 2^63 - 1.
     #[inline]
     pub fn parse_amount(&self, column: usize) -> Result<u64, InputError> {
@@ -274,17 +322,10 @@ impl<'a> Row<'a> {
     /// Like [`Self::parse_amount`], but an empty field is `None`.
     #[inline]
     pub fn parse_optional_amount(&self, column: usize) -> Result<Option<u64>, InputError> {
-        const CAUSE: &str = "is not an integer from 0 to 2^63 - 1; \
-            write digits only, with no decimal point, exponent or thousands separator";
         if let Some(amount) = parse_short_digits(self.get_bytes(column)) {
             return Ok(Some(amount));
         }
-        let text = self.get_text(column)?;
-        if text.is_empty() {
-            return Ok(None);
-        }
-        let amount = text.parse().ok().filter(|amount| *amount <= MAX_AMOUNT);
-        amount.map(Some).ok_or_else(|| self.build_field_error(column, CAUSE))
+        self.parse_field(column, |text| (!text.is_empty()).then(|| parse_amount(text)).transpose())
     }
 
     /// Returns the line on which the row starts.
@@ -409,6 +450,7 @@ mod tests {
     fn error_names_the_line_and_the_cause() {
         for (text, expected) in [
             ("", "line 1: the file is empty"),
+            ("trade_id,Amount ($)\n", "line 1: the header has no column amount"),
             ("trade_id,price\n", "line 1: the header has no column amount"),
             ("trade_id,amount,Amount\n", "line 1: the header has column amount twice"),
             ("trade_id,amount\r\n\r\na,1\r\n\r\nb,1.5", "line 5: amount \"1.5\" is not an integer"),
