@@ -141,6 +141,7 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
         Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
         Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
         Entry::Settle(settle) => PreparedBody::Settle(settle),
+        Entry::BeginEpoch { .. } => PreparedBody::Commands(Vec::new()),
         Entry::Commands(commands) => {
             let groups = commands.iter().filter(|command| command.is_trade_group());
             let group_bytes: usize = groups.map(|command| command.payload.len()).sum();

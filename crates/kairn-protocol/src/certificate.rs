@@ -1,9 +1,10 @@
 //! The result of a batch, and the majority certificate that makes it final.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AgreementBacklog, BatchId, Digest, Genesis, NetworkId, PublicKey, ReplicaId, Signature,
+    AgreementBacklog, BatchId, Digest, Genesis, HistoryEpochId, NetworkId, PublicKey, ReplicaId,
+    Signature,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,7 @@ pub struct ReplicaKey {
 
 /// What each replica computes at `CloseFunding`, and signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct BatchResult {
     pub network_id: NetworkId,
     pub batch_id: BatchId,
@@ -31,6 +33,84 @@ pub struct BatchResult {
     pub backlog_digest: Digest,
     /// The replicas that sign the next batch, in ascending order of id.
     pub next_signers: Vec<ReplicaKey>,
+    /// Present exactly from rules 4. The encoding of an earlier result ends before this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub context: Option<BatchContext>,
+}
+
+/// The history epoch and the directory at a batch's `CloseFunding`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchContext {
+    pub epoch: HistoryEpochId,
+    pub member_count: u32,
+    pub instrument_count: u32,
+    /// See [`compute_directory_digest`].
+    pub directory_digest: Digest,
+}
+
+/// Hashes the names of the first `member_count` members and `instrument_count` instruments of a
+/// [`BatchContext`], in order of id. Names never change, so any later directory starts with them.
+pub fn compute_directory_digest<'a>(
+    currency: &str,
+    bics: impl IntoIterator<Item = &'a str>,
+    isins: impl IntoIterator<Item = &'a str>,
+) -> Digest {
+    Digest::hash_value("kairn directory", &(currency, Vec::from_iter(bics), Vec::from_iter(isins)))
+}
+
+impl Serialize for BatchResult {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for BatchResult {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            Self::deserialize(deserializer)
+        } else {
+            deserializer.deserialize_tuple(2, BinaryResultVisitor)
+        }
+    }
+}
+
+/// Reads [`BatchResult::context`] only if `rules_version` has it.
+struct BinaryResultVisitor;
+
+impl<'de> de::Visitor<'de> for BinaryResultVisitor {
+    type Value = BatchResult;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a batch result")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut parts: A) -> Result<BatchResult, A::Error> {
+        let (
+            network_id,
+            batch_id,
+            previous_digest,
+            rules_version,
+            close_time_ms,
+            positions_digest,
+            statements_root,
+            backlog_digest,
+            next_signers,
+        ) = parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let context =
+            if rules_version >= crate::RULES_4 { parts.next_element()?.flatten() } else { None };
+        Ok(BatchResult {
+            network_id,
+            batch_id,
+            previous_digest,
+            rules_version,
+            close_time_ms,
+            positions_digest,
+            statements_root,
+            backlog_digest,
+            next_signers,
+            context,
+        })
+    }
 }
 
 impl BatchResult {

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetId, AuditorId, BatchId, DecodeError, Digest, IssuerId, MemberId, NetworkId, Parameters,
-    Principal, PublicKey, ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber,
-    decode, decode_next, encode, encode_into,
+    AssetId, AuditorId, BatchId, DecodeError, Digest, FIRST_RULES_VERSION, IssuerId, MemberId,
+    NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4, ReplicaId, ReplicaInfo,
+    SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next, encode, encode_into,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -60,18 +60,50 @@ pub enum Command {
     /// Operator: removes a replica and revokes its key.
     RemoveReplica { replica: ReplicaId },
     /// Operator: applies rules `version` from `first_batch`, which has not frozen. It is rejected
-    /// unless every replica has reported that it supports `version`.
+    /// unless every replica, and from rules 4 every member that is not suspended, has reported that
+    /// it supports `version`.
     ActivateRules { version: u32, first_batch: BatchId },
-    /// Replica: reports the newest rules that it implements.
+    /// Replica or member: reports the newest rules that it implements. A member may send it once
+    /// every replica has reported rules 4.
     ReportRules { version: u32 },
-    /// Member: records whether its node answers funding calls, so that a rebuilt node knows. It
-    /// changes nothing in the ledger.
+    /// Member: sets its funding switch. From rules 4, a stop withdraws and rejects every
+    /// `AuthoriseBatch` without a [`RequestKey`]. Earlier rules only record the command.
     ReportFundingEnabled { is_enabled: bool },
     /// Member, from rules 2: makes its unused sequences below this command's invalid, so that no
     /// command of a failed process can apply later.
     Fence,
     /// Operator, from rules 2: revokes an auditor's key, whichever it is by now.
     RevokeAuditor { auditor: AuditorId },
+    /// Member, from rules 4: makes `node` its active node. The command's sequence must be the
+    /// [`crate::NodeEpoch::claim_sequence`] of the epoch after the active one. `nonce` is random, so
+    /// that two processes with copies of one disk never sign the same claim. `is_promoted`
+    /// tells a takeover from an ordinary start; the ledger only stores it.
+    ClaimEpoch { node: NodeId, is_promoted: bool, nonce: u64 },
+    /// Member, from rules 4: makes those of `trades` that its counterparties submitted unmatched.
+    RequireMatch { trades: Vec<TradeNumber> },
+    /// Issuer, from rules 4: like `Deposit`, but each reference is credited at most once.
+    DepositOnce(Vec<ReferencedDeposit>),
+    /// Operator, from rules 4 or after a restore: pauses or resumes settlement.
+    SetPaused { is_paused: bool },
+    /// Operator, from rules 4: lets the next `Freeze` move the ledger's clock back to its time.
+    RewindClock,
+}
+
+impl Command {
+    /// Returns the first rules whose replicas can decode the command.
+    pub fn get_required_rules(&self) -> u32 {
+        let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
+        match self {
+            Self::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
+            Self::ClaimEpoch { .. }
+            | Self::RequireMatch { .. }
+            | Self::DepositOnce(_)
+            | Self::SetPaused { .. }
+            | Self::RewindClock => RULES_4,
+            Self::Fence | Self::RevokeAuditor { .. } => 2,
+            _ => FIRST_RULES_VERSION,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +117,21 @@ pub struct Deposit {
     pub member: MemberId,
     pub asset: AssetId,
     pub amount: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferencedDeposit {
+    /// Unique among all deposits of the issuer; see [`is_valid_deposit_reference`].
+    pub reference: String,
+    pub deposit: Deposit,
+}
+
+/// Returns whether `reference` has 1 to 128 bytes, no control character, and no white space at
+/// either end.
+pub fn is_valid_deposit_reference(reference: &str) -> bool {
+    (1..=crate::limits::MAX_DEPOSIT_REFERENCE_BYTES).contains(&reference.len())
+        && reference.trim() == reference
+        && !reference.contains(char::is_control)
 }
 
 /// The signer's consent to be bound by the trades that `submitter` submits.
@@ -102,6 +149,48 @@ pub enum AgreementLimit {
     /// The most that the cash amounts of all unsettled trades under the agreement may sum to.
     Value(u64),
     Unlimited,
+    /// From rules 4: like `Value`, in [`AgreementMode::Matched`].
+    MatchedValue(u64),
+    /// From rules 4: like `Unlimited`, in [`AgreementMode::Matched`].
+    MatchedUnlimited,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AgreementMode {
+    /// A trade settles only once the grantor has submitted equal terms.
+    Matched,
+    /// One submission binds both parties.
+    Trusted,
+}
+
+impl AgreementLimit {
+    /// A `value` of `None` is unlimited.
+    pub fn new(mode: AgreementMode, value: Option<u64>) -> Self {
+        match mode {
+            AgreementMode::Matched => value.map_or(Self::MatchedUnlimited, Self::MatchedValue),
+            AgreementMode::Trusted => value.map_or(Self::Unlimited, Self::Value),
+        }
+    }
+
+    /// Returns `None` if the agreement is revoked.
+    #[inline]
+    pub fn get_mode(self) -> Option<AgreementMode> {
+        match self {
+            Self::Revoked => None,
+            Self::Value(_) | Self::Unlimited => Some(AgreementMode::Trusted),
+            Self::MatchedValue(_) | Self::MatchedUnlimited => Some(AgreementMode::Matched),
+        }
+    }
+
+    /// Returns `None` if the agreement is unlimited or revoked.
+    #[inline]
+    pub fn get_value(self) -> Option<u64> {
+        match self {
+            Self::Value(value) | Self::MatchedValue(value) => Some(value),
+            Self::Revoked | Self::Unlimited | Self::MatchedUnlimited => None,
+        }
+    }
 }
 
 /// Lets one batch debit the signer. It lapses with the batch, and is drawn before standing caps.
@@ -147,10 +236,21 @@ impl RequestKey {
 pub struct SignedCommand {
     pub signer: Principal,
     pub sequence: u64,
-    /// A [`Command`], optionally followed by a [`RequestKey`]. The ledger ignores that key; it is
-    /// signed so that a member node recovers it from its stream.
+    /// A [`Command`], optionally followed by a [`RequestKey`]. A trade group may instead be
+    /// followed by the flag of [`Self::encode_trade_payload`].
     pub payload: Bytes,
     pub signature: Signature,
+}
+
+const HOLD_CONFLICTS_FLAG: u8 = 1;
+
+/// A decoded [`SignedCommand::payload`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PayloadParts {
+    pub command: Command,
+    pub request_key: Option<RequestKey>,
+    /// See [`SignedCommand::encode_trade_payload`].
+    pub holds_conflicts: bool,
 }
 
 impl SignedCommand {
@@ -168,6 +268,14 @@ impl SignedCommand {
     pub fn encode_payload(command: &Command, request_key: Option<RequestKey>) -> Bytes {
         let mut payload = encode(command);
         request_key.inspect(|request_key| encode_into(request_key, &mut payload));
+        payload.into()
+    }
+
+    /// With `holds_conflicts`, which needs rules 4, a row that conflicts with an unsettled trade
+    /// that its counterparty submitted holds that trade.
+    pub fn encode_trade_payload(group: TradeGroup, holds_conflicts: bool) -> Bytes {
+        let mut payload = encode(&Command::SubmitTrades(group));
+        payload.extend(holds_conflicts.then_some(HOLD_CONFLICTS_FLAG));
         payload.into()
     }
 
@@ -193,9 +301,17 @@ impl SignedCommand {
     }
 
     pub fn decode_payload(&self) -> Result<(Command, Option<RequestKey>), DecodeError> {
+        self.decode_parts().map(|parts| (parts.command, parts.request_key))
+    }
+
+    pub fn decode_parts(&self) -> Result<PayloadParts, DecodeError> {
         let mut remainder = &self.payload[..];
         let command = decode_next(&mut remainder)?;
-        Ok((command, (!remainder.is_empty()).then(|| decode(remainder)).transpose()?))
+        let holds_conflicts =
+            matches!(command, Command::SubmitTrades(_)) && remainder == [HOLD_CONFLICTS_FLAG];
+        let has_key = !holds_conflicts && !remainder.is_empty();
+        let request_key = has_key.then(|| decode(remainder)).transpose()?;
+        Ok(PayloadParts { command, request_key, holds_conflicts })
     }
 
     /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.

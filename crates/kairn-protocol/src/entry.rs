@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Certificate, Digest, MemberId, SignedCommand};
+use crate::{BatchId, Certificate, Digest, HistoryEpochId, LogIndex, MemberId, SignedCommand};
 
 /// One input of the state machine. A control entry in the wrong phase changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Commands(Vec<SignedCommand>),
-    /// Ends the collection of `batch_id`. `time_ms` is the leader's Unix time.
+    /// Ends the collection of `batch_id`. `time_ms` is a Unix time.
     Freeze {
         batch_id: BatchId,
         time_ms: u64,
@@ -19,6 +19,13 @@ pub enum Entry {
     },
     /// Applies every transfer of the certified batch.
     Settle(Box<SettleEntry>),
+    /// Begins the history epoch `id` and pauses settlement, under any rules, if `id` is above
+    /// the current epoch's. `first_index` follows the last entry that survived; a value above
+    /// this entry's own index stands for that index.
+    BeginEpoch {
+        id: HistoryEpochId,
+        first_index: LogIndex,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

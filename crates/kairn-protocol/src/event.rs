@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AssetAmount, AssetId, BatchId, Certificate, CertifiedStatement, DecodeError, EncodedPositions,
-    FundingCall, LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId, TradeDate,
-    TradeId, TradeNumber, TradeTerms, decode, decode_sequence, encode_into, trade::serialize_bytes,
+    FundingCall, HistoryEpoch, LogIndex, MemberId, Outcome, PublicKey, SignedCommand, StreamId,
+    TradeDate, TradeId, TradeNumber, TradeTerms, decode, decode_sequence, encode_into,
+    trade::serialize_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,17 @@ pub enum Event {
     /// Member stream, always its first event: the member was admitted with the signing key `key`
     /// while `first_batch` was collecting. Its first statement is for that batch.
     Admitted { member: MemberId, first_batch: BatchId, key: PublicKey },
+    /// Member stream, from rules 4: commands follow the rules `version` from here on.
+    RulesActivated { version: u32 },
+    /// Both parties' streams: these trades now wait for a second submission, or no longer do.
+    MatchChanged { trades: Vec<TradeNumber>, is_matched: bool },
+    /// Member stream: the member's conflicting submission set its own hold on `trade`.
+    ConflictHeld { trade: TradeNumber },
+    /// Member stream, from rules 4: the operator paused or resumed settlement.
+    PauseChanged { is_paused: bool },
+    /// The network stream, and from rules 4 each member's: a `BeginEpoch` applied, and settlement
+    /// is paused.
+    EpochBegan(HistoryEpoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,9 +61,40 @@ define_id! {
     /// An event stream: one per member, and one for the network.
     StreamId(u32)
 }
+define_id! {
+    /// A history epoch: 0 from the genesis, and higher after each restore. Two restores of one
+    /// backup have different ids.
+    HistoryEpochId(u64)
+}
+define_id! {
+    /// One of a member's nodes. The member chooses the number.
+    NodeId(u64)
+}
+define_id! {
+    /// The period in which one process acts for a member. It is the high bits of each sequence.
+    NodeEpoch(u32)
+}
 
 /// The index of an entry in the replicated log. It is also the cursor of every event stream.
 pub type LogIndex = u64;
+
+impl NodeEpoch {
+    const COUNTER_BITS: u32 = 36;
+
+    #[inline]
+    pub const fn from_sequence(sequence: u64) -> Self {
+        Self((sequence >> Self::COUNTER_BITS) as u32)
+    }
+
+    /// Returns the epoch's first sequence, which is that of its [`crate::Command::ClaimEpoch`].
+    pub const fn claim_sequence(self) -> u64 {
+        (self.0 as u64) << Self::COUNTER_BITS
+    }
+
+    pub const fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
 
 impl AssetId {
     pub const CASH: Self = Self(0);

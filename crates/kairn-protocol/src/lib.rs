@@ -12,6 +12,7 @@ mod crypto;
 mod entry;
 mod event;
 mod genesis;
+mod history_epoch;
 mod ids;
 pub mod limits;
 mod merkle;
@@ -19,6 +20,7 @@ mod names;
 mod outcome;
 mod query;
 mod statement;
+mod storage_status;
 mod trade;
 mod trade_number_set;
 
@@ -31,12 +33,14 @@ pub use crypto::*;
 pub use entry::*;
 pub use event::*;
 pub use genesis::*;
+pub use history_epoch::*;
 pub use ids::*;
 pub use merkle::*;
 pub use names::*;
 pub use outcome::*;
 pub use query::*;
 pub use statement::*;
+pub use storage_status::*;
 pub use trade::*;
 pub use trade_number_set::TradeNumberSet;
 
@@ -45,5 +49,7 @@ pub const WIRE_VERSION: u32 = 1;
 
 /// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
 pub const RULES_VERSION: u32 = 3;
+/// The first rules with request keys, node epochs, matching and a certified directory.
+pub const RULES_4: u32 = 4;
 /// The rules of the first release.
 pub const FIRST_RULES_VERSION: u32 = 1;

@@ -25,3 +25,5 @@ pub const MAX_SEQUENCE_GAP: u64 = 1 << 20;
 pub const MAX_BATCHES_IN_FLIGHT: u64 = 3;
 /// The most new trades that a batch can number.
 pub const MAX_BATCH_TRADES: u32 = 1 << 27;
+/// The longest reference of a deposit.
+pub const MAX_DEPOSIT_REFERENCE_BYTES: usize = 128;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetId, BatchId, MemberId, TradeDate, TradeNumber};
+use crate::{AssetId, BatchId, LogIndex, MemberId, NodeEpoch, TradeDate, TradeNumber};
 
 /// The answer to a [`crate::SignedCommand`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,10 @@ pub enum Receipt {
     /// Whether both parties have now agreed to a `Cancel`.
     Cancellation {
         is_complete: bool,
+    },
+    /// The ascending indexes of the rows of a `DepositOnce` that an earlier command had credited.
+    Deposits {
+        duplicate_rows: Vec<u32>,
     },
 }
 
@@ -93,6 +97,12 @@ pub enum TradeRejection {
     MemberSuspended,
     #[error("trade_date is outside the retention window")]
     DateOutsideWindow,
+    #[error(
+        "the counterparty submitted trade_id with other terms; its trade is now held until you release it"
+    )]
+    ConflictingTermsHeld,
+    #[error("trade_id must not start or end with a space")]
+    PaddedTradeId,
 }
 
 /// Why a command was rejected.
@@ -134,6 +144,19 @@ pub enum Rejection {
     TradeReserved(TradeNumber),
     #[error("the standing cap on asset {0} would exceed 2^63 - 1")]
     StandingCapExceeded(AssetId),
+    #[error("another process has claimed node epoch {active_epoch} of the member")]
+    StaleEpoch { active_epoch: NodeEpoch },
+    /// [`crate::Query::Request`] gives the first outcome.
+    #[error("the request with this idempotency key was already executed, at log index {log_index}")]
+    RequestRepeated { log_index: LogIndex },
+    #[error("the idempotency key was already used for another request")]
+    RequestKeyReused,
+    #[error("a later command of the signer has already changed the same setting")]
+    Superseded,
+    #[error("the member has stopped funding")]
+    FundingStopped,
+    #[error("the reference at index {row} was already used with another member, asset or amount")]
+    ReferenceReused { row: u32 },
 }
 
 impl Rejection {
@@ -166,6 +189,7 @@ impl Rejection {
                 | Self::InvalidSignature
                 | Self::SequenceReused { .. }
                 | Self::SequenceOutsideWindow { .. }
+                | Self::StaleEpoch { .. }
         )
     }
 }

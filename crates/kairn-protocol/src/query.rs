@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Agreement, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest, FundingCall,
-    IssuerId, LogIndex, MemberId, Parameters, Principal, ReplicaId, ReplicaInfo, TradeDate,
-    TradeId, TradeNumber,
+    HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId, Outcome, Parameters, Principal,
+    ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -19,12 +19,23 @@ pub enum Query {
     Status,
     /// Linearizable.
     Account { member: MemberId },
-    /// A trade to which the caller is a party; an auditor finds any. Linearizable.
+    /// A trade to which the caller is a party; an auditor finds the first with this id. Linearizable.
     Trade { trade_date: TradeDate, trade_id: TradeId },
     /// A frozen or settled batch, as the answering replica computed it.
     Batch { batch_id: BatchId },
     /// A member's frozen positions and, once the batch has settled, its statement.
     Statement { batch_id: BatchId, member: MemberId },
+    /// What the answering replica stores. It answers even without a majority.
+    Storage,
+    /// The rules, the pause and the history epochs. Unless `is_linearizable`, the replica answers
+    /// from its own state, even without a majority.
+    Network { is_linearizable: bool },
+    /// A member's active node and funding switch. Linearizable.
+    Node { member: MemberId },
+    /// The caller's first command under rules 4 with this [`crate::RequestKey::key`]. Linearizable.
+    Request { key: Digest },
+    /// Like `Trade`, for the trade to which `member` is a party. It gets [`Answer::Trade`].
+    MemberTrade { member: MemberId, trade_date: TradeDate, trade_id: TradeId },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -37,6 +48,45 @@ pub enum Answer {
     Trade(Option<TradeView>),
     Batch(Option<Box<BatchView>>),
     Statement(Option<Box<StatementView>>),
+    Storage(StorageStatus),
+    Network(NetworkView),
+    Node(NodeView),
+    Request(Option<RequestView>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkView {
+    /// The rules that commands follow now.
+    pub rules_version: u32,
+    /// Whether a member's `ReportRules` would apply.
+    pub accepts_member_reports: bool,
+    pub is_paused: bool,
+    /// Oldest first, from that of the genesis to the current one; see [`crate::is_in_history`].
+    pub epochs: Vec<HistoryEpoch>,
+    /// The ledger's clock, as a Unix time.
+    pub time_ms: u64,
+    /// The oldest accepted trade date.
+    pub retention_floor: TradeDate,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeView {
+    pub epoch: NodeEpoch,
+    /// The node that claimed `epoch`, or `None` before the first claim.
+    pub node: Option<NodeId>,
+    pub is_promoted: bool,
+    /// `None` until the member sets the switch under rules 4. The ledger treats that as enabled.
+    pub is_funding_enabled: Option<bool>,
+    /// The rules that the member last reported, or 0.
+    pub reported_rules: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestView {
+    /// The [`crate::RequestKey::request`] of the first command.
+    pub request: Digest,
+    pub log_index: LogIndex,
+    pub outcome: Outcome,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,11 +69,19 @@ pub enum RollReason {
     Suspended,
     /// Both parties cancelled the trade after it froze. A later statement lists it in `cancelled`.
     Cancelling,
+    /// From rules 4: the member has not submitted the trade, and its agreement requires that.
+    OwnUnmatched,
+    /// From rules 4: the counterparty has not submitted the trade, and its agreement requires that.
+    CounterpartyUnmatched,
+    /// From rules 4: the member's balances sufficed, but its caps did not, or it stopped funding.
+    OwnNotAuthorised,
+    /// From rules 4: the member's balances sufficed, but it did not answer the funding call.
+    OwnNoAnswer,
 }
 
 impl RollReason {
     /// Every reason, in ascending order, which is the order of the discriminants.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 12] = [
         Self::OwnCash,
         Self::OwnSecurities,
         Self::CounterpartyCash,
@@ -82,6 +90,10 @@ impl RollReason {
         Self::CounterpartyHold,
         Self::Suspended,
         Self::Cancelling,
+        Self::OwnUnmatched,
+        Self::CounterpartyUnmatched,
+        Self::OwnNotAuthorised,
+        Self::OwnNoAnswer,
     ];
 }
 

@@ -63,7 +63,7 @@ impl Exposure {
     ) -> Result<(), TradeRejection> {
         match self.get_limit(counterparty) {
             AgreementLimit::Revoked => return Err(TradeRejection::NoAgreement),
-            AgreementLimit::Value(limit) => {
+            AgreementLimit::Value(limit) | AgreementLimit::MatchedValue(limit) => {
                 let values = self
                     .iter_usages()
                     .filter_map(|usage| usage.values.get(counterparty.to_index()));
@@ -71,7 +71,7 @@ impl Exposure {
                     return Err(TradeRejection::AgreementLimitExceeded);
                 }
             }
-            AgreementLimit::Unlimited => {}
+            AgreementLimit::Unlimited | AgreementLimit::MatchedUnlimited => {}
         }
         self.get_batch_mut(batch_id).add(counterparty, 1, amount);
         Ok(())

@@ -132,6 +132,7 @@ impl Settlement {
             statements_root: tree.root(),
             backlog_digest: compute_backlog_digest(frozen.batch_salt, &backlog),
             next_signers: close.next_signers,
+            context: None,
         };
         if self.options.has_wrong_result_fault {
             result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());

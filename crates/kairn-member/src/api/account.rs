@@ -89,8 +89,12 @@ pub(super) async fn list_agreements(
             submitter: names.get_bic(agreement.submitter),
             limit: match agreement.limit {
                 AgreementLimit::Revoked => AgreementLimitView::Revoked,
-                AgreementLimit::Value(value) => AgreementLimitView::Value(U64(value)),
-                AgreementLimit::Unlimited => AgreementLimitView::Unlimited,
+                AgreementLimit::Value(value) | AgreementLimit::MatchedValue(value) => {
+                    AgreementLimitView::Value(U64(value))
+                }
+                AgreementLimit::Unlimited | AgreementLimit::MatchedUnlimited => {
+                    AgreementLimitView::Unlimited
+                }
             },
         });
         views.collect()

@@ -108,6 +108,10 @@ pub(crate) fn describe_roll_reason(reason: RollReason) -> String {
         RollReason::CounterpartyHold => "counterparty_hold",
         RollReason::Suspended => "suspended",
         RollReason::Cancelling => "cancelling",
+        RollReason::OwnUnmatched => "own_unmatched",
+        RollReason::CounterpartyUnmatched => "counterparty_unmatched",
+        RollReason::OwnNotAuthorised => "own_not_authorised",
+        RollReason::OwnNoAnswer => "own_no_answer",
     };
     keyword.to_owned()
 }

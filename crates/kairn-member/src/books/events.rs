@@ -50,6 +50,13 @@ impl Books {
             return Err(BooksError::UnexpectedEvent("a stream has one admission, at its start"));
         }
         match event {
+            Event::RulesActivated { .. }
+            | Event::MatchChanged { .. }
+            | Event::ConflictHeld { .. }
+            | Event::PauseChanged { .. }
+            | Event::EpochBegan(_) => {
+                return Err(BooksError::UnexpectedEvent("the event needs rules 4"));
+            }
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
                 let trade =
                     BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };

@@ -38,6 +38,13 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::Trade { trade_date, trade_id } => {
             Answer::Trade(find_trade(access, trade_date, trade_id).await?)
         }
+        Query::Storage => return Err(to_unavailable("the query is not implemented")),
+        Query::Network { .. }
+        | Query::Node { .. }
+        | Query::Request { .. }
+        | Query::MemberTrade { .. } => {
+            return Err(to_invalid_argument("the query is not implemented"));
+        }
         Query::Batch { batch_id } => {
             Answer::Batch(find_batch(access, batch_id).await?.map(Box::new))
         }

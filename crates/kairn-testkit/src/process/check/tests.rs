@@ -130,6 +130,7 @@ fn build_evidence(plant_defect: impl FnOnce(&mut [MemberView; 2])) -> Evidence {
         statements_root: Digest::ZERO,
         backlog_digest: Digest::ZERO,
         next_signers: replicas,
+        context: (RULES_VERSION >= kairn_protocol::RULES_4).then(Default::default),
     };
     let mut views = members.map(build_view);
     plant_defect(&mut views);
