@@ -2,12 +2,15 @@
 
 import json
 import os
+import random
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import tomllib
 import uuid
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -41,22 +44,41 @@ class Cluster:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+def start_cluster(tmp_path_factory):
+    """Starts a test network for the time of a `with` block."""
     executable = shutil.which(os.environ.get("KAIRN_BINARY", "kairn"))
     if executable is None:
         pytest.fail("set KAIRN_BINARY to the kairn executable")
-    cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
-    # The port depends on the process, so that concurrent test runs do not race for one range.
-    first_port = 10_000 + os.getpid() % 1000 * 20
-    options = ["--replicas=3", "--members=2", "--batch-interval-ms=1000"]
-    cluster.run_command("init", *options, f"--first-port={first_port}")
-    command = [cluster.executable, "cluster", "up", "--json"]
-    with subprocess.Popen(command, cwd=cluster.directory, stdout=subprocess.PIPE) as process:
-        try:
-            assert process.stdout.readline(), "the cluster exited before it was ready"
-            yield cluster
-        finally:
-            process.send_signal(signal.SIGINT)
+
+    @contextmanager
+    def start(*, replica_count=1, descriptor_limit=None, retention_days=None):
+        cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
+        # The port is random, so that concurrent test runs do not race for one range.
+        first_port = random.randrange(10_000, 30_000, 20)
+        options = [f"--replicas={replica_count}", "--members=2", "--batch-interval-ms=1000"]
+        cluster.run_command("init", *options, f"--first-port={first_port}")
+        if retention_days:
+            path = cluster.network / "network.toml"
+            setting = f"retention_days = {retention_days}"
+            path.write_text(re.sub(r"retention_days = \d+", setting, path.read_text()))
+        command = [cluster.executable, "cluster", "up", "--json"]
+        if descriptor_limit:
+            command = ["prlimit", f"--nofile={descriptor_limit}", *command]
+        with subprocess.Popen(command, cwd=cluster.directory, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout.readline(), "the cluster exited before it was ready"
+                cluster.process = process
+                yield cluster
+            finally:
+                process.send_signal(signal.SIGINT)
+
+    return start
+
+
+@pytest.fixture(scope="session")
+def cluster(start_cluster):
+    with start_cluster(replica_count=3) as cluster:
+        yield cluster
 
 
 @pytest.fixture

@@ -5,7 +5,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import httpx
+import openapi_spec_validator
 import pytest
+
+
+def test_openapi_document_is_valid(cluster):
+    url, _ = cluster.read_endpoint("KAAADEFF")
+    openapi_spec_validator.validate(httpx.get(f"{url}/openapi.json", trust_env=False).json())
 
 
 @pytest.mark.skipif(not shutil.which("node"), reason="Node.js is not installed")

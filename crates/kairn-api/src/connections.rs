@@ -4,10 +4,14 @@
 //! unregistered connection of the address that has the most. Without any, it closes the oldest of the
 //! key that has the most, if that is more than a node needs.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
-use kairn_protocol::PublicKey;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+};
 use tokio_util::sync::CancellationToken;
 
 /// Bounds the memory that strangers can take. It holds the simultaneous handshakes of every member
@@ -15,40 +19,40 @@ use tokio_util::sync::CancellationToken;
 const MAX_UNREGISTERED_CONNECTIONS: usize = 8192;
 /// A key with this many connections never loses one to another party.
 const PROTECTED_CONNECTIONS_PER_KEY: usize = 16;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Tells whether a key belongs to a participant of the network.
-pub(crate) type KeyRegistry = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+type KeyRegistry<K> = Arc<dyn Fn(&K) -> bool + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Owner {
+enum Owner<K> {
     /// The connection is in its handshake, or has an unregistered key.
     Address(IpAddr),
-    Key(PublicKey),
+    Key(K),
 }
 
-struct Connection {
-    owner: Owner,
-    key: Option<PublicKey>,
+struct Connection<K> {
+    owner: Owner<K>,
+    key: Option<K>,
     eviction: CancellationToken,
 }
 
-#[derive(Default)]
-struct State {
+struct State<K> {
     /// By id, which ascends with the time of acceptance.
-    connections: BTreeMap<u64, Connection>,
-    counts: BTreeMap<Owner, usize>,
+    connections: BTreeMap<u64, Connection<K>>,
+    counts: BTreeMap<Owner<K>, usize>,
     unregistered_count: usize,
     next_id: u64,
 }
 
-impl State {
-    fn insert(&mut self, id: u64, connection: Connection) {
+impl<K: Copy + Ord> State<K> {
+    fn insert(&mut self, id: u64, connection: Connection<K>) {
         *self.counts.entry(connection.owner).or_default() += 1;
         self.unregistered_count += usize::from(matches!(connection.owner, Owner::Address(_)));
         self.connections.insert(id, connection);
     }
 
-    fn remove(&mut self, id: u64) -> Option<Connection> {
+    fn remove(&mut self, id: u64) -> Option<Connection<K>> {
         let connection = self.connections.remove(&id)?;
         if let Some(count @ 2..) = self.counts.remove(&connection.owner) {
             self.counts.insert(connection.owner, count - 1);
@@ -69,19 +73,22 @@ impl State {
     }
 }
 
-pub(crate) struct ConnectionTable {
-    pub max_connections: usize,
-    is_registered: KeyRegistry,
-    state: Mutex<State>,
+/// The open connections of one server. `K` identifies an authenticated caller.
+pub struct ConnectionTable<K> {
+    max_connections: usize,
+    is_registered: KeyRegistry<K>,
+    state: Mutex<State<K>>,
 }
 
-impl ConnectionTable {
-    pub fn new(max_connections: usize, is_registered: KeyRegistry) -> Arc<Self> {
-        Arc::new(Self { max_connections, is_registered, state: Mutex::default() })
+impl<K: Copy + Ord> ConnectionTable<K> {
+    pub fn new(max_connections: usize, is_registered: KeyRegistry<K>) -> Arc<Self> {
+        let (connections, counts) = (BTreeMap::new(), BTreeMap::new());
+        let state = Mutex::new(State { connections, counts, unregistered_count: 0, next_id: 0 });
+        Arc::new(Self { max_connections, is_registered, state })
     }
 
     /// Adds a connection from `address`, unless the table is full of protected ones.
-    pub fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<Slot> {
+    fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<Slot<K>> {
         let mut state = self.state.lock();
         while state.connections.len() >= self.max_connections
             || state.unregistered_count >= MAX_UNREGISTERED_CONNECTIONS
@@ -103,21 +110,21 @@ impl ConnectionTable {
         Some(Slot { table: self.clone(), id, eviction })
     }
 
-    fn find_registered_owner(&self, key: Option<PublicKey>) -> Option<Owner> {
+    fn find_registered_owner(&self, key: Option<K>) -> Option<Owner<K>> {
         key.filter(|key| (self.is_registered)(key)).map(Owner::Key)
     }
 }
 
 /// One connection's entry in the table, which dropping it removes.
-pub(crate) struct Slot {
-    table: Arc<ConnectionTable>,
+pub struct Slot<K: Copy + Ord> {
+    table: Arc<ConnectionTable<K>>,
     id: u64,
     /// Cancelled when the connection must close.
-    pub eviction: CancellationToken,
+    eviction: CancellationToken,
 }
 
-impl Slot {
-    pub fn set_key(&self, key: PublicKey) {
+impl<K: Copy + Ord> Slot<K> {
+    pub fn set_key(&self, key: K) {
         let owner = self.table.find_registered_owner(Some(key));
         let mut state = self.table.state.lock();
         if let Some(connection) = state.remove(self.id) {
@@ -127,9 +134,53 @@ impl Slot {
     }
 }
 
-impl Drop for Slot {
+impl<K: Copy + Ord> Drop for Slot<K> {
     fn drop(&mut self) {
         self.table.state.lock().remove(self.id);
+    }
+}
+
+/// Returns the process's limit on open file descriptors.
+pub fn get_descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Runs `serve_connection` for each connection of `listener`, until it ends or `table` evicts it.
+/// It never returns. Dropping it closes every connection.
+pub async fn serve_connections<K: Copy + Ord + Send + 'static, F>(
+    listener: TcpListener,
+    table: Arc<ConnectionTable<K>>,
+    serve_connection: impl Fn(TcpStream, Slot<K>) -> F,
+) where
+    F: Future<Output = Result<(), tower::BoxError>> + Send + 'static,
+{
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((stream, peer)) => {
+                let Some(slot) = table.admit_connection(peer.ip()) else {
+                    tracing::warn!(%peer, "refusing a connection: raise the limit on open files");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                };
+                let eviction = slot.eviction.clone();
+                let connection = serve_connection(stream, slot);
+                connections.spawn(async move {
+                    if let Some(Err(error)) = eviction.run_until_cancelled(connection).await {
+                        tracing::debug!(%peer, %error, "connection ended");
+                    }
+                });
+                // An evicted connection holds its file descriptor until its task has run.
+                if connections.len() > table.max_connections {
+                    connections.join_next().await;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
     }
 }
 
@@ -137,7 +188,12 @@ impl Drop for Slot {
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
+    use kairn_protocol::PublicKey;
+
     use super::*;
+
+    type ConnectionTable = super::ConnectionTable<PublicKey>;
+    type Slot = super::Slot<PublicKey>;
 
     fn connect(table: &Arc<ConnectionTable>, host: u8, key: Option<u8>) -> Option<Slot> {
         let slot = table.admit_connection(IpAddr::from([10, 0, 0, host]))?;

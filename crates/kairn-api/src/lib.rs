@@ -21,6 +21,7 @@ mod tls_connector;
 
 pub use channel::{Channel, Connector};
 pub use config_file::{ConfigError, Validate, load_toml, resolve_path, save_toml};
+pub use connections::{ConnectionTable, Slot, get_descriptor_limit, serve_connections};
 pub use key_file::{generate_key_file, load_key, load_secret, save_key, save_secret};
 pub use memory::{MemoryListener, MemoryNetwork};
 pub use network_config::{NetworkConfig, validate_address};

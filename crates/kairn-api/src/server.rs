@@ -5,11 +5,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kairn_protocol::{NetworkId, PublicKey, SecretKey};
-use rustix::process::{Resource, getrlimit};
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    task::JoinSet,
-};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Status, body::Body, service::Routes};
@@ -17,7 +13,7 @@ use tower::ServiceExt;
 
 use crate::{
     HttpRequest, HttpResponse, MemoryListener,
-    connections::{ConnectionTable, Slot},
+    connections::{ConnectionTable, Slot, get_descriptor_limit, serve_connections},
     metadata::NetworkMetadata,
     priority::{Prioritization, move_socket},
     tls::{Credentials, extract_public_key},
@@ -35,7 +31,6 @@ pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STREAMS_PER_CONNECTION: u32 = 256;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The authenticated key of the party that made a call. The ledger's directory gives its role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,54 +129,28 @@ impl Handler {
 }
 
 /// Anyone can open a connection, and a replica stops if it cannot open a file. A quarter of the
-/// process's file descriptors therefore stays free for files and outgoing connections.
+/// process's file descriptors therefore stays free for files, outgoing connections and the console.
 fn compute_max_connections() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 4 * 3)
+    get_descriptor_limit() / 4 * 3
 }
 
 async fn accept_connections(
     listener: TcpListener,
     key: &SecretKey,
     handler: Handler,
-    table: Arc<ConnectionTable>,
+    table: Arc<ConnectionTable<PublicKey>>,
     prioritization: Option<Prioritization>,
 ) {
     let acceptor = TlsAcceptor::from(Credentials::new(key).create_server_config());
-    let mut connections = JoinSet::new();
-    loop {
-        while connections.try_join_next().is_some() {}
-        match listener.accept().await {
-            Ok((stream, peer)) => {
-                let Some(slot) = table.admit_connection(peer.ip()) else {
-                    tracing::warn!(%peer, "refusing a connection: raise the limit on open files");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                };
-                let (acceptor, handler) = (acceptor.clone(), handler.clone());
-                let prioritization = prioritization.clone();
-                connections.spawn(async move {
-                    let connection =
-                        serve_connection(stream, &slot, acceptor, handler, prioritization);
-                    if let Some(Err(error)) = slot.eviction.run_until_cancelled(connection).await {
-                        tracing::debug!(%peer, %error, "connection ended");
-                    }
-                });
-                // An evicted connection holds its file descriptor until its task has run.
-                if connections.len() > table.max_connections {
-                    connections.join_next().await;
-                }
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
+    let serve = |stream, slot| {
+        serve_connection(stream, slot, acceptor.clone(), handler.clone(), prioritization.clone())
+    };
+    serve_connections(listener, table, serve).await
 }
 
 async fn serve_connection(
     stream: TcpStream,
-    slot: &Slot,
+    slot: Slot<PublicKey>,
     acceptor: TlsAcceptor,
     handler: Handler,
     prioritization: Option<Prioritization>,

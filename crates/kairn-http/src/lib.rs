@@ -1,7 +1,8 @@
-//! What a replica's console and a member's API share: the listener, its configuration, bearer
-//! tokens, the metrics format, and the files of their pages.
+//! What a replica's console and a member's API share: the listener, its limits and configuration,
+//! bearer tokens, the metrics format, and the files of their pages.
 
 mod config;
+mod connection;
 mod metrics;
 mod page;
 mod server;
@@ -10,5 +11,5 @@ mod token;
 pub use config::{ServerConfig, TlsConfig};
 pub use metrics::encode_metrics;
 pub use page::create_page_routes;
-pub use server::Server;
+pub use server::{Server, is_body_timeout};
 pub use token::{Token, require_token};

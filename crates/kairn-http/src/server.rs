@@ -1,27 +1,41 @@
-//! The listener, and the headers of every response.
+//! The listener, its limit on connections, and the middleware of every request.
 
-use std::net::TcpListener;
+use std::{error::Error, sync::Arc};
 
 use anyhow::Context;
 use axum::{
     Router,
+    extract::DefaultBodyLimit,
     http::{HeaderValue, header},
     middleware,
     response::Response,
 };
-use axum_server::tls_rustls::RustlsConfig;
+use kairn_api::{ConnectionTable, get_descriptor_limit, serve_connections};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use tower_http::timeout::{RequestBodyTimeoutLayer, TimeoutError};
 
-use crate::ServerConfig;
+use crate::{
+    ServerConfig, TlsConfig,
+    connection::{ConnectionHandle, IDLE_TIMEOUT, serve_requests},
+};
 
 /// Pages load only their own files. Trusted Types make every assignment of markup an error, so text
 /// from a member can never become an element.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+const MAX_CONNECTIONS: usize = 512;
+/// The largest body that an extractor buffers. A handler that streams its body sets its own limit.
+const MAX_BUFFERED_BODY_BYTES: usize = 512 << 10;
 
 pub struct Server {
     listener: TcpListener,
-    tls: Option<RustlsConfig>,
+    tls: Option<TlsAcceptor>,
 }
 
 impl Server {
@@ -31,31 +45,62 @@ impl Server {
         table_name: &str,
     ) -> anyhow::Result<Self> {
         config.validate(table_name).map_err(anyhow::Error::msg)?;
-        let mut tls = None;
-        if let Some(files) = &config.tls {
-            let loaded =
-                RustlsConfig::from_pem_file(&files.certificate_file, &files.key_file).await;
-            tls = Some(loaded.with_context(|| {
-                format!(
-                    "cannot load {table_name}.tls.certificate_file and {table_name}.tls.key_file"
-                )
-            })?);
-        }
+        let tls = config.tls.as_ref().map(load_acceptor).transpose().with_context(|| {
+            format!("cannot load {table_name}.tls.certificate_file and {table_name}.tls.key_file")
+        })?;
         let address = config.listen_address;
-        let listener = TcpListener::bind(address)
+        let listener = (TcpListener::bind(address).await)
             .with_context(|| format!("cannot listen on {address} ({table_name}.listen_address)"))?;
-        listener.set_nonblocking(true)?;
         tracing::info!(url = config.format_url(), "the {table_name} listens");
         Ok(Self { listener, tls })
     }
 
+    /// Serves HTTP/1.1 until the future is dropped. At the limit of connections, a new one displaces
+    /// the oldest that has not passed [`crate::require_token`].
     pub async fn serve(self, router: Router) -> std::io::Result<()> {
-        let service = router.layer(middleware::map_response(add_headers)).into_make_service();
-        match self.tls {
-            Some(tls) => axum_server::from_tcp_rustls(self.listener, tls)?.serve(service).await,
-            None => axum_server::from_tcp(self.listener)?.serve(service).await,
-        }
+        let router = add_middleware(router);
+        // A replica's gRPC server may take three quarters of the descriptors, and a node stops if it
+        // cannot open a file.
+        let max_connections = (get_descriptor_limit() / 16).min(MAX_CONNECTIONS);
+        let table = ConnectionTable::new(max_connections, Arc::new(|()| true));
+        let serve = |stream: TcpStream, slot| {
+            let (router, tls) = (router.clone(), self.tls.clone());
+            let handle = Some(ConnectionHandle::new(slot));
+            async move {
+                stream.set_nodelay(true)?;
+                let Some(tls) = tls else { return serve_requests(stream, router, handle).await };
+                let stream = timeout(IDLE_TIMEOUT, tls.accept(stream)).await??;
+                serve_requests(stream, router, handle).await
+            }
+        };
+        serve_connections(self.listener, table, serve).await;
+        Ok(())
     }
+}
+
+fn load_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let chain =
+        CertificateDer::pem_file_iter(&files.certificate_file)?.collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_file(&files.key_file)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) fn add_middleware(router: Router) -> Router {
+    router
+        .layer(DefaultBodyLimit::max(MAX_BUFFERED_BODY_BYTES))
+        .layer(RequestBodyTimeoutLayer::new(IDLE_TIMEOUT))
+        .layer(middleware::map_response(add_headers))
+}
+
+/// Returns whether `error`, from reading a request's body, means that the client stopped sending.
+pub fn is_body_timeout(error: &(dyn Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |&error| error.source()).any(|it| it.is::<TimeoutError>())
 }
 
 async fn add_headers(mut response: Response) -> Response {

@@ -15,6 +15,8 @@ use kairn_platform::Environment;
 use kairn_protocol::Digest;
 use subtle::ConstantTimeEq;
 
+use crate::connection::ConnectionHandle;
+
 const MIN_TOKEN_CHARACTERS: usize = 32;
 
 /// A token's digest. Digests have one length, so comparing them does not reveal the token's.
@@ -52,6 +54,9 @@ pub async fn require_token(State(token): State<Token>, request: Request, next: N
     if credentials
         .is_some_and(|(scheme, text)| scheme.eq_ignore_ascii_case("Bearer") && token.matches(text))
     {
+        if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
+            connection.mark_authenticated();
+        }
         return next.run(request).await;
     }
     let body = serde_json::json!({

@@ -35,6 +35,7 @@ from .models import (
     TradeDetails,
     TradeResult,
     check_amount,
+    check_date,
     decode_json,
 )
 from .statements import Statement
@@ -189,6 +190,7 @@ class MemberClient:
 
     def get_trade(self, trade_id: str, trade_date: date | None = None) -> TradeDetails:
         """Look up a trade. Without `trade_date`, the node searches the retention window."""
+        trade_date = trade_date and check_date("trade_date", trade_date)
         response = self._get("/v1/trade", trade_id=trade_id, trade_date=trade_date)
         return decode_json(response, TradeDetails)
 
@@ -268,7 +270,7 @@ class MemberClient:
         last_batch: int | None = None,
     ) -> bytes:
         """Return a UTC date's statement as a file. Pass the JSON form to `verify_statement`."""
-        path = f"/v1/statements/{statement_date:%Y-%m-%d}"
+        path = f"/v1/statements/{check_date('statement_date', statement_date):%Y-%m-%d}"
         return self._get(path, format=file_format, first_batch=first_batch, last_batch=last_batch)
 
     def get_statement(
@@ -304,20 +306,18 @@ class MemberClient:
     def hold_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
     ) -> None:
-        self._execute_command("hold", idempotency_key, trade_id=trade_id, trade_date=trade_date)
+        self._instruct_trade("hold", trade_id, trade_date, idempotency_key)
 
     def release_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
     ) -> None:
-        self._execute_command("release", idempotency_key, trade_id=trade_id, trade_date=trade_date)
+        self._instruct_trade("release", trade_id, trade_date, idempotency_key)
 
     def cancel_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
     ) -> bool:
         """Agree irrevocably to cancel a trade, and return whether both parties now have."""
-        result = self._execute_command(
-            "cancel", idempotency_key, trade_id=trade_id, trade_date=trade_date
-        )
+        result = self._instruct_trade("cancel", trade_id, trade_date, idempotency_key)
         return bool(result["is_cancellation_complete"])
 
     def set_agreements(
@@ -336,6 +336,12 @@ class MemberClient:
 
     def _get(self, path: str, **query: object) -> bytes:
         return self._transport.send_request("GET", path, self._timeout_seconds, query=query)
+
+    def _instruct_trade(
+        self, action: str, trade_id: str, trade_date: date, idempotency_key: str | None
+    ) -> dict[str, Any]:
+        fields = {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
+        return self._execute_command(action, idempotency_key, **fields)
 
     def _execute_command(
         self, action: str, idempotency_key: str | None, **fields: object

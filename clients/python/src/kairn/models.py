@@ -1,7 +1,7 @@
 """Requests and responses. Amounts are ints in minor units; `/openapi.json` has every field."""
 
-from dataclasses import dataclass, make_dataclass
-from datetime import date
+from dataclasses import dataclass
+from datetime import date, datetime
 from typing import Literal, TypeVar
 
 import msgspec
@@ -27,17 +27,15 @@ def check_amount(name: str, value: int, minimum: int = 1) -> int:
     return value
 
 
-def _add_dataclass_fields(struct: type[Model]) -> type[Model]:
-    """Make `dataclasses.asdict`, `replace` and `fields` accept `struct`, as in release 0.1.0."""
-    twin = make_dataclass(struct.__name__, struct.__annotations__.items(), frozen=True)
-    for name in ("__dataclass_fields__", "__dataclass_params__"):
-        setattr(struct, name, getattr(twin, name))
-    return struct
+def check_date(name: str, value: date) -> date:
+    """Return `value` unless it is a datetime, whose date depends on its time zone."""
+    if isinstance(value, datetime):
+        raise TypeError(f"{name} must be a datetime.date without a time, not {value!r}")
+    return value
 
 
 # `Trade` and `TradeResult` come in millions. As structs that the garbage collector does not track,
 # they take a fraction of the time of a dataclass; see journal/interfaces.md.
-@_add_dataclass_fields
 class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """A trade to submit. `trade_date` and `trade_id` identify it; `amount` is the total cash."""
 
@@ -56,7 +54,6 @@ class Trade(msgspec.Struct, frozen=True, kw_only=True, gc=False):
         check_amount("amount", self.amount)
 
 
-@_add_dataclass_fields
 class TradeResult(msgspec.Struct, frozen=True, gc=False):
     trade_id: str
     # `MemberClient.submit_trades` retries `queued` and `unknown`, and never returns them.

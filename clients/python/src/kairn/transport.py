@@ -119,6 +119,8 @@ class Transport:
             if response.is_success:
                 return response.content
             failure = _decode_error(response)
+            if response.status_code == httpx.codes.REQUEST_TIMEOUT:
+                continue
             if response.is_server_error:
                 may_be_applied = is_write
                 if response.status_code == httpx.codes.INTERNAL_SERVER_ERROR:

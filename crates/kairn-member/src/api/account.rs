@@ -17,7 +17,8 @@ use super::{
 use crate::{Books, CallState};
 
 /// Returns the member's identity, and how far its books have come.
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = NodeStatus)))]
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = OK, description = "The node's status", body = NodeStatus)))]
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<NodeStatus> {
     let node = state.get_node()?;
     let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
@@ -37,7 +38,8 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
 }
 
 /// Returns the balances and standing caps in the member's own books.
-#[utoipa::path(get, path = "/v1/balances", responses((status = OK, body = Balances)))]
+#[utoipa::path(get, path = "/v1/balances",
+    responses((status = OK, description = "The holdings", body = Balances)))]
 pub(super) async fn get_balances(State(state): State<Arc<ApiState>>) -> ApiResult<Balances> {
     fn describe(names: &Names, (settled_batch, holdings): &(BatchId, Vec<Holding>)) -> Balances {
         let holdings = holdings.iter().map(|holding| HoldingView {
@@ -55,7 +57,7 @@ pub(super) async fn get_balances(State(state): State<Arc<ApiState>>) -> ApiResul
 /// Lists the funding calls of the unsettled batches. Each equals the net of the member's own
 /// trades.
 #[utoipa::path(get, path = "/v1/funding-calls",
-    responses((status = OK, body = Vec<FundingCallView>)))]
+    responses((status = OK, description = "The calls, oldest first", body = Vec<FundingCallView>)))]
 pub(super) async fn list_funding_calls(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<FundingCallView>> {
@@ -78,7 +80,8 @@ pub(super) async fn list_funding_calls(
 }
 
 /// Lists the members whose trades bind this member.
-#[utoipa::path(get, path = "/v1/agreements", responses((status = OK, body = Vec<AgreementView>)))]
+#[utoipa::path(get, path = "/v1/agreements",
+    responses((status = OK, description = "The agreements", body = Vec<AgreementView>)))]
 pub(super) async fn list_agreements(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<AgreementView>> {

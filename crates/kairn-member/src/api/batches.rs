@@ -15,7 +15,8 @@ use crate::{MemberError, books::StatementRecord, disk::Disk};
 const LISTED_BATCH_COUNT: usize = 10;
 
 /// Lists the last 10 verified batches, newest first.
-#[utoipa::path(get, path = "/v1/batches", responses((status = OK, body = Vec<BatchSummary>)))]
+#[utoipa::path(get, path = "/v1/batches",
+    responses((status = OK, description = "The batches", body = Vec<BatchSummary>)))]
 pub(super) async fn list_batches(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<BatchSummary>> {

@@ -18,6 +18,8 @@ use crate::MemberConfig;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than the node waits for the network or for events.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// Shorter than the node keeps an idle connection, so that no request meets a closing one.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const TRADES_PER_REQUEST: usize = 100_000;
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +111,7 @@ impl ApiClient {
             .no_proxy()
             .redirect(Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .read_timeout(READ_TIMEOUT);
         // Plain HTTP needs no roots, and a machine may have none to load.
         if certificate_pem.is_some() || base_url.scheme() != "https" {

@@ -1,6 +1,6 @@
 //! Requests that change the member's account or its node.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
@@ -33,7 +33,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// timeout or a lost connection, repeat the request with the same key.
 #[utoipa::path(post, path = "/v1/commands", request_body = CommandRequest,
     params(("Idempotency-Key" = String, Header, description = "A unique value, such as a UUID")),
-    responses((status = OK, body = CommandResult)))]
+    responses((status = OK, description = "The command is applied", body = CommandResult)))]
 pub(super) async fn execute_command(
     State(state): State<Arc<ApiState>>,
     headers: HeaderMap,
@@ -143,7 +143,12 @@ async fn resolve_command(
             let resolved = state.convert(node, agreements, |names, views: &Vec<AgreementView>| {
                 views.iter().map(|view| resolve_agreement(names, view)).collect::<Result<_, _>>()
             });
-            Command::SetAgreements(resolved.await??)
+            let agreements: Vec<Agreement> = resolved.await??;
+            let submitters: BTreeSet<_> = agreements.iter().map(|it| it.submitter).collect();
+            if submitters.len() < agreements.len() {
+                return Err(ApiError::invalid("agreements names one submitter twice"));
+            }
+            Command::SetAgreements(agreements)
         }
     })
 }
@@ -161,7 +166,7 @@ fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, A
 /// Stops or resumes the automatic answers to funding calls. Once confirmed, the setting survives a
 /// lost disk. A stop applies on this node even if the outcome is unknown.
 #[utoipa::path(put, path = "/v1/funding", request_body = FundingSetting,
-    responses((status = OK, body = FundingSetting)))]
+    responses((status = OK, description = "The recorded setting", body = FundingSetting)))]
 pub(super) async fn set_funding(
     State(state): State<Arc<ApiState>>,
     JsonBody(setting): JsonBody<FundingSetting>,
@@ -183,7 +188,8 @@ pub(super) async fn set_funding(
 }
 
 /// Generates a new signing key, registers it, and replaces the node's key file.
-#[utoipa::path(post, path = "/v1/key-rotation", responses((status = OK, body = KeyRotation)))]
+#[utoipa::path(post, path = "/v1/key-rotation",
+    responses((status = OK, description = "The new key", body = KeyRotation)))]
 pub(super) async fn rotate_key(State(state): State<Arc<ApiState>>) -> ApiResult<KeyRotation> {
     state.get_node()?;
     let (reply, receiver) = oneshot::channel();

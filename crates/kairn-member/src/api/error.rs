@@ -1,6 +1,6 @@
 //! Error responses, and extractors whose rejections have the same form.
 
-use std::fmt::Display;
+use std::{borrow::Cow, error::Error, fmt::Display};
 
 use axum::{
     Json,
@@ -12,11 +12,26 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kairn_client::ClientError;
+use kairn_http::is_body_timeout;
 
 use super::types::ErrorBody;
 use crate::MemberError;
 
-#[derive(Debug)]
+/// Messages can quote the request, so they are shortened to this.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// Replaces the middle of `text` with `...` if it is longer than `max_bytes`.
+pub(super) fn shorten_text(text: &str, max_bytes: usize) -> Cow<'_, str> {
+    if text.len() <= max_bytes {
+        return text.into();
+    }
+    let prefix = &text[..text.floor_char_boundary(max_bytes / 2)];
+    let suffix = &text[text.ceil_char_boundary(text.len() - max_bytes / 2)..];
+    format!("{prefix}...{suffix}").into()
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
 pub(crate) struct ApiError {
     status: StatusCode,
     code: &'static str,
@@ -27,11 +42,21 @@ pub(crate) type ApiResult<T> = Result<Json<T>, ApiError>;
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self { status, code, message: message.to_string() }
+        let message = shorten_text(&message.to_string(), MAX_MESSAGE_BYTES).into_owned();
+        Self { status, code, message }
     }
 
     pub fn invalid(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub fn from_body_error(error: impl Error + 'static) -> Self {
+        if is_body_timeout(&error) {
+            let message = "the rest of the body did not arrive; the request changed nothing";
+            Self::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+        } else {
+            Self::invalid(error)
+        }
     }
 
     pub fn rejected(message: impl Display) -> Self {
@@ -90,7 +115,7 @@ impl From<JsonRejection> for ApiError {
     fn from(rejection: JsonRejection) -> Self {
         match rejection.status() {
             StatusCode::PAYLOAD_TOO_LARGE => Self::too_large(rejection.body_text()),
-            _ => Self::invalid(rejection.body_text()),
+            _ => Self::from_body_error(rejection),
         }
     }
 }

@@ -49,7 +49,7 @@ enum CheckedEvent {
 
 /// Returns the next events in log order. A page may be empty while `next_cursor` advances.
 #[utoipa::path(get, path = "/v1/events", params(EventParameters),
-    responses((status = OK, body = EventPage)))]
+    responses((status = OK, description = "One page of events", body = EventPage)))]
 pub(super) async fn list_events(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<EventParameters>,
@@ -63,7 +63,15 @@ pub(super) async fn list_events(
     if tokio::time::timeout(Duration::from_millis(wait_ms), advanced).await.is_err() {
         return Ok(Json(EventPage { events: Vec::new(), next_cursor: after }).into_response());
     }
-    let page = tokio::time::timeout(NETWORK_TIMEOUT, read_page(&state, &node, after.0)).await;
+    state.read_responses.run_handler(build_response(state.clone(), node, after.0)).await
+}
+
+async fn build_response(
+    state: Arc<ApiState>,
+    node: MemberNode,
+    after: LogIndex,
+) -> Result<Response, ApiError> {
+    let page = tokio::time::timeout(NETWORK_TIMEOUT, read_page(&state, &node, after)).await;
     let page =
         page.map_err(|_| ApiError::unavailable("no replica serves this part of the stream"))??;
     let response = state.convert(&node, page, |names, (checked, cursor): &(Vec<_>, _)| {

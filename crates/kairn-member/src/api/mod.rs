@@ -8,10 +8,12 @@ mod error;
 mod events;
 mod monitoring;
 pub(crate) mod names;
+mod responses;
 mod server;
 mod state;
 mod statements;
 mod submission;
+mod trade_decoder;
 mod trades;
 pub mod types;
 
@@ -19,4 +21,4 @@ pub use client::{ApiClient, ApiClientError};
 pub use server::build_openapi;
 pub(crate) use server::serve_api;
 pub(crate) use state::{ApiState, RotationReply};
-pub use submission::MAX_REQUEST_TRADES;
+pub use trade_decoder::MAX_REQUEST_TRADES;

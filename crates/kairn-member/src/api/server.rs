@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use axum::{Json, Router, middleware, routing::get};
+use axum::{Router, body::Bytes, http::header::CONTENT_TYPE, middleware, routing::get};
 use kairn_http::{Server, Token, create_page_routes, require_token};
 use kairn_platform::Environment;
 use utoipa::{
@@ -16,8 +16,12 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    ApiState, account, batches, commands, error::ApiError, events, monitoring, statements,
-    submission, trades, types::ErrorBody,
+    ApiState, account, batches, commands,
+    error::ApiError,
+    events, monitoring,
+    responses::{ResponseLimit, encode_json, limit_responses},
+    statements, submission, trades,
+    types::ErrorBody,
 };
 use crate::ApiConfig;
 
@@ -29,13 +33,15 @@ use crate::ApiConfig;
 )]
 struct Specification;
 
-fn create_protected_routes() -> OpenApiRouter<Arc<ApiState>> {
+/// The handlers that `read_responses` does not cover here choose their own limit.
+fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<ApiState>> {
     OpenApiRouter::new()
-        .routes(routes!(account::get_status))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
         .routes(routes!(account::list_agreements))
         .routes(routes!(batches::list_batches))
+        .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
+        .routes(routes!(account::get_status))
         .routes(routes!(submission::submit_trades))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::list_pending))
@@ -55,7 +61,8 @@ fn create_public_routes() -> OpenApiRouter<Arc<ApiState>> {
 
 /// Returns the document that `/openapi.json` serves.
 pub fn build_openapi() -> openapi::OpenApi {
-    let mut document = create_public_routes().merge(create_protected_routes()).into_openapi();
+    let protected_routes = create_protected_routes(ResponseLimit::new(0));
+    let mut document = create_public_routes().merge(protected_routes).into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
@@ -71,10 +78,11 @@ pub fn build_openapi() -> openapi::OpenApi {
 
 fn create_router(state: Arc<ApiState>, token: Token) -> Router {
     let authentication = middleware::from_fn_with_state(token, require_token);
-    let routes =
-        create_public_routes().merge(create_protected_routes().route_layer(authentication));
+    let protected_routes = create_protected_routes(state.read_responses.clone());
+    let routes = create_public_routes().merge(protected_routes.route_layer(authentication));
+    let document = Bytes::from(encode_json(&build_openapi()));
     Router::from(routes.with_state(state))
-        .route("/openapi.json", get(async || Json(build_openapi())))
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(create_page_routes(
             "Kairn member",
             include_str!("assets/sections.html"),

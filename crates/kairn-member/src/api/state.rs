@@ -1,19 +1,24 @@
 //! What the handlers share.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kairn_client::DirectoryCache;
 use kairn_protocol::{Genesis, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::{error::ApiError, names::Names};
+use super::{error::ApiError, names::Names, responses::ResponseLimit};
 use crate::{MemberError, MemberNode};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
-/// The most mebibytes of trade submissions that are handled at one time. Further ones wait.
-const SUBMISSION_BUDGET_MIB: usize = 512;
+/// The most memory that the submissions in progress use together.
+const SUBMISSION_BUDGET_BYTES: usize = 640 << 20;
+const MAX_READ_RESPONSES: usize = 32;
+const MAX_BULK_RESPONSES: usize = 2;
 
 pub(crate) type RotationReply = oneshot::Sender<Result<PublicKey, MemberError>>;
 
@@ -22,7 +27,14 @@ pub(crate) struct ApiState {
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
     pub rotations: mpsc::Sender<RotationReply>,
-    pub submission_budget: Semaphore,
+    /// One permit per byte.
+    pub(super) submission_budget: Arc<Semaphore>,
+    /// For responses of up to a few mebibytes.
+    pub(super) read_responses: ResponseLimit,
+    /// For statements and large pages of pending trades.
+    pub(super) bulk_responses: ResponseLimit,
+    /// When the last readiness query ended, and whether it succeeded. It is held during a query.
+    pub(super) last_probe: tokio::sync::Mutex<Option<(Instant, bool)>>,
     directory: DirectoryCache,
 }
 
@@ -32,7 +44,10 @@ impl ApiState {
             genesis,
             node: Mutex::new(None),
             rotations,
-            submission_budget: Semaphore::new(SUBMISSION_BUDGET_MIB),
+            submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
+            read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
+            bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
+            last_probe: Default::default(),
             directory: DirectoryCache::default(),
         })
     }

@@ -8,7 +8,7 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use kairn_protocol::{BatchId, TradeDate};
+use kairn_protocol::{BatchId, TradeDate, parse_trade_date};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -43,14 +43,22 @@ pub(super) struct StatementParameters {
 /// Returns the opening balances, movements, closing balances and pending trades of one UTC date.
 #[utoipa::path(get, path = "/v1/statements/{date}",
     params(("date" = String, Path, description = "YYYY-MM-DD"), StatementParameters),
-    responses((status = OK,
+    responses((status = OK, description = "The statement",
         content((DailyStatement = "application/json"), (String = "text/csv")))))]
 pub(super) async fn get_statement(
     State(state): State<Arc<ApiState>>,
     Path(date): Path<String>,
     Query(parameters): Query<StatementParameters>,
 ) -> Result<Response, ApiError> {
-    let date: TradeDate = date.parse().map_err(ApiError::invalid)?;
+    let date = parse_trade_date(&date).map_err(ApiError::invalid)?;
+    state.bulk_responses.run_handler(build_response(state.clone(), date, parameters)).await
+}
+
+async fn build_response(
+    state: Arc<ApiState>,
+    date: TradeDate,
+    parameters: StatementParameters,
+) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
     let checkpoint = node.read_books(|books| books.checkpoint().clone()).await;
     let mut archived_batch = node.context().archived_batch.subscribe();

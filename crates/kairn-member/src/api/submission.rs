@@ -1,30 +1,38 @@
 //! Submits trades.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use axum::{
-    Json,
-    body::HttpBody,
-    extract::{Request, State, rejection::JsonRejection},
-    http::header::CONTENT_TYPE,
-    response::{IntoResponse, Response},
+    body::{Body, HttpBody},
+    extract::State,
+    response::Response,
 };
-use kairn_protocol::{Side, TradeAck, TradeDate, TradeId, TradeRejection, TradeTerms};
+use futures::{TryStreamExt, stream};
+use kairn_protocol::{
+    Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date, parse_trade_id,
+};
 use serde::Deserialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::IntoParams;
 
 use super::{
     ApiState,
-    error::{ApiError, Query},
+    error::{ApiError, Query, shorten_text},
     names::Names,
+    responses::{CHUNK_ITEMS, stream_json},
     state::NETWORK_TIMEOUT,
+    trade_decoder::{TradeDecoder, check_submission_size},
     types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeRequest, TradeResult, U64},
 };
 use crate::{MemberNode, NewTrade, SubmissionProgress};
 
-/// The most trades in one request, and in one page of pending trades.
-pub const MAX_REQUEST_TRADES: usize = 1_000_000;
-const MAX_SUBMISSION_BYTES: usize = 384 << 20;
+/// The bytes of the body that are decoded at a time.
+const DECODE_CHUNK_BYTES: usize = 256 << 10;
+/// The memory that each request may use outside the shared budget, so that large requests cannot
+/// keep a small one out. It holds 1,000 valid trades.
+const UNBUDGETED_BYTES: usize = 256 << 10;
+/// The most bytes of an invalid trade id that its result repeats.
+const MAX_ECHOED_ID_BYTES: usize = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -38,63 +46,59 @@ pub(super) struct SubmitParameters {
 ///
 /// It is idempotent: a trade with the same date, id and terms gets `duplicate` and its first batch.
 #[utoipa::path(post, path = "/v1/trades", params(SubmitParameters), request_body = SubmitRequest,
-    responses((status = OK, body = SubmitResponse)))]
+    responses((status = OK, description = "One result per trade", body = SubmitResponse)))]
 pub(super) async fn submit_trades(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<SubmitParameters>,
-    request: Request,
+    body: Body,
 ) -> Result<Response, ApiError> {
     let node = state.get_node()?;
-    let environment = &node.context().disk.environment;
-    let too_large = || {
-        let limit_mib = MAX_SUBMISSION_BYTES >> 20;
-        ApiError::too_large(format!(
-            "a request holds at most {MAX_REQUEST_TRADES} trades and {limit_mib} MiB"
-        ))
-    };
-    let body = request.into_body();
-    let body_bytes = body.size_hint().upper().unwrap_or(MAX_SUBMISSION_BYTES as u64);
-    if body_bytes > MAX_SUBMISSION_BYTES as u64 {
-        return Err(too_large());
+    let (mut rows, mut trades) = read_submission(&state, &node, body).await?;
+    if !trades.is_sorted_by_key(|trade| trade.trade_date) {
+        let sort = move || {
+            rows.sort_by_date(&mut trades);
+            (rows, trades)
+        };
+        (rows, trades) = node.context().disk.environment.run_blocking(sort).await;
     }
-    let _budget = state.submission_budget.acquire_many((body_bytes >> 20) as u32).await;
-    let body = axum::body::to_bytes(body, MAX_SUBMISSION_BYTES).await.map_err(ApiError::invalid)?;
-    let requests =
-        Arc::new(environment.run_blocking(move || parse_submission(&body)).await?.trades);
-    if requests.len() > MAX_REQUEST_TRADES {
-        return Err(too_large());
-    }
-    let Resolved { trades, request_indexes, errors } = state
-        .convert::<Vec<_>, _>(&node, requests.clone(), |names, requests| {
-            resolve_trades(names, requests)
-        })
-        .await?;
     let timeout = parameters
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
     let progress = submit_with_timeout(&node, trades, timeout).await?;
-    let respond = move || {
-        let requests = Arc::unwrap_or_clone(requests).into_iter();
-        let mut results: Vec<_> = requests.map(|request| create_result(request.trade_id)).collect();
-        for (index, reason) in errors {
-            (results[index].status, results[index].reason) =
-                (SubmissionStatus::Rejected, Some(reason));
-        }
-        for (trade_index, request_index) in request_indexes.into_iter().enumerate() {
-            fill_result(&mut results[request_index], &progress, trade_index);
-        }
-        // `Json` would write each token through `io::Write` for `BytesMut`, which is slower.
-        let body = serde_json::to_vec(&SubmitResponse { results }).expect("all keys are strings");
-        ([(CONTENT_TYPE, "application/json")], body).into_response()
-    };
-    Ok(environment.run_blocking(respond).await)
+    let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
+    let chunks = chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &progress)));
+    Ok(stream_json(&SubmitResponse { results: Vec::new() }, stream::iter(chunks)))
 }
 
-/// `Json` tracks the path of every field for its error message, which doubles the time. So it parses
-/// only a body that has an error.
-fn parse_submission(body: &[u8]) -> Result<SubmitRequest, JsonRejection> {
-    let request = str::from_utf8(body).ok().and_then(|text| serde_json::from_str(text).ok());
-    request.map_or_else(|| Json::from_bytes(body).map(|Json(request)| request), Ok)
+/// Returns every row of the request, and the valid trades among them.
+async fn read_submission(
+    state: &ApiState,
+    node: &MemberNode,
+    body: Body,
+) -> Result<(Rows, Vec<NewTrade>), ApiError> {
+    check_submission_size(body.size_hint().lower())?;
+    let (mut body, mut decoder) = (body.into_data_stream(), TradeDecoder::default());
+    let (mut rows, mut trades) = (Rows::default(), Vec::new());
+    loop {
+        let is_last = match body.try_next().await.map_err(ApiError::from_body_error)? {
+            Some(bytes) if decoder.push_bytes(&bytes)? < DECODE_CHUNK_BYTES => continue,
+            bytes => bytes.is_none(),
+        };
+        let decode = move || decoder.decode_trades(is_last).map(|requests| (decoder, requests));
+        let requests;
+        (decoder, requests) = node.context().disk.environment.run_blocking(decode).await?;
+        let requests = Arc::new(requests);
+        let resolve = |names: &Names, requests: &Vec<_>| resolve_trades(names, requests);
+        let resolved = state.convert(node, requests.clone(), resolve).await?;
+        for (request, trade) in requests.iter().zip(resolved) {
+            rows.push_row(&request.trade_id, trade.as_ref().map(|_| trades.len()));
+            trades.extend(trade);
+        }
+        rows.reserve_memory(&state.submission_budget)?;
+        if is_last {
+            return Ok((rows, trades));
+        }
+    }
 }
 
 async fn submit_with_timeout(
@@ -114,13 +118,72 @@ async fn submit_with_timeout(
     Ok(progress)
 }
 
-fn create_result(trade_id: String) -> TradeResult {
-    TradeResult {
-        trade_id,
-        status: SubmissionStatus::Unknown,
-        batch_id: None,
-        trade_number: None,
-        reason: None,
+/// One trade of a request. The ranges are in [`Rows::text`].
+struct Row {
+    trade_id: Range<usize>,
+    /// The index among the valid trades, or the reason for which the node rejected it.
+    trade_index: Result<usize, Range<usize>>,
+}
+
+/// What the response needs of the request.
+#[derive(Default)]
+struct Rows {
+    rows: Vec<Row>,
+    text: String,
+    /// One permit per byte of the shared budget.
+    permits: Vec<OwnedSemaphorePermit>,
+    reserved_bytes: usize,
+}
+
+impl Rows {
+    fn push_row(&mut self, trade_id: &str, trade_index: Result<usize, &String>) {
+        let mut push_text = |text: &str| {
+            self.text.push_str(text);
+            self.text.len() - text.len()..self.text.len()
+        };
+        let trade_id = push_text(&shorten_text(trade_id, MAX_ECHOED_ID_BYTES));
+        let trade_index = trade_index.map_err(|reason| push_text(reason));
+        self.rows.push(Row { trade_id, trade_index });
+    }
+
+    /// Takes the memory of the rows so far from `budget`. It does not wait, because requests that
+    /// each hold a part of the budget would deadlock.
+    fn reserve_memory(&mut self, budget: &Arc<Semaphore>) -> Result<(), ApiError> {
+        let row_bytes = size_of::<(Row, NewTrade, Option<TradeAck>)>();
+        let used_bytes = self.rows.len() * row_bytes + self.text.len();
+        let missing_bytes = used_bytes.saturating_sub(UNBUDGETED_BYTES + self.reserved_bytes);
+        let permit = budget.clone().try_acquire_many_owned(missing_bytes as u32).map_err(|_| {
+            ApiError::unavailable("too many large submissions are in progress; no trade was taken")
+        })?;
+        self.permits.push(permit);
+        self.reserved_bytes += missing_bytes;
+        Ok(())
+    }
+
+    /// Sorts `trades` stably, because a signed group has one date.
+    fn sort_by_date(&mut self, trades: &mut [NewTrade]) {
+        let mut indexes: Vec<_> = self.rows.iter_mut().flat_map(|it| &mut it.trade_index).collect();
+        indexes.sort_by_key(|index| trades[**index].trade_date);
+        indexes.into_iter().enumerate().for_each(|(sorted_index, index)| *index = sorted_index);
+        trades.sort_by_key(|trade| trade.trade_date);
+    }
+
+    fn describe_chunk(&self, start: usize, progress: &SubmissionProgress) -> Vec<TradeResult> {
+        let describe_row = |row: &Row| {
+            let mut result = TradeResult {
+                trade_id: self.text[row.trade_id.clone()].to_owned(),
+                status: SubmissionStatus::Rejected,
+                batch_id: None,
+                trade_number: None,
+                reason: None,
+            };
+            match row.trade_index.clone() {
+                Ok(trade_index) => fill_result(&mut result, progress, trade_index),
+                Err(reason) => result.reason = Some(self.text[reason].to_owned()),
+            }
+            result
+        };
+        self.rows[start..].iter().take(CHUNK_ITEMS).map(describe_row).collect()
     }
 }
 
@@ -145,46 +208,28 @@ fn fill_result(result: &mut TradeResult, progress: &SubmissionProgress, trade_in
     }
 }
 
-struct Resolved {
-    /// Ordered by date, because a signed group has one date.
-    trades: Vec<NewTrade>,
-    /// The index in the request of each of `trades`.
-    request_indexes: Vec<usize>,
-    errors: Vec<(usize, String)>,
-}
-
-fn resolve_trades(names: &Names, requests: &[TradeRequest]) -> Resolved {
-    let mut trades = Vec::with_capacity(requests.len());
-    let (mut request_indexes, mut errors) = (Vec::with_capacity(requests.len()), Vec::new());
-    for run in requests.chunk_by(|left, right| left.trade_date == right.trade_date) {
-        let trade_date = run[0].trade_date.parse::<TradeDate>().map_err(|error| error.to_string());
-        for request in run {
-            let index = trades.len() + errors.len();
-            let resolve = |date| resolve_trade(names, request, date).map_err(|it| it.to_string());
-            match trade_date.clone().and_then(resolve) {
-                Ok(trade) => {
-                    trades.push(trade);
-                    request_indexes.push(index);
-                }
-                Err(reason) => errors.push((index, reason)),
-            }
-        }
-    }
-    if !trades.is_sorted_by_key(|trade| trade.trade_date) {
-        let mut resolved: Vec<_> = request_indexes.into_iter().zip(trades).collect();
-        resolved.sort_by_key(|(_, trade)| trade.trade_date);
-        (request_indexes, trades) = resolved.into_iter().unzip();
-    }
-    Resolved { trades, request_indexes, errors }
+fn resolve_trades(names: &Names, requests: &[TradeRequest]) -> Vec<Result<NewTrade, String>> {
+    let runs = requests.chunk_by(|left, right| left.trade_date == right.trade_date);
+    let trades = runs.flat_map(|run| {
+        let trade_date =
+            parse_trade_date(&run[0].trade_date).map_err(|error| format!("trade_date {error}"));
+        run.iter().map(move |request| resolve_trade(names, request, trade_date.clone()?))
+    });
+    trades.collect()
 }
 
 fn resolve_trade(
     names: &Names,
     request: &TradeRequest,
     trade_date: TradeDate,
-) -> Result<NewTrade, TradeRejection> {
+) -> Result<NewTrade, String> {
     let trade_id =
-        TradeId::new(request.trade_id.as_bytes()).ok_or(TradeRejection::InvalidTradeId)?;
+        parse_trade_id(&request.trade_id).map_err(|error| format!("trade_id {error}"))?;
+    let terms = resolve_terms(names, request).map_err(|rejection| rejection.to_string())?;
+    Ok(NewTrade { trade_date, trade_id, terms })
+}
+
+fn resolve_terms(names: &Names, request: &TradeRequest) -> Result<TradeTerms, TradeRejection> {
     let find_member = |bic| names.find_member(bic).ok_or(TradeRejection::UnknownMember);
     let (side, counterparty) = match (find_member(&request.buyer)?, find_member(&request.seller)?) {
         (buyer, seller) if buyer == names.member => (Side::Buy, seller),
@@ -194,9 +239,5 @@ fn resolve_trade(
     let instrument =
         names.find_instrument(&request.isin).ok_or(TradeRejection::UnknownInstrument)?;
     let (quantity, amount) = (request.quantity.0, request.amount.0);
-    Ok(NewTrade {
-        trade_date,
-        trade_id,
-        terms: TradeTerms { side, counterparty, instrument, quantity, amount },
-    })
+    Ok(TradeTerms { side, counterparty, instrument, quantity, amount })
 }

@@ -1,27 +1,29 @@
 //! Looks up one trade, and lists the pending ones.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use axum::{
-    Json,
-    extract::State,
-    response::{IntoResponse, Response},
+use axum::{Json, extract::State, response::Response};
+use futures::{StreamExt, TryStreamExt, stream};
+use kairn_protocol::{
+    MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus, parse_trade_date,
 };
-use futures::future::try_join_all;
-use kairn_protocol::{MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     ApiState, MAX_REQUEST_TRADES,
     error::{ApiError, ApiResult, Query},
+    names::Names,
+    responses::{CHUNK_ITEMS, stream_json},
     types::{PendingPage, TradeDetails, TradeState, U64},
 };
 use crate::{Books, MemberNode, PendingTrade, TradeInstructions};
 
 const DEFAULT_PAGE_TRADES: usize = 1000;
-/// A look-up without a date searches this many past days at most.
-const MAX_SEARCH_DAYS: u16 = 31;
+/// A page with more trades counts as a bulk response.
+const MAX_ORDINARY_PAGE_TRADES: usize = 50_000;
+/// The most dates that one look-up queries at a time.
+const MAX_CONCURRENT_QUERIES: usize = 32;
 
 pub(super) struct FoundTrade {
     pub number: TradeNumber,
@@ -31,7 +33,7 @@ pub(super) struct FoundTrade {
     status: TradeStatus,
 }
 
-/// Asks the network, then the books, which also know pending trades from before the retention
+/// Asks the network and the books, which also know pending trades from before the retention
 /// window.
 pub(super) async fn find_trade(
     state: &ApiState,
@@ -41,17 +43,12 @@ pub(super) async fn find_trade(
 ) -> Result<FoundTrade, ApiError> {
     let trade_id = TradeId::new(trade_id.as_bytes());
     let trade_id = trade_id.ok_or_else(|| ApiError::invalid(TradeRejection::InvalidTradeId))?;
-    let trade_date =
-        trade_date.map(str::parse::<TradeDate>).transpose().map_err(ApiError::invalid)?;
-    let days = if let Some(TradeDate(day)) = trade_date {
-        day..=day
-    } else {
-        let TradeDate(today) =
-            TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
-        let day_count = state.get_retention_days(node).await?.min(MAX_SEARCH_DAYS);
-        today.saturating_sub(day_count)..=today.saturating_add(1)
+    let trade_date = trade_date.map(parse_trade_date).transpose().map_err(ApiError::invalid)?;
+    let dates = match trade_date {
+        Some(trade_date) => BTreeSet::from([trade_date]),
+        None => list_retained_dates(state, node).await?,
     };
-    let queries = days.map(TradeDate).map(|trade_date| async move {
+    let queries = stream::iter(dates).map(|trade_date| async move {
         let view = node.client().get_trade(trade_date, trade_id).await?;
         Ok::<_, ApiError>(view.map(|view| FoundTrade {
             number: view.number,
@@ -61,22 +58,43 @@ pub(super) async fn find_trade(
             status: view.status,
         }))
     });
-    let mut found: Vec<_> = try_join_all(queries).await?.into_iter().flatten().collect();
-    if found.is_empty() {
+    let answers: Vec<_> = queries.buffered(MAX_CONCURRENT_QUERIES).try_collect().await?;
+    let mut found: Vec<_> = answers.into_iter().flatten().collect();
+    if found.is_empty() || trade_date.is_none() {
         let member = node.member_id();
-        found =
-            node.read_books(move |books| search_pending(books, member, trade_id, trade_date)).await;
+        let search = move |books: &Books| search_pending(books, member, trade_id, trade_date);
+        found.extend(node.read_books(search).await);
+    }
+    // The sort is stable, so of two answers for one date the network's remains.
+    found.sort_by_key(|trade| trade.trade_date);
+    found.dedup_by_key(|trade| trade.trade_date);
+    if found.len() > 1 {
+        let dates: Vec<_> = found.iter().map(|trade| trade.trade_date.to_string()).collect();
+        return Err(ApiError::invalid(format!(
+            "trade_id {trade_id:?} exists on several dates ({}); pass trade_date",
+            dates.join(", ")
+        )));
     }
     match found.pop() {
-        Some(trade) if found.is_empty() => Ok(trade),
-        Some(_) => Err(ApiError::invalid(format!(
-            "trade_id {trade_id:?} exists on several dates; pass trade_date"
-        ))),
+        Some(trade) => Ok(trade),
         None => Err(ApiError::not_found(format!(
             "the member has no trade with trade_id {trade_id:?} that is pending or \
              within the retention window"
         ))),
     }
+}
+
+/// Returns the retention window around the ledger's date and around this machine's. They differ if
+/// settlement is delayed, or if a clock is wrong.
+async fn list_retained_dates(
+    state: &ApiState,
+    node: &MemberNode,
+) -> Result<BTreeSet<TradeDate>, ApiError> {
+    let day_count = state.get_retention_days(node).await?;
+    let local_date = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
+    let ledger_date = node.read_books(|books| books.checkpoint().date).await;
+    let get_window = |TradeDate(day)| day.saturating_sub(day_count)..=day.saturating_add(1);
+    Ok([local_date, ledger_date].into_iter().flat_map(get_window).map(TradeDate).collect())
 }
 
 fn search_pending(
@@ -118,7 +136,7 @@ pub(super) struct TradeParameters {
 
 /// Looks up a trade. It is `settled` or `cancelled` only once this node has verified the statement.
 #[utoipa::path(get, path = "/v1/trade", params(TradeParameters),
-    responses((status = OK, body = TradeDetails)))]
+    responses((status = OK, description = "The trade", body = TradeDetails)))]
 pub(super) async fn get_trade(
     State(state): State<Arc<ApiState>>,
     Query(TradeParameters { trade_id, trade_date }): Query<TradeParameters>,
@@ -178,7 +196,7 @@ pub(super) struct PendingParameters {
 
 /// Lists the unsettled trades, oldest first, each with the reason for which it last rolled.
 #[utoipa::path(get, path = "/v1/pending", params(PendingParameters),
-    responses((status = OK, body = PendingPage)))]
+    responses((status = OK, description = "One page of trades", body = PendingPage)))]
 pub(super) async fn list_pending(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<PendingParameters>,
@@ -187,23 +205,37 @@ pub(super) async fn list_pending(
     if !(1..=MAX_REQUEST_TRADES).contains(&limit) {
         return Err(ApiError::invalid(format!("limit must be from 1 to {MAX_REQUEST_TRADES}")));
     }
+    let is_bulk = limit > MAX_ORDINARY_PAGE_TRADES;
+    let responses = if is_bulk { &state.bulk_responses } else { &state.read_responses };
+    let after = TradeNumber(parameters.after.unwrap_or_default().0);
+    responses.run_handler(stream_pending(state.clone(), after, limit)).await
+}
+
+async fn stream_pending(
+    state: Arc<ApiState>,
+    after: TradeNumber,
+    limit: usize,
+) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
     let page = node.read_books(move |books| {
-        let mut pending = books.iter_pending(TradeNumber(parameters.after.unwrap_or_default().0));
+        let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| add_instructions(books, pending)).collect();
         let next = pending.next().and(trades.last()).map(|(last, _)| U64(last.trade.number.0));
         (trades, next, books.count_pending(), books.shortfalls().to_vec())
     });
-    let response = state.convert(
-        &node,
-        page.await,
-        |names, (trades, next, total_count, shortfalls): &(Vec<_>, _, _, Vec<_>)| {
-            let trades = trades.iter().map(|pending| names.describe_pending(pending)).collect();
-            let shortfalls = names.describe_shortfalls(shortfalls);
-            Json(PendingPage { trades, next: *next, total_count: *total_count, shortfalls })
-                .into_response()
-        },
-    );
-    response.await
+    let (trades, next, total_count, shortfalls) = page.await;
+    let describe = |names: &Names, shortfalls: &Vec<_>| names.describe_shortfalls(shortfalls);
+    let shortfalls = state.convert(&node, shortfalls, describe).await?;
+    let mut chunks = Box::pin(stream::iter(trades).chunks(CHUNK_ITEMS).then(move |chunk| {
+        let (state, node) = (state.clone(), node.clone());
+        let describe = |names: &Names, chunk: &Vec<_>| -> Vec<_> {
+            chunk.iter().map(|pending| names.describe_pending(pending)).collect()
+        };
+        async move { state.convert(&node, chunk, describe).await }
+    }));
+    // If the directory is unavailable, the first chunk fails while the status can still say so.
+    let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
+    let page = PendingPage { trades: Vec::new(), next, total_count, shortfalls };
+    Ok(stream_json(&page, first_chunk.chain(chunks)))
 }
