@@ -10,7 +10,9 @@ groups:
         annotations:
           summary: No replica serves. Each replica's /readyz gives the reason.
       - alert: KairnNoSpareReplica
-        expr: sum(kairn_replica_serving) <= floor(max(kairn_replica_voters) / 2) + 1
+        expr: >-
+          sum(kairn_replica_serving unless ignoring (role) kairn_replica_role{role="learner"} == 1)
+          <= floor(max(kairn_replica_voters) / 2) + 1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -43,6 +45,35 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks the history of {{ $value }} batches."
+      - alert: KairnHistoryOnMinority
+        expr: max(kairn_replica_min_history_copies) <= max(kairn_replica_voters) / 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Some settled batches have only {{ $value }} reachable copies. Erase or remove no replica.
+      - alert: KairnHistoryLost
+        expr: max(kairn_replica_lost_history_chunks) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No replica has the history of {{ $value }} batches. Copy it from a backup.
+      - alert: KairnHistoryCopied
+        expr: increase(kairn_replica_copied_history_chunks_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} copied history from a peer. Unless it was away, check its disk and archive."
+      - alert: KairnArchiveFailing
+        expr: kairn_replica_archive_failing == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its archive. `kairn status` gives the error."
+      - alert: KairnSnapshotDamaged
+        expr: kairn_replica_snapshot_damaged == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a damaged snapshot, and too few others serve to rebuild it. Do not restart it."
 
   - name: kairn-settlement
     rules:

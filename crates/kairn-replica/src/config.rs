@@ -63,6 +63,8 @@ pub struct Tuning {
     pub min_free_disk_bytes: u64,
     /// The number of recent batches whose history stays out of the archive.
     pub local_history_batches: u64,
+    /// The rate at which stored history, and again the snapshot, is read to find damage.
+    pub scrub_bytes_per_second: u64,
     /// The most heap memory that is touched ahead of use, so that a first large batch does not wait
     /// for page faults. It also limits, per core, the free memory kept resident for the next batch.
     pub prefault_bytes: u64,
@@ -86,6 +88,7 @@ impl Default for Tuning {
             snapshot_interval_batches: 60,
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
+            scrub_bytes_per_second: 4 << 20,
             prefault_bytes: 512 << 20,
             min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
@@ -157,6 +160,7 @@ impl Validate for ReplicaConfig {
                 tuning.history_bytes_per_second_per_core,
                 1 << 20..=1 << 40,
             ),
+            ("tuning.scrub_bytes_per_second", tuning.scrub_bytes_per_second, 64 << 10..=1 << 40),
             ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
         ];
         match ranges.iter().find(|(_, value, range)| !range.contains(value)) {

@@ -19,6 +19,8 @@ pub enum ReplicaError {
     Consensus(#[from] FatalError),
     #[error("this replica's state differs from the majority's: {0}")]
     Diverged(String),
+    #[error("no replica has the history of batch {0}, so it must be written again from the log")]
+    HistoryDamaged(BatchId),
     #[error(
         "batch {batch_id} needs rules version {required}, and this build implements only version \
          {supported}; install a newer release"
@@ -34,6 +36,11 @@ impl ReplicaError {
     /// A start loads the last snapshot, which a majority certified, and recomputes the rest from the
     /// log. If the snapshot is corrupt, it is fetched from another replica.
     pub fn is_repaired_by_restart(&self) -> bool {
-        matches!(self, Self::Diverged(_) | Self::Storage(StorageError::Corrupt { .. }))
+        matches!(
+            self,
+            Self::Diverged(_)
+                | Self::HistoryDamaged(_)
+                | Self::Storage(StorageError::Corrupt { .. })
+        )
     }
 }

@@ -3,12 +3,13 @@
 //! A command takes one path. `service` reads it from a member, `intake` holds it and passes it to
 //! the leader, consensus commits it, and `pipeline` applies it on every replica: `Admission` answers
 //! the member, and `Settlement` writes the events that `service` streams back. `leader` proposes
-//! the control entries, and `snapshot` and `maintenance` look after the disk. `monitoring` serves
-//! the console and the metrics.
+//! the control entries, and `snapshot`, `durability` and `maintenance` manage the disk.
+//! `monitoring` serves the console and the metrics.
 
 pub mod backup;
 mod batches;
 mod config;
+mod durability;
 mod error;
 mod faults;
 mod intake;

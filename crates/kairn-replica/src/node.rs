@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
+    durability::Durability,
     intake::{Intake, ProposalQueue},
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub directory: RwLock<Arc<Directory>>,
     pub trade_index: RwLock<TradeIndexReader>,
     pub history: HistoryHandle,
+    pub durability: Durability,
     pub read_pacer: ReadPacer,
     pub snapshots: Snapshots,
     pub batches: RecentBatches,
@@ -53,7 +55,8 @@ pub(crate) struct Node {
     pub pipeline: watch::Sender<PipelineView>,
     /// Signals that history has funding calls or statements, which subscribers get without delay.
     pub urgent_events: watch::Sender<()>,
-    /// Whether the replica is in contact with a majority and has caught up.
+    /// Whether the replica is in contact with a majority and has caught up. It then answers
+    /// members, but reports itself serving only if it also has no pending repair.
     pub is_serving: watch::Sender<bool>,
     pub is_disk_low: AtomicBool,
     pub faults: watch::Sender<Faults>,

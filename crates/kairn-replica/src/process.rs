@@ -49,6 +49,8 @@ pub fn get_resume_file(network_id: NetworkId, id: ReplicaId) -> Option<PathBuf> 
 /// After a failure that a restart repairs, it executes the same command line again, in this process.
 pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let start = Instant::now();
+    // Once a package upgrade has replaced the file, the system reports a path that does not exist.
+    let executable = std::env::current_exe();
     let network = NetworkConfig::load(&config.network_file)?;
     let key = load_key(&config.key_file)?;
     let repair_count =
@@ -106,7 +108,7 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     }
     tracing::error!(%error, repair_count, "restarting to rebuild this replica's state");
     std::thread::sleep(Duration::from_millis(250 << repair_count));
-    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let mut command = std::process::Command::new(executable?);
     command
         .args(std::env::args_os().skip(1))
         .env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());

@@ -67,7 +67,8 @@ impl Quarantine {
         let Some(directory) = self.directory.filter(|_| !node.config.allow_lost_majority) else {
             return Ok(());
         };
-        while !*node.is_serving.borrow() || !node.history.list_missing_chunks(1).is_empty() {
+        while !*node.is_serving.borrow() || node.history.get_inventory().count_missing_batches() > 0
+        {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
         let remove = move |node: &Node| node.environment.file_system.remove_directory(&directory);

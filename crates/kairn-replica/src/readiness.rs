@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use kairn_consensus::{Role, Status};
 use kairn_protocol::{Command, Principal, ReplicaRole, ReplicaStatus, SignedCommand};
 
-use crate::{ReplicaError, node::Node};
+use crate::{ReplicaError, durability, node::Node};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const RULES_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +42,10 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
         node.wait_for_settlement(read_index).await;
     }
     node.is_serving.send_replace(true);
-    tracing::info!("serving");
+    match durability::find_pending_repair(node) {
+        None => tracing::info!("serving"),
+        Some(pending_repair) => tracing::info!(pending_repair, "caught up with the log"),
+    }
     loop {
         report_rules(node).await;
         tokio::time::sleep(RULES_REPORT_INTERVAL).await;
@@ -71,6 +74,7 @@ async fn report_rules(node: &Arc<Node>) {
 pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
     let status = node.consensus.watch_status().borrow().clone();
     let admission = *node.admission_progress.borrow();
+    let is_caught_up = *node.is_serving.borrow();
     let (cpu_time_ms, peak_rss_bytes) = crate::process::measure_resource_usage(&node.environment);
     ReplicaStatus {
         replica: node.id,
@@ -84,7 +88,7 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
         term: status.term,
         leader: status.leader,
         voters: status.voters.union(&status.committed_voters).copied().collect(),
-        is_serving: *node.is_serving.borrow(),
+        is_serving: is_caught_up && durability::find_pending_repair(node).is_none(),
         applied_index: admission.index,
         snapshot_index: node.snapshots.store.get_latest().map_or(0, |snapshot| snapshot.index),
         pipeline: admission.pipeline,

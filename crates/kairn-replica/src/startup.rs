@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
-    ReplicaConfig, ReplicaError, backup, faults, intake,
+    ReplicaConfig, ReplicaError, backup, durability, faults, intake,
     intake::Intake,
     leader, maintenance, memory,
     monitoring::Console,
@@ -29,7 +29,7 @@ use crate::{
     quarantine::Quarantine,
     read_pacer::ReadPacer,
     readiness,
-    service::SettlementService,
+    service::{SettlementService, guard_routes},
     snapshot::{self, Snapshots},
     spread::Spreader,
 };
@@ -179,6 +179,7 @@ pub(crate) async fn run_replica_with_console(
         admission: Mutex::new(state.admission),
         settlement: Mutex::new(state.settlement),
         history: history.get_handle(),
+        durability: Default::default(),
         read_pacer: ReadPacer::new(config.tuning.history_bytes_per_second_per_core, core_count),
         snapshots: Snapshots::new(store),
         batches: Default::default(),
@@ -210,12 +211,15 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
-    supervisor.spawn(snapshot::verify_reported_files(node.clone()));
+    supervisor.spawn(durability::poll_peer_storage(node.clone()));
     let spawn_background = |name, worker: BoxFuture<'static, _>| {
         node.environment.spawn_background_worker(name, supervisor.supervise(worker));
     };
     spawn_background("snapshot", snapshot::build_snapshots(node.clone()).boxed());
-    spawn_background("maintenance", maintenance::maintain_history(node.clone()).boxed());
+    spawn_background("backfill", durability::backfill_history(node.clone()).boxed());
+    spawn_background("archive", durability::maintain_archive(node.clone()).boxed());
+    spawn_background("scrub-history", durability::scrub_history(node.clone()).boxed());
+    spawn_background("scrub-snapshot", durability::scrub_snapshots(node.clone()).boxed());
     if node.environment.threading == Threading::Threads {
         spawn_background("prefault", memory::prefault_heap(node.clone()).boxed());
         spawn_background("headroom", memory::maintain_headroom(node.clone()).boxed());
@@ -238,7 +242,7 @@ pub(crate) async fn run_replica_with_console(
         listener,
         network_id,
         key,
-        node.consensus.add_service(routes),
+        guard_routes(node.consensus.add_service(routes), node.peers.clone()),
         move |key| peers.is_registered(key),
         CancellationToken::new(),
     );

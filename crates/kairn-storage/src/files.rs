@@ -131,11 +131,23 @@ impl TemporaryFile {
     }
 
     /// Durably gives the file the name `path`, which is in the same directory.
-    pub(crate) fn publish(mut self, path: PathBuf) -> Result<ImmutableFile> {
+    pub(crate) fn publish(self, path: PathBuf) -> Result<ImmutableFile> {
+        let (file_system, directory) = (self.file_system.clone(), self.directory.clone());
+        let file = self.sync_and_rename(path)?;
+        file_system.sync_directory(&directory)?;
+        Ok(file)
+    }
+
+    /// Starts to write the file to the disk, so that the syncs of several files wait together.
+    pub(crate) fn start_writeback(&mut self) -> Result<()> {
+        Ok(self.flush()?.file.start_writeback()?)
+    }
+
+    /// Like [`Self::publish`], but the name is durable only after the caller syncs the directory.
+    pub(crate) fn sync_and_rename(mut self, path: PathBuf) -> Result<ImmutableFile> {
         self.flush()?.file.sync_data()?;
         self.file_system.rename_file(&self.written.path, &path)?;
         self.is_published = true;
-        self.file_system.sync_directory(&self.directory)?;
         Ok(ImmutableFile { path, ..self.written.clone() })
     }
 }

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Tuning,
-    maintenance::copy_chunk,
+    durability::copy_chunk,
     snapshot::{LedgerState, copy_snapshot, load_state, verify_snapshot},
 };
 

@@ -2,14 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
-use kairn_protocol::{Digest, ReplicaId, ReplicaStatus};
+use kairn_protocol::{Digest, HistoryCopies, ReplicaId, ReplicaStatus, StorageStatus};
 use serde::Serialize;
 
-use crate::{node::Node, readiness};
+use crate::{durability, node::Node, readiness};
 
 pub(super) fn find_unready_reason(node: &Node) -> Option<String> {
     if *node.is_serving.borrow() {
-        return None;
+        return durability::find_pending_repair(node);
     }
     let status = node.consensus.watch_status().borrow().clone();
     Some(if !status.is_rejoined {
@@ -27,6 +27,7 @@ pub(super) struct ReplicaHealth {
     pub id: ReplicaId,
     /// `None` if the replica did not answer the last poll.
     pub status: Option<ReplicaStatus>,
+    pub storage: Option<StorageStatus>,
     pub is_disk_low: bool,
     /// Whether the digest of the replica's last settled batch is the one that this replica has for
     /// that batch. `None` if it has none.
@@ -39,6 +40,10 @@ pub(super) fn list_replica_health(node: &Node) -> Vec<ReplicaHealth> {
     let describe = |id, status: Option<&ReplicaStatus>, is_disk_low| ReplicaHealth {
         id,
         status: status.cloned(),
+        storage: match id == node.id {
+            true => Some(durability::get_storage_status(node)),
+            false => node.durability.peers.get_status(id),
+        },
         is_disk_low,
         is_digest_equal: status.and_then(|status| {
             let batch = node.batches.get(status.pipeline.last_settled);
@@ -54,6 +59,10 @@ pub(super) fn list_replica_health(node: &Node) -> Vec<ReplicaHealth> {
     let mut replicas: Vec<_> = peers.chain([own]).collect();
     replicas.sort_by_key(|replica| replica.id);
     replicas
+}
+
+pub(super) fn count_history_copies(replicas: &[ReplicaHealth]) -> Option<HistoryCopies> {
+    HistoryCopies::from_statuses(&replicas.iter().flat_map(|it| &it.storage).collect::<Vec<_>>())
 }
 
 /// `computed` is this process's result for the last settled batch of `other`. A batch from a

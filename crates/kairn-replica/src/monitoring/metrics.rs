@@ -1,6 +1,9 @@
 //! `/metrics`. Most values are read from the node at each scrape; [`Metrics`] holds the rest.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use axum::{extract::State, response::Response};
 use kairn_http::encode_metrics;
@@ -18,10 +21,10 @@ use tokio::time::Instant;
 
 use super::{
     BucketCounts, Console, ConsoleError,
-    health::{ReplicaHealth, list_replica_health},
+    health::{ReplicaHealth, count_history_copies, list_replica_health},
     histogram::Histogram,
 };
-use crate::{node::Node, readiness};
+use crate::{durability, node::Node, readiness};
 
 const ROLES: [(ReplicaRole, &str); 5] = [
     (ReplicaRole::Rejoining, "rejoining"),
@@ -128,7 +131,6 @@ fn register_status(registry: &mut Registry, node: &Node) {
     let settled = ConstCounter::new(status.settled_trade_count);
     registry.register("settled_trades", "Trades that the network has settled", settled);
     let (pipeline, settlement_index) = (status.pipeline, node.settlement_progress.borrow().index);
-    let missing_count = node.history.list_missing_chunks(usize::MAX).len() as u64;
     let next_close_seconds = pipeline.next_close_ms.map(|time_ms| time_ms / 1000);
     register_gauges(
         registry,
@@ -144,7 +146,6 @@ fn register_status(registry: &mut Registry, node: &Node) {
             ("settled_batch", "The last settled batch", Some(pipeline.last_settled.0)),
             ("batches_in_flight", "Unsettled batches", Some(pipeline.count_batches_in_flight())),
             ("next_close_time_seconds", "The collecting batch's close", next_close_seconds),
-            ("missing_history_chunks", "Batches whose history is absent", Some(missing_count)),
         ],
     );
 }
@@ -203,6 +204,31 @@ fn register_peers(registry: &mut Registry, node: &Node) {
     );
 }
 
+fn register_storage(registry: &mut Registry, node: &Node) {
+    let (storage, replicas) = (durability::get_storage_status(node), list_replica_health(node));
+    let copy_count = count_history_copies(&replicas).map(|copies| copies.min_copy_count);
+    let missing_count = storage.history.count_missing_batches();
+    let lost_count = durability::count_batches(&durability::find_lost_batches(node));
+    let [is_archive_failing, is_snapshot_damaged] =
+        [storage.archive_error, storage.snapshot_error].map(|error| Some(error.is_some().into()));
+    register_gauges(
+        registry,
+        &[
+            ("missing_history_chunks", "Batches whose history is absent", Some(missing_count)),
+            ("lost_history_chunks", "Batches whose history no replica has", Some(lost_count)),
+            ("min_history_copies", "The fewest reachable copies of any batch", copy_count),
+            ("archive_failing", "1 while history cannot be archived", is_archive_failing),
+            ("snapshot_damaged", "1 while the snapshot awaits a rebuild", is_snapshot_damaged),
+        ],
+    );
+    for (name, help, counter) in [
+        ("scrubbed_bytes", "Stored bytes read to find damage", &node.durability.scrubbed_bytes),
+        ("copied_history_chunks", "Chunks copied from peers", &node.durability.copied_chunk_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(counter.load(Ordering::Relaxed)));
+    }
+}
+
 fn register_recorded(registry: &mut Registry, node: &Node) {
     let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes, .. } =
         node.metrics.0.lock().clone();
@@ -233,6 +259,7 @@ pub(super) async fn get_metrics(
     register_status(&mut registry, node);
     register_last_batch(&mut registry, node);
     register_peers(&mut registry, node);
+    register_storage(&mut registry, node);
     register_recorded(&mut registry, node);
     let (start_seconds, repair_count) = (console.start_time_ms / 1000, console.repair_count.into());
     register_gauges(

@@ -7,12 +7,12 @@ use axum::{
     extract::{Path, State},
     http::StatusCode,
 };
-use kairn_protocol::{BatchId, BatchView, Exclusion, ReplicaId};
+use kairn_protocol::{BatchId, BatchView, Exclusion, HistoryCopies, ReplicaId};
 use serde::Serialize;
 
 use super::{
     Console, ConsoleError,
-    health::{ReplicaHealth, find_unready_reason, list_replica_health},
+    health::{ReplicaHealth, count_history_copies, find_unready_reason, list_replica_health},
     samples::Sample,
 };
 use crate::node::Node;
@@ -30,6 +30,7 @@ pub(super) struct Overview {
     batch_interval_ms: u64,
     funding_timeout_ms: u64,
     replicas: Vec<ReplicaHealth>,
+    history_copies: Option<HistoryCopies>,
     samples: Vec<Sample>,
     /// The settled batches, oldest first.
     batches: Vec<BatchSummary>,
@@ -80,6 +81,7 @@ pub(super) async fn get_overview(
 ) -> Result<Json<Overview>, ConsoleError> {
     let node = console.get_node()?;
     let directory = node.get_directory();
+    let replicas = list_replica_health(node);
     Ok(Json(Overview {
         replica_id: node.id,
         network_id: node.network_id.to_string(),
@@ -89,7 +91,8 @@ pub(super) async fn get_overview(
         unready_reason: find_unready_reason(node),
         batch_interval_ms: directory.parameters().batch_interval_ms,
         funding_timeout_ms: directory.parameters().funding_timeout_ms,
-        replicas: list_replica_health(node),
+        history_copies: count_history_copies(&replicas),
+        replicas,
         samples: console.samples.lock().recent.iter().copied().collect(),
         batches: node.batches.select_newest(LISTED_BATCH_COUNT, |batch| {
             summarise_batch(batch, console.start_time_ms)

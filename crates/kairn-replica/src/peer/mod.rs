@@ -37,6 +37,12 @@ pub(crate) enum PeerRequest {
     ReadBundle(BundleId),
     /// Answered with the batch's certified digest, or `None` if the peer's history lacks the batch.
     ReadSettlementDigest(BatchId),
+    /// Answered with a `StorageStatus`.
+    Storage,
+    /// Answered with the whole chunks of none or more of the last of these batches, newest first.
+    ReadSmallChunks(std::ops::Range<u64>),
+    /// Tells the peer that its chunk arrived corrupt. Answered with nothing.
+    ReportCorruptChunk(BatchId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

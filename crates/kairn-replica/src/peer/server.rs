@@ -16,6 +16,7 @@ use super::{
     },
 };
 use crate::{
+    durability,
     node::Node,
     readiness,
     service::{find_report, to_invalid_argument, to_unavailable},
@@ -89,9 +90,19 @@ impl PeerService {
                 let digest = report.ok().flatten().map(|it| it.certificate.result.compute_digest());
                 return Ok(encode(&digest));
             }
+            PeerRequest::Storage => return Ok(encode(&durability::get_storage_status(node))),
+            PeerRequest::ReadSmallChunks(batches) => {
+                let read = move |node: &Node| durability::read_small_chunks(&node.history, batches);
+                return Ok(encode(&node.run_blocking(read).await));
+            }
+            PeerRequest::ReportCorruptChunk(batch_id) => {
+                // A failure makes the chunk missing, which starts its repair.
+                let _ = node.run_blocking(move |node| node.history.verify_chunk(batch_id)).await;
+                return Ok(encode(&()));
+            }
             PeerRequest::ReadChunk { batch_id, offset } => {
                 node.run_blocking(move |node| {
-                    node.history.open_chunk(batch_id)?.read_bytes(offset, FILE_READ_BYTES)
+                    node.history.read_chunk_bytes(batch_id, offset, FILE_READ_BYTES)
                 })
                 .await
             }

@@ -13,6 +13,8 @@ use crate::node::Node;
 /// An auditor may follow every member's stream; a member needs a few.
 const MAX_AUDITOR_CALLS: usize = 4096;
 const MAX_CALLS: usize = 256;
+/// A submit stream can hold an incomplete message of 4 MiB, so it counts as this many calls.
+const SUBMIT_STREAM_CALLS: u32 = 8;
 /// The reads of the disk or of a stage that one principal, and all together, may run at a time.
 const MAX_READS_PER_PRINCIPAL: usize = 2;
 const MAX_READS: usize = 32;
@@ -38,7 +40,7 @@ pub(super) struct Access {
     pub principal: Principal,
     key: PublicKey,
     read_limits: [Arc<Semaphore>; 2],
-    _call_permit: OwnedSemaphorePermit,
+    call_permit: OwnedSemaphorePermit,
 }
 
 fn check_serving(node: &Node) -> Result<(), Status> {
@@ -98,8 +100,18 @@ impl Access {
             principal,
             key,
             read_limits: [reads, limits.reads.clone()],
-            _call_permit: call_permit,
+            call_permit,
         })
+    }
+
+    /// Makes this call count as a submit stream.
+    pub fn reserve_submit_stream(&mut self) -> Result<(), Status> {
+        let calls = self.call_permit.semaphore().clone();
+        let permits = calls.try_acquire_many_owned(SUBMIT_STREAM_CALLS - 1).map_err(|_| {
+            to_unavailable(format!("{} has too many submit streams open", self.principal))
+        })?;
+        self.call_permit.merge(permits);
+        Ok(())
     }
 
     /// Fails if the replica has stopped serving, or the caller's key has been replaced.

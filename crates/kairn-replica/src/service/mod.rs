@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod guard;
 mod history;
 mod query;
 mod submit;
@@ -15,7 +16,7 @@ use kairn_protocol::{BatchId, StreamId, decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
-pub(crate) use self::history::find_report;
+pub(crate) use self::{guard::guard_routes, history::find_report};
 use crate::node::Node;
 
 #[derive(Clone)]
@@ -55,7 +56,8 @@ impl proto::settlement_server::Settlement for SettlementService {
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>, Status> {
-        let access = self.authenticate(Caller::from_request(&request)?).await?;
+        let mut access = self.authenticate(Caller::from_request(&request)?).await?;
+        access.reserve_submit_stream()?;
         submit::open_stream(access, request.into_inner()).map(Response::new)
     }
 

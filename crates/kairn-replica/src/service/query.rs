@@ -7,7 +7,7 @@ use kairn_protocol::{
 use tonic::Status;
 
 use super::{access::Access, history, to_invalid_argument, to_unavailable};
-use crate::{node::Node, readiness};
+use crate::{durability, node::Node, readiness};
 
 pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer, Status> {
     Ok(match query {
@@ -38,7 +38,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         Query::Trade { trade_date, trade_id } => {
             Answer::Trade(find_trade(access, trade_date, trade_id).await?)
         }
-        Query::Storage => return Err(to_unavailable("the query is not implemented")),
+        Query::Storage => Answer::Storage(durability::get_storage_status(&access.node)),
         Query::Network { .. }
         | Query::Node { .. }
         | Query::Request { .. }
@@ -63,10 +63,11 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
     })
 }
 
-/// A settled batch never changes, so any replica that has it may answer without a majority.
+/// A settled batch needs no read barrier. A replica without a majority still refuses it, because a
+/// restore that it has missed may have abandoned the batch.
 async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Result<(), Status> {
     if batch_id <= access.node.history.get_sealed_batch() {
-        Ok(())
+        access.check_current()
     } else {
         access.synchronize_settlement().await
     }

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_ledger::SettlementSnapshot;
-use kairn_protocol::encode;
+use kairn_protocol::{BatchId, encode};
 use kairn_storage::Snapshot;
 
 use super::{AdmissionSnapshot, Metadata, compute_snapshot_digest, describe_snapshot};
 use crate::{
     ReplicaError,
+    durability::find_lost_batches,
     node::Node,
     peer::{Subject, gather_attestations},
 };
@@ -35,6 +36,20 @@ async fn wait_for_request(node: &Node) {
     }
 }
 
+/// Returns whether the chunks after the published snapshot, through `batch_id`, are all durable.
+///
+/// A majority's signatures of a snapshot let every replica purge its log, from which those chunks
+/// could be written again. So a signature also states that the signer has them.
+fn has_new_history(node: &Node, batch_id: BatchId) -> Result<bool, ReplicaError> {
+    let mut batch_ids = (node.snapshots.get_published_batch().0 + 1..=batch_id.0).map(BatchId);
+    match batch_ids.find(|id| !node.history.has_chunk(*id)) {
+        Some(id) if find_lost_batches(node).contains(&id.0) => {
+            Err(ReplicaError::HistoryDamaged(id))
+        }
+        missing_batch => Ok(missing_batch.is_none()),
+    }
+}
+
 async fn build_snapshot(
     node: &Node,
     first_stage: AdmissionSnapshot,
@@ -49,10 +64,16 @@ async fn build_snapshot(
     settlement.write(&mut writer)?;
     let state = writer.finish()?;
     let digest = compute_snapshot_digest(index, state.get_info().digest);
-    node.attestations.sign(&node.key, Subject::Snapshot(index), digest);
-    let index_files = trade_index.persist()?;
     node.history.sync()?;
+    let is_attested = has_new_history(node, chain.batch_id)?;
+    if is_attested {
+        node.attestations.sign(&node.key, Subject::Snapshot(index), digest);
+    }
+    let index_files = trade_index.persist()?;
     node.snapshots.state.lock().is_building = false;
+    if !is_attested {
+        return Ok(());
+    }
 
     let attestations = tokio::select! {
         biased;

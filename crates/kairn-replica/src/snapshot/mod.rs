@@ -23,7 +23,7 @@ pub(crate) use self::{
     build::build_snapshots,
     restore::{
         LedgerState, copy_snapshot, download_snapshot, load_state, mark_snapshot_corrupt,
-        restore_state, verify_reported_files, verify_snapshot,
+        restore_state, verify_snapshot,
     },
 };
 use crate::{ReplicaError, Tuning, node::Node, peer::Subject};

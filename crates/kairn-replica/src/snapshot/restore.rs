@@ -1,6 +1,6 @@
 //! Loads the ledger from this replica's snapshot, or from a peer's.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf};
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -178,21 +178,6 @@ async fn check_history_is_continued(
     let is_continued = snapshot_batch >= settled_batch
         && digest.is_none_or(|digest| digest == progress.settled_digest);
     ensure!(is_continued, FatalError::AbandonedHistory { index: progress.index });
-    Ok(())
-}
-
-/// Fails, so that the replica is rebuilt, if a file that a peer reported is corrupt on this disk.
-///
-/// A file of the trade-id index can stay unread for days, and is part of every later snapshot.
-pub(crate) async fn verify_reported_files(node: Arc<Node>) -> Result<(), ReplicaError> {
-    let mut reports = node.snapshots.reported_file.subscribe();
-    while reports.changed().await.is_ok() {
-        let digest = *reports.borrow_and_update();
-        match node.run_blocking(move |node| node.snapshots.store.verify_file(digest)).await {
-            Err(error) if !error.is_missing() => return Err(error.into()),
-            _ => {}
-        }
-    }
     Ok(())
 }
 

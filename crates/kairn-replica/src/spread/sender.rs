@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kairn_consensus::Peers;
-use kairn_protocol::{FIRST_RULES_VERSION, ReplicaId};
+use kairn_protocol::ReplicaId;
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,9 +48,7 @@ impl<'a> BundleSender<'a> {
     /// Returns the message for the leader, whose id is 0 unless the other followers were sent it.
     pub fn spread_commands(&mut self, commands: Bytes) -> Bundle {
         let rate = self.measure_rate(commands.len());
-        if rate < self.node.config.tuning.spread_bytes_per_second
-            || self.has_first_release_replica()
-        {
+        if rate < self.node.config.tuning.spread_bytes_per_second {
             return Bundle { id: 0, commands };
         }
         self.last_id += 1;
@@ -64,14 +62,6 @@ impl<'a> BundleSender<'a> {
             let _ = stream.bundles.try_send(bundle.clone());
         }
         bundle
-    }
-
-    /// Release 0.1.0, the only one that reports the first rules, rejects an append with a recipe.
-    fn has_first_release_replica(&self) -> bool {
-        let directory = self.node.get_directory();
-        let mut replicas = directory.list_replica_keys().into_iter();
-        replicas
-            .any(|replica| directory.get_reported_rules(replica.id) == Some(FIRST_RULES_VERSION))
     }
 
     /// Counts `byte_count`, and returns the recent bytes per second.

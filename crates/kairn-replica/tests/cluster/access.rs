@@ -1,7 +1,12 @@
 //! What each role can read and send.
 
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kairn_api::{Channel, create_settlement_client, proto};
 use kairn_client::ClientError;
 use kairn_protocol::*;
+use kairn_replica::testing::{derive_key, describe_replica};
 
 use crate::fixture::*;
 
@@ -94,4 +99,62 @@ async fn revoked_auditor_reads_nothing_more_even_on_an_open_stream() {
     }
     let account = fixture.auditor.get_account(MemberId(0)).await;
     assert!(matches!(account, Err(ClientError::UnknownKey(_))), "{account:?}");
+}
+
+fn create_channel(fixture: &Fixture, name: &str) -> Channel {
+    let replica = describe_replica(ReplicaId(1));
+    let connector = fixture.cluster.create_connector(name, &derive_key(name));
+    connector.create_channel(&replica.address, replica.key)
+}
+
+/// Returns the status of a call of `path` that sends one message and never ends its request.
+async fn send_stalled_request(channel: Channel, path: &str, byte_count: usize) -> tonic::Status {
+    let message = proto::QueryRequest { query: vec![0; byte_count].into() };
+    let request = tonic::Request::new(stream::iter([message]).chain(stream::pending()));
+    let codec = tonic_prost::ProstCodec::<_, proto::QueryResponse>::default();
+    let mut client = tonic::client::Grpc::new(channel);
+    client.ready().await.unwrap();
+    let call = client.client_streaming(request, path.parse().unwrap(), codec);
+    tokio::time::timeout(Duration::from_secs(60), call)
+        .await
+        .expect("the call stays open")
+        .unwrap_err()
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_and_oversized_requests_are_refused() {
+    let fixture = Fixture::start().await;
+    for name in ["AAAADEFF", "unregistered"] {
+        for (path, byte_count, expected) in [
+            ("/kairn.v1.Settlement/Query", 1, "did not arrive within"),
+            ("/kairn.v1.Settlement/Query", 1 << 20, "exceeds 16384 bytes"),
+            ("/kairn.peer.v1.Backup/Read", 1 << 20, "exceeds 16384 bytes"),
+            ("/kairn.peer.v1.Peer/Call", 8 << 20, "is not a replica's"),
+        ] {
+            let status =
+                send_stalled_request(create_channel(&fixture, name), path, byte_count).await;
+            assert!(status.message().contains(expected), "{name} at {path}: {status}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_calls_of_one_party_are_limited_and_delay_no_other() {
+    let fixture = Fixture::start().await;
+    let mut client = create_settlement_client(create_channel(&fixture, "CCCCDEFF"));
+    let mut streams = Vec::new();
+    while let Ok(stream) = client.submit(stream::pending()).await {
+        streams.push(stream);
+    }
+    assert!((30..=32).contains(&streams.len()), "{} submit streams", streams.len());
+    let channel = create_channel(&fixture, "unregistered");
+    let calls =
+        (0..100).map(|_| send_stalled_request(channel.clone(), "/kairn.v1.Settlement/Query", 1));
+    let (statuses, ()) = tokio::join!(futures::future::join_all(calls), async {
+        sleep_ms(100).await;
+        let member =
+            fixture.members[0].with_replica(ReplicaId(1)).with_timeout(Duration::from_secs(1));
+        member.execute(&build_purchases(&["T1"])).await.unwrap();
+    });
+    assert_eq!(statuses.iter().filter(|it| it.message().contains("unregistered keys")).count(), 36);
 }

@@ -1,5 +1,7 @@
 //! Replicas with an empty, damaged or failing disk, or with a wrong result.
 
+mod history;
+
 use std::path::PathBuf;
 
 use kairn_platform::{FileSystem, MemoryFileSystem};

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_protocol::*;
-use kairn_replica::{Faults, testing::get_replica_host};
+use kairn_replica::testing::get_replica_host;
 use tokio::time::Instant;
 
 use crate::fixture::*;
@@ -49,17 +48,4 @@ async fn follower_reads_a_late_or_lost_bundle_from_the_leader() {
         // The lower bound shows that the appends did refer to bundles.
         assert!((5..=25).contains(&added.as_millis()), "{added:?} with a delay of {delay:?}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn appends_refer_to_no_bundle_while_a_replica_runs_the_first_release() {
-    let start_fixture = async || {
-        let mut fixture = Fixture::start_with_rules(FIRST_RULES_VERSION).await;
-        let faults = Faults { rules_version: Some(FIRST_RULES_VERSION), ..Faults::default() };
-        fixture.cluster.set_faults(ReplicaId(1), &faults);
-        fixture
-    };
-    let direct = time_purchases(start_fixture().await, Some(Duration::from_millis(1))).await;
-    let added = time_purchases(start_fixture().await, None).await.saturating_sub(direct);
-    assert!(added < Duration::from_millis(5), "{added:?}");
 }

@@ -31,6 +31,9 @@ fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
 impl Catalog {
     pub(super) fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
         let Some(archive_directory) = &self.archive_directory else { return Ok(0) };
+        // This reports an unwritable archive even while no chunk is due.
+        self.environment.file_system.create_directory(archive_directory)?;
+        TemporaryFile::create(&self.environment, archive_directory)?;
         let mut moved_count = 0;
         let batch_ids = Chunk::list(&self.environment, &self.directory)?;
         for batch_id in batch_ids.into_iter().filter(|batch_id| *batch_id <= through_batch) {
@@ -56,14 +59,14 @@ impl Catalog {
         let mut copy = TemporaryFile::create(&self.environment, archive_directory)?;
         chunk.file.scan(|bytes| copy.append(bytes))?;
         let path = get_chunk_path(archive_directory, batch_id);
-        self.preserve_file(&path)?;
+        self.preserve_file(&path, "replaced")?;
         copy.publish(path)?.evict_from_page_cache();
         Ok(file_system.remove_file(&local_path)?)
     }
 
-    /// Renames `path`, if it exists, so that no chunk in the archive is ever overwritten.
-    fn preserve_file(&self, path: &Path) -> io::Result<()> {
-        let extension = format!("{:016x}.replaced", self.environment.generate_u64());
+    /// Renames `path`, if it exists, to a unique name that ends in `suffix`.
+    pub(super) fn preserve_file(&self, path: &Path, suffix: &str) -> io::Result<()> {
+        let extension = format!("{:016x}.{suffix}", self.environment.generate_u64());
         match self.environment.file_system.rename_file(path, &path.with_added_extension(extension))
         {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -79,7 +82,7 @@ impl Catalog {
         file_system.create_directory(target)?;
         for batch_id in batch_ids {
             let path = get_chunk_path(target, *batch_id);
-            self.preserve_file(&path)?;
+            self.preserve_file(&path, "replaced")?;
             file_system.rename_file(&get_chunk_path(source, *batch_id), &path)?;
         }
         file_system.sync_directory(target)?;

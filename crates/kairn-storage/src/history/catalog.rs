@@ -1,4 +1,4 @@
-//! The sealed chunks on disk: which are present, where they are, and their import.
+//! The sealed chunks on disk: which are present, and where they are.
 //!
 //! Memory holds only the ranges of present batch ids and a few open chunks. A cursor's chunk is
 //! found by a binary search over the files' headers.
@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, ops::Range, path::PathBuf, sync::Arc};
 
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, LogIndex};
+use kairn_protocol::{BatchId, HistoryInventory, LogIndex};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -19,18 +19,35 @@ use crate::{
 const MAX_OPEN_CHUNKS: usize = 8;
 
 #[derive(Default)]
-struct Contents {
+pub(super) struct Contents {
     /// The newest batch whose chunk is, or should be, on disk.
     last_batch: BatchId,
-    present_batches: RangeSet<u64>,
+    /// This set and the next two are disjoint.
+    pub present_batches: RangeSet<u64>,
+    /// Chunks that were present, and that a listing then lacked.
+    pub unlisted_batches: RangeSet<u64>,
+    /// Chunks that were present until a read of them failed.
+    pub unreadable_batches: RangeSet<u64>,
     /// The most recently opened chunk is first.
     open_chunks: VecDeque<Arc<Chunk>>,
 }
 
 impl Contents {
-    fn get_batch_range(&self) -> Range<u64> {
+    pub(super) fn get_batch_range(&self) -> Range<u64> {
         1..self.last_batch.0 + 1
     }
+
+    /// Removes `batches` from every set, and closes their files.
+    pub(super) fn remove_batches(&mut self, batches: Range<u64>) {
+        self.open_chunks.retain(|chunk| !batches.contains(&chunk.header.batch_id.0));
+        self.present_batches.remove(batches.clone());
+        self.unlisted_batches.remove(batches.clone());
+        self.unreadable_batches.remove(batches);
+    }
+}
+
+pub(super) fn to_range(batch_id: BatchId) -> Range<u64> {
+    batch_id.0..batch_id.0 + 1
 }
 
 pub(super) struct Catalog {
@@ -40,7 +57,7 @@ pub(super) struct Catalog {
     /// Held while a sealed chunk's file is replaced, moved or removed.
     pub maintenance: Mutex<()>,
     /// Never held during I/O.
-    contents: Mutex<Contents>,
+    pub contents: Mutex<Contents>,
 }
 
 impl Catalog {
@@ -74,7 +91,7 @@ impl Catalog {
         for directory in std::iter::once(&self.directory).chain(&self.archive_directory) {
             for batch_id in Chunk::list(&self.environment, directory)? {
                 if batch_id <= last_batch {
-                    contents.present_batches.insert(batch_id.0..batch_id.0 + 1);
+                    contents.present_batches.insert(to_range(batch_id));
                 } else if *directory == self.directory {
                     let path = get_chunk_path(directory, batch_id);
                     self.environment.file_system.remove_file(&path)?;
@@ -96,33 +113,39 @@ impl Catalog {
 
     pub(super) fn mark_present(&self, batch_id: BatchId) {
         let mut contents = self.contents.lock();
-        contents.last_batch = contents.last_batch.max(batch_id);
-        contents.present_batches.insert(batch_id.0..batch_id.0 + 1);
-        contents.open_chunks.retain(|chunk| chunk.header.batch_id != batch_id);
+        let last_batch = contents.last_batch;
+        assert!(batch_id <= last_batch.next(), "chunk {batch_id} follows chunk {last_batch}");
+        contents.last_batch = last_batch.max(batch_id);
+        contents.remove_batches(to_range(batch_id));
+        contents.present_batches.insert(to_range(batch_id));
     }
 
-    /// Marks the chunk as missing if `result` shows that its file is damaged or gone.
+    /// Marks the chunk as missing if `result`, of a read, shows that its file is damaged, absent or
+    /// unreadable. [`Self::check_files`] reverses that if the failure was transient.
     pub(super) fn record_damage<T>(&self, batch_id: BatchId, result: Result<T>) -> Result<T> {
         result.map_err(|error| {
-            if !error.is_corrupt() && !error.is_missing() {
+            if matches!(error, StorageError::UnsupportedVersion { .. }) {
                 return error;
             }
-            tracing::warn!(%error, %batch_id, "a history chunk must be copied from a peer");
             let mut contents = self.contents.lock();
-            contents.present_batches.remove(batch_id.0..batch_id.0 + 1);
-            contents.open_chunks.retain(|chunk| chunk.header.batch_id != batch_id);
+            if contents.present_batches.contains(&batch_id.0) {
+                contents.remove_batches(to_range(batch_id));
+                contents.unreadable_batches.insert(to_range(batch_id));
+                drop(contents);
+                tracing::warn!(%error, %batch_id, "a history chunk must be copied from a peer");
+            }
             build_missing_error(batch_id)
         })
     }
 
-    pub(super) fn list_missing_chunks(&self, max_count: usize) -> Vec<BatchId> {
+    pub(super) fn get_inventory(&self) -> HistoryInventory {
         let contents = self.contents.lock();
-        let gaps: Vec<_> = contents.present_batches.gaps(&contents.get_batch_range()).collect();
-        gaps.into_iter().flatten().rev().map(BatchId).take(max_count).collect()
+        let missing_batches = contents.present_batches.gaps(&contents.get_batch_range()).collect();
+        HistoryInventory { last_batch: contents.last_batch, missing_batches }
     }
 
     /// A chunk reaches the archive before it leaves `directory`, so this order misses none.
-    fn open_file(&self, batch_id: BatchId) -> Result<ImmutableFile> {
+    pub(super) fn open_file(&self, batch_id: BatchId) -> Result<ImmutableFile> {
         let open_in =
             |directory| ImmutableFile::open(&self.environment, get_chunk_path(directory, batch_id));
         match (open_in(&self.directory), &self.archive_directory) {
@@ -177,7 +200,7 @@ impl Catalog {
     }
 
     /// Returns the header of the first present chunk in `batches`.
-    fn read_first_header(&self, batches: Range<u64>) -> Result<Option<ChunkHeader>> {
+    pub(super) fn read_first_header(&self, batches: Range<u64>) -> Result<Option<ChunkHeader>> {
         loop {
             let present =
                 self.contents.lock().present_batches.overlapping(&batches).next().cloned();
@@ -190,26 +213,6 @@ impl Catalog {
                 result => return result.map(Some),
             }
         }
-    }
-
-    pub(super) fn import_chunk(&self, batch_id: BatchId, mut file: TemporaryFile) -> Result<()> {
-        let chunk = Chunk::load(file.flush()?.clone(), batch_id)?;
-        chunk.verify()?;
-        let _maintenance = self.maintenance.lock();
-        if !self.contents.lock().get_batch_range().contains(&batch_id.0) {
-            return Err(StorageError::InvalidArgument(format!("batch {batch_id} is not sealed")));
-        }
-        let previous = self.read_first_header(batch_id.0 - 1..batch_id.0)?;
-        let next = self.read_first_header(batch_id.0 + 1..batch_id.0 + 2)?;
-        if previous.is_some_and(|header| header.through_index != chunk.get_after_index())
-            || next.is_some_and(|header| header.after_index != chunk.get_through_index())
-        {
-            let reason = "its log indexes do not continue those of the adjacent chunks";
-            return Err(chunk.file.build_corruption_error(reason));
-        }
-        file.publish(get_chunk_path(&self.directory, batch_id))?;
-        self.mark_present(batch_id);
-        self.readmit_archived_chunks(&chunk)
     }
 }
 

@@ -1,6 +1,7 @@
 //! One batch's events in one immutable file: a header, compressed blocks, and the block index.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     path::{Path, PathBuf},
 };
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::span::{HistoryPage, Span, StreamBuffer};
 use crate::{
-    Format, Result,
+    Format, Result, StorageError,
     files::{ImmutableFile, TemporaryFile},
 };
 
@@ -161,17 +162,37 @@ impl Chunk {
         Ok(hasher.finalize())
     }
 
-    fn read_block(&self, block: &Block) -> Result<StreamBuffer> {
+    /// Checks one block's checksum per item, which is the number of bytes read.
+    pub(super) fn into_scrub(mut self) -> impl Iterator<Item = Result<u64>> {
+        // The first eviction makes the reads reach the disk, and the last frees their pages.
+        self.file.evict_from_page_cache();
+        let mut blocks: Vec<_> = std::mem::take(&mut self.blocks).into_values().flatten().collect();
+        blocks.sort_unstable_by_key(|block| Reverse(block.offset));
+        std::iter::from_fn(move || {
+            let result = self.read_compressed(&blocks.pop()?);
+            if blocks.is_empty() {
+                self.file.evict_from_page_cache();
+            }
+            Some(result.map(|bytes| bytes.len() as u64))
+        })
+    }
+
+    fn read_compressed(&self, block: &Block) -> Result<Vec<u8>> {
         let compressed = self.file.read_bytes(block.offset, block.compressed_length as usize)?;
         let is_intact = xxh3_64(&compressed) == block.checksum
             && block.length <= compressed.len() as u64 * MAX_COMPRESSION_RATIO;
-        is_intact
-            .then(|| lz4_flex::block::decompress(&compressed, block.length as usize).ok())
-            .and_then(|frames| StreamBuffer::parse(frames?).ok())
-            .ok_or_else(|| {
-                let reason = format!("the block at offset {} is invalid", block.offset);
-                self.file.build_corruption_error(reason)
-            })
+        is_intact.then_some(compressed).ok_or_else(|| self.build_block_error(block))
+    }
+
+    fn read_block(&self, block: &Block) -> Result<StreamBuffer> {
+        let frames =
+            lz4_flex::block::decompress(&self.read_compressed(block)?, block.length as usize);
+        let buffer = frames.ok().and_then(|frames| StreamBuffer::parse(frames).ok());
+        buffer.ok_or_else(|| self.build_block_error(block))
+    }
+
+    fn build_block_error(&self, block: &Block) -> StorageError {
+        self.file.build_corruption_error(format!("the block at offset {} is invalid", block.offset))
     }
 }
 
@@ -188,13 +209,15 @@ impl ChunkWriter {
         directory: &Path,
         after_index: LogIndex,
     ) -> Result<Self> {
-        let header = ChunkHeader { after_index, ..ChunkHeader::default() };
+        let header =
+            ChunkHeader { after_index, through_index: after_index, ..ChunkHeader::default() };
         let mut file = TemporaryFile::create(environment, directory)?;
         file.append(&header.encode())?;
         Ok(Self { file, header, blocks: BlockIndex::new() })
     }
 
     pub(super) fn append_span(&mut self, span: &Span) -> Result<()> {
+        assert_eq!(span.after_index, self.header.through_index, "a chunk's spans are consecutive");
         let mut buffer = Vec::new();
         for (stream, stream_buffer) in span.iter_streams() {
             for (frames, last_index) in stream_buffer.iter_blocks() {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{BatchId, LogIndex, StreamId};
+use kairn_protocol::{BatchId, HistoryInventory, LogIndex, StreamId};
 
-use super::{Chunk, HistoryPage, Shared};
+use super::{Chunk, ChunkImport, HistoryPage, Shared};
 use crate::{Result, files::TemporaryFile};
 
 /// Everything that other threads do with a [`super::History`].
@@ -94,10 +94,15 @@ impl HistoryHandle {
         self.0.write_through_batch(self.get_sealed_batch())
     }
 
-    /// Returns up to `max_count` batches whose chunks are absent or were found corrupt, newest
-    /// first. It does not block.
-    pub fn list_missing_chunks(&self, max_count: usize) -> Vec<BatchId> {
-        self.0.catalog.list_missing_chunks(max_count)
+    /// Returns which chunks are durable, and not known to be damaged. It does not block.
+    pub fn get_inventory(&self) -> HistoryInventory {
+        self.0.catalog.get_inventory()
+    }
+
+    /// Lists the history and archive directories. A chunk whose file is absent becomes missing, and
+    /// present again once the file is back.
+    pub fn check_files(&self) -> Result<()> {
+        self.0.catalog.check_files()
     }
 
     /// Returns whether the chunk is on disk, and not known to be corrupt. It does not block.
@@ -111,10 +116,37 @@ impl HistoryHandle {
         self.0.catalog.record_damage(batch_id, chunk.verify())
     }
 
+    /// Like [`Self::verify_chunk`], but in steps that bypass the page cache. Each item is the number
+    /// of bytes that one step read.
+    pub fn scrub_chunk(&self, batch_id: BatchId) -> Result<impl Iterator<Item = Result<u64>>> {
+        let steps = self.0.catalog.load_chunk(batch_id)?.into_scrub();
+        Ok(steps.map(move |step| self.0.catalog.record_damage(batch_id, step)))
+    }
+
+    /// Returns up to `max_bytes` of a chunk's file, for a [`ChunkImport`].
+    pub fn read_chunk_bytes(
+        &self,
+        batch_id: BatchId,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>> {
+        let bytes = self.open_chunk(batch_id)?.read_bytes(offset, max_bytes);
+        self.0.catalog.record_damage(batch_id, bytes)
+    }
+
     /// Starts to copy a missing chunk from a peer.
     pub fn begin_import(&self, batch_id: BatchId) -> Result<ChunkImport> {
         let file = TemporaryFile::create(&self.0.catalog.environment, &self.0.catalog.directory)?;
         Ok(ChunkImport { history: Arc::clone(&self.0), batch_id, file })
+    }
+
+    /// Like [`ChunkImport::finish`], with one directory sync. If one is invalid, none is published.
+    pub fn finish_imports(&self, imports: Vec<ChunkImport>) -> Result<()> {
+        assert!(
+            imports.iter().all(|import| Arc::ptr_eq(&import.history, &self.0)),
+            "an import belongs to another history"
+        );
+        self.0.catalog.import_chunks(imports)
     }
 
     /// Moves the chunks up to `through_batch` to the archive, and returns their number. Without an
@@ -122,24 +154,5 @@ impl HistoryHandle {
     /// because a restart writes later chunks again.
     pub fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
         self.0.catalog.archive_chunks(through_batch)
-    }
-}
-
-/// A chunk that is being copied from a peer. Dropping it discards the copy.
-pub struct ChunkImport {
-    history: Arc<Shared>,
-    batch_id: BatchId,
-    file: TemporaryFile,
-}
-
-impl ChunkImport {
-    /// Appends the next result of the peer's [`Chunk::read_bytes`].
-    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.append(bytes)
-    }
-
-    /// Verifies the checksums, the batch id and the log indexes, and publishes the chunk durably.
-    pub fn finish(self) -> Result<()> {
-        self.history.catalog.import_chunk(self.batch_id, self.file)
     }
 }

@@ -10,8 +10,10 @@
 
 mod archive;
 mod catalog;
+mod check;
 mod chunk;
 mod handle;
+mod import;
 mod span;
 
 use std::{
@@ -24,7 +26,8 @@ use std::{
 use catalog::Catalog;
 pub use chunk::Chunk;
 use chunk::ChunkWriter;
-pub use handle::{ChunkImport, HistoryHandle};
+pub use handle::HistoryHandle;
+pub use import::ChunkImport;
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, EventBuffer, LogIndex};
 use parking_lot::{Mutex, RwLock};
@@ -82,6 +85,7 @@ impl Tail {
 
     /// Appends `span`, which starts where the active span ends.
     fn push_frozen_span(&mut self, span: Span) {
+        assert_eq!(span.after_index, self.active.through_index, "spans are consecutive");
         if self.active.through_index > self.active.after_index {
             self.freeze_active_span();
         }

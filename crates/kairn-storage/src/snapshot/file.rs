@@ -119,12 +119,20 @@ impl StoredFile {
     }
 
     pub(super) fn verify(&self) -> Result<()> {
+        self.clone().into_scrub().try_for_each(|step| step.map(drop))
+    }
+
+    /// Each item is the number of bytes that one step read. The last step checks the digest.
+    pub(super) fn into_scrub(self) -> impl Iterator<Item = Result<u64>> {
         let mut hasher = blake3::Hasher::new();
-        self.file.scan(|bytes| {
-            hasher.update(bytes);
-            Ok(())
-        })?;
-        self.check_digest(hasher.finalize())
+        (0..=self.file.length).step_by(SCAN_BYTES).map(move |offset| {
+            let bytes = self.file.read_bytes(offset, SCAN_BYTES)?;
+            hasher.update(&bytes);
+            if bytes.len() < SCAN_BYTES {
+                self.check_digest(hasher.finalize())?;
+            }
+            Ok(bytes.len() as u64)
+        })
     }
 
     fn check_digest(&self, actual: blake3::Hash) -> Result<()> {

@@ -156,9 +156,23 @@ impl SnapshotStore {
         self.0.pool.open_file(digest)?.file.read_bytes(offset, max_bytes)
     }
 
-    /// Checks every byte of a file against its digest.
-    pub fn verify_file(&self, digest: Digest) -> Result<()> {
-        self.0.pool.open_file(digest)?.verify()
+    /// Checks every byte of a file against its digest, in steps. Each item is the number of bytes
+    /// that one step read.
+    pub fn scrub_file(&self, digest: Digest) -> Result<impl Iterator<Item = Result<u64>> + use<>> {
+        Ok(self.0.pool.open_file(digest)?.into_scrub())
+    }
+
+    /// Writes the manifest again if its file is absent or damaged. Returns whether it did.
+    pub fn repair_manifest(&self) -> Result<bool> {
+        let Shared { environment, manifest_path, failure, publication, .. } = &*self.0;
+        let _publication = publication.lock();
+        let Some(expected) = self.get_latest().map(|it| it.to_manifest()) else { return Ok(false) };
+        let stored = read_value::<Manifest>(environment, manifest_path, MANIFEST_FORMAT);
+        if stored.is_ok_and(|stored| stored.as_ref() == Some(&expected)) {
+            return Ok(false);
+        }
+        failure.run(|| write_value(environment, manifest_path, MANIFEST_FORMAT, &expected))?;
+        Ok(true)
     }
 
     /// Starts to copy a peer's snapshot. Files that are present and intact are not requested.

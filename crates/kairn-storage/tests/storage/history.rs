@@ -78,6 +78,10 @@ fn copy_chunk(source: &HistoryHandle, target: &HistoryHandle, batch_id: BatchId)
     import.finish()
 }
 
+fn list_missing_chunks(handle: &HistoryHandle) -> Vec<BatchId> {
+    handle.get_inventory().missing_batches.into_iter().flatten().map(BatchId).collect()
+}
+
 fn create_history(environment: &Environment, batch_count: u64) -> History {
     let mut history = open_history(environment, 0).unwrap();
     append_through(&mut history, batch_count * ENTRIES_PER_BATCH).unwrap();
@@ -169,10 +173,10 @@ async fn chunks_skipped_by_a_snapshot_are_missing_until_imported() {
     let handle = history.get_handle();
     history.reset(BatchId(7), 70).unwrap();
     append_through(&mut history, 95).unwrap();
-    assert_eq!(handle.list_missing_chunks(9), [7, 6, 5, 4, 3].map(BatchId));
+    assert_eq!(list_missing_chunks(&handle), [3, 4, 5, 6, 7].map(BatchId));
     for batch in [5, 3, 7, 6, 4] {
         for cursor in 0..95 {
-            let is_missing = handle.list_missing_chunks(9).contains(&BatchId(cursor / 10 + 1));
+            let is_missing = list_missing_chunks(&handle).contains(&BatchId(cursor / 10 + 1));
             let result = handle.read(STREAMS[0], cursor, 100);
             assert_eq!(result.is_err_and(|error| error.is_missing()), is_missing);
         }
@@ -212,7 +216,7 @@ async fn damaged_chunk_becomes_missing_and_is_repaired_from_a_peer() {
     let repair = |environment: &Environment| {
         let handle = open_history(environment, 3).unwrap().get_handle();
         let result = check_streams(&handle, 0, 500);
-        let missing_chunks = handle.list_missing_chunks(9);
+        let missing_chunks = list_missing_chunks(&handle);
         assert_eq!(result.is_err_and(|error| error.is_missing()), !missing_chunks.is_empty());
         for batch_id in &missing_chunks {
             copy_chunk(&source, &handle, *batch_id).unwrap();
@@ -259,7 +263,7 @@ fn rebuild_beside_archive(
 
 fn fetch_missing_chunks(handle: &HistoryHandle, source: &HistoryHandle) -> Result<Vec<u64>> {
     let mut fetched_batches = Vec::new();
-    while let Some(batch_id) = handle.list_missing_chunks(1).pop() {
+    while let Some(batch_id) = list_missing_chunks(handle).pop() {
         copy_chunk(source, handle, batch_id)?;
         fetched_batches.push(batch_id.0);
     }
@@ -323,4 +327,55 @@ async fn readers_see_no_gap_while_chunks_are_written_and_archived() {
         }
     });
     check_streams(&handle, 0, 1000).unwrap();
+}
+
+#[tokio::test]
+async fn imported_group_is_durable_and_a_crash_publishes_no_partial_chunk() {
+    let source = create_history(&create_environment(0).1, 4).get_handle();
+    crash_at_every_operation(
+        4,
+        |environment, _, is_imported: &mut bool| {
+            let handle = open_history(environment, 4)?.get_handle();
+            let imports = (1..=4).map(BatchId).map(|batch_id| {
+                let mut import = handle.begin_import(batch_id)?;
+                import.write(&source.read_chunk_bytes(batch_id, 0, usize::MAX)?).map(|()| import)
+            });
+            handle.finish_imports(imports.collect::<Result<_>>()?).map(|()| *is_imported = true)
+        },
+        |environment, is_imported| {
+            let handle = open_history(environment, 4).unwrap().get_handle();
+            assert!(!*is_imported || list_missing_chunks(&handle).is_empty());
+            fetch_missing_chunks(&handle, &source).unwrap();
+        },
+    );
+}
+
+#[tokio::test]
+async fn chunk_is_missing_while_its_file_is_absent() {
+    let (disk, environment) = create_environment(0);
+    let handle = create_history(&environment, 4).get_handle();
+    handle.archive_chunks(BatchId(2)).unwrap();
+    let paths = [("/archive", 1), ("/archive", 2), ("/history", 4)]
+        .map(|(directory, batch)| Chunk::get_path(Path::new(directory), BatchId(batch)));
+    paths.iter().for_each(|path| disk.rename_file(path, &path.with_extension("moved")).unwrap());
+    assert!(handle.verify_chunk(BatchId(1)).unwrap_err().is_missing());
+    handle.check_files().unwrap();
+    assert_eq!(list_missing_chunks(&handle), [1, 2, 4].map(BatchId));
+    paths.iter().for_each(|path| disk.rename_file(&path.with_extension("moved"), path).unwrap());
+    handle.check_files().unwrap();
+    assert_eq!(list_missing_chunks(&handle), []);
+}
+
+#[tokio::test]
+async fn scrub_finds_every_flipped_bit_and_a_restart_does_not_count_the_chunk() {
+    let (disk, environment) = create_environment(0);
+    create_history(&environment, 2).get_handle().archive_chunks(BatchId(1)).unwrap();
+    let count_damaged_chunks = |environment: &Environment| {
+        let handle = open_history(environment, 2).unwrap().get_handle();
+        (1..=2).flat_map(|batch| handle.scrub_chunk(BatchId(batch))).flatten().for_each(drop);
+        handle.check_files().unwrap();
+        list_missing_chunks(&open_history(environment, 2).unwrap().get_handle()).len()
+    };
+    assert_eq!(count_damaged_chunks(&environment), 0);
+    flip_bits(&disk, 1, |environment, _, _| assert_eq!(count_damaged_chunks(environment), 1));
 }

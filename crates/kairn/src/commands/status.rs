@@ -1,17 +1,20 @@
 //! `kairn status`: asks every replica for its own state.
 
+mod format;
+
 use std::time::Duration;
 
 use anyhow::bail;
 use futures::future::join_all;
 use kairn_client::{Client, ClientError};
-use kairn_protocol::{NetworkId, ReplicaId, ReplicaStatus};
+use kairn_protocol::{
+    Answer, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Query, ReplicaId, ReplicaInfo,
+    ReplicaStatus, StorageStatus,
+};
 use serde::Serialize;
 
-use crate::{
-    output::{Output, format_fields, format_flag, format_optional, format_table, format_time},
-    session::SessionArgs,
-};
+use self::format::{format_batches, format_status};
+use crate::{output::Output, session::SessionArgs};
 
 /// A replica that is slower than this is reported as unreachable.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,8 +28,12 @@ pub struct StatusArgs {
 #[derive(Serialize)]
 pub struct NetworkStatus {
     network_id: NetworkId,
-    /// Whether a majority of the replicas serves.
+    /// Whether a majority of the replicas takes commands.
     is_available: bool,
+    /// This and the next two are `None` if no replica has reported them.
+    is_paused: Option<bool>,
+    history_epoch: Option<HistoryEpoch>,
+    history_copies: Option<HistoryCopies>,
     pub replicas: Vec<ReplicaEntry>,
 }
 
@@ -35,12 +42,25 @@ pub struct ReplicaEntry {
     pub id: ReplicaId,
     address: String,
     pub status: Option<ReplicaStatus>,
+    /// This and the next are also `None` for a replica of release 0.4.0.
+    pub storage: Option<StorageStatus>,
+    #[serde(skip)]
+    network: Option<NetworkView>,
     error: Option<String>,
 }
 
+impl NetworkStatus {
+    /// Returns whether a replica answers, but does not say which history it has.
+    fn has_uncounted_replica(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.status.is_some() && replica.storage.is_none())
+    }
+}
+
 impl ReplicaEntry {
-    pub fn is_serving(&self) -> bool {
+    /// Returns whether the replica takes commands, which it does before its history is complete.
+    pub fn is_caught_up(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.is_serving)
+            || self.storage.as_ref().is_some_and(|storage| storage.is_caught_up)
     }
 }
 
@@ -51,7 +71,12 @@ pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
     if !status.is_available {
         bail!("no majority of the {} replicas is serving", status.replicas.len());
     }
-    Ok(())
+    match status.history_copies {
+        Some(copies) if copies.min_copy_count == 0 && !status.has_uncounted_replica() => {
+            bail!("no reachable replica has the history of {}", format_batches(copies))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
@@ -61,58 +86,39 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         Ok(_) | Err(ClientError::Unavailable { .. }) => {}
         Err(error) => return Err(error.into()),
     }
-    let replicas = join_all(client.list_replicas().into_iter().map(|replica| async move {
-        let result = client.with_replica(replica.id).get_status().await;
-        let error = result.as_ref().err().map(|error| match error {
-            ClientError::Unavailable { cause } => cause.clone(),
-            error => error.to_string(),
-        });
-        ReplicaEntry { id: replica.id, address: replica.address, status: result.ok(), error }
-    }))
-    .await;
-    let serving = replicas.iter().filter(|replica| replica.is_serving());
-    let is_available = serving.count() > replicas.len() / 2;
-    Ok(NetworkStatus { network_id: client.network_id(), is_available, replicas })
+    let replicas =
+        join_all(client.list_replicas().into_iter().map(|it| query_replica(client, it))).await;
+    let is_available = replicas.iter().filter(|it| it.is_caught_up()).count() > replicas.len() / 2;
+    // A replica that missed a restore can have the highest index, but not the highest term.
+    let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
+    let view = views.max_by_key(|(it, _)| (it.term, it.applied_index)).map(|(_, view)| view);
+    let storage: Vec<_> = replicas.iter().flat_map(|replica| &replica.storage).collect();
+    Ok(NetworkStatus {
+        network_id: client.network_id(),
+        is_available,
+        is_paused: view.map(|view| view.is_paused),
+        history_epoch: view.and_then(|view| view.epochs.last().copied()),
+        history_copies: HistoryCopies::from_statuses(&storage),
+        replicas,
+    })
 }
 
-fn format_status(network: &NetworkStatus) -> String {
-    let mut fields = vec![("network", network.network_id.to_string())];
-    let statuses = network.replicas.iter().flat_map(|replica| &replica.status);
-    if let Some(newest) = statuses.max_by_key(|status| status.applied_index) {
-        let pipeline = newest.pipeline;
-        let close = match pipeline.next_close_ms {
-            Some(time_ms) => format!("closes at {}", format_time(time_ms)),
-            None => "not scheduled; run `kairn operator schedule`".to_owned(),
-        };
-        let (accepted, settled) = (newest.accepted_trade_count, newest.settled_trade_count);
-        fields.extend([
-            ("collecting", format!("batch {}, {close}", pipeline.collecting_batch())),
-            ("last frozen", format!("batch {}", pipeline.last_frozen)),
-            ("last settled", format!("batch {}", pipeline.last_settled)),
-            ("trades", format!("{accepted} accepted, {settled} settled")),
-        ]);
+async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
+    let client = client.with_replica(replica.id);
+    let (status, storage, network) = tokio::join!(
+        client.get_status(),
+        client.query(&Query::Storage),
+        client.query(&Query::Network { is_linearizable: false }),
+    );
+    ReplicaEntry {
+        id: replica.id,
+        address: replica.address,
+        error: status.as_ref().err().map(|error| match error {
+            ClientError::Unavailable { cause } => cause.clone(),
+            error => error.to_string(),
+        }),
+        status: status.ok(),
+        storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },
+        network: if let Ok(Answer::Network(view)) = network { Some(view) } else { None },
     }
-    let rows = network.replicas.iter().map(|replica| {
-        let format_cell = |get_text: fn(&ReplicaStatus) -> String| {
-            format_optional(replica.status.as_ref().map(get_text))
-        };
-        let role = replica.status.as_ref().map(|it| format!("{:?}", it.role).to_lowercase());
-        [
-            replica.id.to_string(),
-            replica.address.clone(),
-            role.unwrap_or_else(|| "unreachable".to_owned()),
-            format_cell(|it| format_flag(it.is_serving)),
-            format_cell(|it| it.term.to_string()),
-            format_cell(|it| it.applied_index.to_string()),
-            format_cell(|it| it.pipeline.last_settled.to_string()),
-            format_cell(|it| format!("{:.12}", it.settled_digest)),
-            format_cell(|it| it.version.clone()),
-        ]
-    });
-    let headers = [
-        ">replica", "address", "role", "serving", ">term", ">applied", ">settled", "digest",
-        "version",
-    ];
-    let errors: Vec<_> = network.replicas.iter().filter_map(|it| it.error.as_deref()).collect();
-    [format_fields(fields), format_table(headers, rows), errors.join("\n")].join("\n")
 }

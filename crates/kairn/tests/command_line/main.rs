@@ -7,5 +7,6 @@ mod keys;
 mod member;
 mod offline;
 mod operator;
+mod repair;
 mod runs;
 mod upgrades;

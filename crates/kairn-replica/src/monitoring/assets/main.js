@@ -16,6 +16,10 @@ function getSettledShare(batch) {
   return batch?.trade_count ? batch.settled_count / batch.trade_count : null;
 }
 
+function describeCopies({ history_copies, replicas }) {
+  return history_copies ? `${history_copies.min_copy_count} of ${replicas.length}` : format.ABSENT;
+}
+
 function showSummary(overview, status) {
   const { replica_id, network_id, member_count, unready_reason, samples, batches } = overview;
   const members = format.formatCount(member_count, "member");
@@ -35,6 +39,7 @@ function showSummary(overview, status) {
     ["Backlog", format.formatInteger(batch?.backlog_count)],
     ["Trades accepted", format.formatInteger(status.accepted_trade_count)],
     ["Trades settled", format.formatInteger(status.settled_trade_count)],
+    ["Copies of history", describeCopies(overview)],
   ]);
 }
 
@@ -144,6 +149,15 @@ function describeHealth({ status, is_disk_low }) {
   return status.is_serving ? createBadge("serving", "good") : createBadge("not serving", "warning");
 }
 
+function describeStorage({ storage }) {
+  if (!storage) return createBadge("unknown", "neutral");
+  if (storage.snapshot_error) return createBadge("snapshot damaged", "bad");
+  if (storage.archive_error) return createBadge("archive failing", "bad");
+  const missingCount = storage.history.missing_batches.reduce((sum, { start, end }) => sum + end - start, 0);
+  if (missingCount === 0) return createBadge("complete", "good");
+  return createBadge(`${format.formatCount(missingCount, "chunk")} missing`, "warning");
+}
+
 function describeAgreement({ is_digest_equal }) {
   if (is_digest_equal === null) return createBadge("unknown", "neutral");
   return is_digest_equal ? createBadge("agrees", "good") : createBadge("differs", "bad");
@@ -154,6 +168,7 @@ function showReplicas({ replicas, replica_id }) {
   const columns = [
     ["Replica", ({ id }) => (id === replica_id ? `${id} (this one)` : id)],
     ["Health", describeHealth],
+    ["Storage", describeStorage],
     ["Role", fromStatus(({ role }) => (role === "Leader" ? createElement("b", {}, role) : role))],
     ["Version", fromStatus(({ version }) => version)],
     ["Term", fromStatus(({ term }) => term)],

@@ -5,11 +5,13 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, validate_address};
 use kairn_client::Client;
-use kairn_protocol::{Command, PublicKey, ReplicaId, ReplicaInfo};
+use kairn_protocol::{
+    BatchId, Command, PublicKey, ReplicaId, ReplicaInfo, count_copies, partition_batches,
+};
 use serde_json::json;
 
 use crate::{
-    commands::status::collect_status,
+    commands::status::{ReplicaEntry, collect_status},
     output::{Output, format_table},
     session::SessionArgs,
 };
@@ -38,6 +40,8 @@ pub struct RemoveReplicaArgs {
     id: u64,
     #[command(flatten)]
     guard: MajorityGuard,
+    #[command(flatten)]
+    history_guard: HistoryGuard,
 }
 
 #[derive(Debug, clap::Args)]
@@ -46,6 +50,8 @@ pub struct ReplaceReplicaArgs {
     old_id: u64,
     #[command(flatten)]
     new: AddReplicaArgs,
+    #[command(flatten)]
+    history_guard: HistoryGuard,
 }
 
 #[derive(Debug, clap::Args)]
@@ -54,6 +60,14 @@ struct MajorityGuard {
     /// settlement until more of them serve
     #[arg(long)]
     force: bool,
+}
+
+#[derive(Debug, clap::Args)]
+struct HistoryGuard {
+    /// Proceed even if the removed replica may have history that no majority of the resulting
+    /// replicas has. History that only it has is then lost
+    #[arg(long)]
+    allow_history_loss: bool,
 }
 
 fn parse_address(text: &str) -> Result<String, String> {
@@ -67,22 +81,51 @@ impl AddReplicaArgs {
 }
 
 impl MajorityGuard {
-    async fn check_change(
+    /// Returns the resulting number of replicas.
+    fn check_change(
         &self,
-        client: &Client,
+        replicas: &[ReplicaEntry],
         removed: Option<ReplicaId>,
         added: Option<ReplicaId>,
-    ) -> anyhow::Result<()> {
-        let mut replicas = collect_status(client).await?.replicas;
-        replicas.retain(|replica| Some(replica.id) != removed);
+    ) -> anyhow::Result<usize> {
+        let replicas: Vec<_> = replicas.iter().filter(|it| Some(it.id) != removed).collect();
         let is_growing = added.is_some_and(|id| replicas.iter().all(|replica| replica.id != id));
         let replica_count = replicas.len() + usize::from(is_growing);
-        let serving_count = replicas.iter().filter(|replica| replica.is_serving()).count();
+        let serving_count = replicas.iter().filter(|replica| replica.is_caught_up()).count();
         ensure!(
             self.force || serving_count > replica_count / 2,
             "only {serving_count} of the resulting {replica_count} replicas serve now, which is no \
              majority; repair a replica first, or pass --force"
         );
+        Ok(replica_count)
+    }
+}
+
+impl HistoryGuard {
+    /// A removed replica that does not answer may have any batch, and a remaining one counts for none.
+    fn check_removal(
+        &self,
+        replicas: &[ReplicaEntry],
+        removed: ReplicaId,
+        resulting_count: usize,
+    ) -> anyhow::Result<()> {
+        let Some(entry) = replicas.iter().find(|it| it.id == removed) else { return Ok(()) };
+        let others = replicas.iter().filter(|it| it.id != removed);
+        let remaining: Vec<_> = others.flat_map(|it| &it.storage).collect();
+        let all: Vec<_> = replicas.iter().flat_map(|it| &it.storage).collect();
+        let settled = replicas.iter().flat_map(|it| &it.status).map(|it| it.pipeline.last_settled);
+        for batches in partition_batches(&all, settled.max().unwrap_or_default()) {
+            let (first, last) = (BatchId(batches.start), batches.end - 1);
+            let copy_count = count_copies(&remaining, first);
+            let is_needed = copy_count <= resulting_count as u64 / 2
+                && entry.storage.as_ref().is_none_or(|storage| storage.has_copy(first));
+            ensure!(
+                self.allow_history_loss || !is_needed,
+                "without replica {removed}, only {copy_count} of the resulting {resulting_count} \
+                 replicas report the history of batches {first} to {last}; wait until `kairn status` \
+                 shows a majority of copies on the others, or pass --allow-history-loss"
+            );
+        }
         Ok(())
     }
 }
@@ -92,7 +135,8 @@ pub async fn add_replica(
     args: AddReplicaArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    args.guard.check_change(client, None, Some(ReplicaId(args.id))).await?;
+    let replicas = collect_status(client).await?.replicas;
+    args.guard.check_change(&replicas, None, Some(ReplicaId(args.id)))?;
     client.execute(&Command::AddReplica(args.to_replica_info())).await?;
     print_replicas(client, output).await
 }
@@ -103,7 +147,9 @@ pub async fn remove_replica(
     output: Output,
 ) -> anyhow::Result<()> {
     let replica = ReplicaId(args.id);
-    args.guard.check_change(client, Some(replica), None).await?;
+    let replicas = collect_status(client).await?.replicas;
+    let resulting_count = args.guard.check_change(&replicas, Some(replica), None)?;
+    args.history_guard.check_removal(&replicas, replica, resulting_count)?;
     client.execute(&Command::RemoveReplica { replica }).await?;
     let result = tokio::time::timeout(REMOVAL_TIMEOUT, wait_for_removal(client, replica)).await;
     result.ok().with_context(|| {
@@ -131,11 +177,13 @@ async fn wait_for_removal(client: &Client, removed: ReplicaId) -> anyhow::Result
 /// The removal goes first: the other order would count two absent replicas against the majority.
 pub async fn replace_replica(
     client: &Client,
-    ReplaceReplicaArgs { old_id, new: args }: ReplaceReplicaArgs,
+    ReplaceReplicaArgs { old_id, new: args, history_guard }: ReplaceReplicaArgs,
     output: Output,
 ) -> anyhow::Result<()> {
     let (old, new) = (ReplicaId(old_id), args.to_replica_info());
-    args.guard.check_change(client, Some(old), Some(new.id)).await?;
+    let replicas = collect_status(client).await?.replicas;
+    let resulting_count = args.guard.check_change(&replicas, Some(old), Some(new.id))?;
+    history_guard.check_removal(&replicas, old, resulting_count)?;
     for replica in client.list_replicas() {
         ensure!(
             replica.id != new.id && replica.key != new.key,

@@ -1,0 +1,162 @@
+//! Copies the history chunks that this replica lacks from the peers that have them, newest first.
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use kairn_protocol::{BatchId, ReplicaId};
+use kairn_storage::{HistoryHandle, StorageError};
+use tonic::Status;
+
+use super::{get_missing_batches, peers::Source, record_outcome};
+use crate::{
+    ReplicaError,
+    node::Node,
+    peer::{FILE_READ_BYTES, PeerRequest},
+};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// The most chunks in one answer. Each takes a file descriptor until the group is published.
+const MAX_GROUP_CHUNKS: usize = 128;
+
+/// Runs on a worker: it writes whole chunks.
+pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError> {
+    let mut delay = ROUND_INTERVAL;
+    loop {
+        tokio::time::sleep(delay).await;
+        let (mut peers, mut error) = (node.peers.list_peers(), None);
+        let leader = node.consensus.watch_status().borrow().leader;
+        // The leader's network is the scarcest.
+        peers.sort_by_key(|id| Some(*id) == leader);
+        for source in peers.into_iter().filter_map(|id| node.durability.peers.get_source(id)) {
+            error = copy_missing_chunks(&node, source).await.err().or(error);
+        }
+        let error = error.filter(|_| node.history.get_inventory().count_missing_batches() > 0);
+        delay = if error.is_some() { MAX_BACKOFF.min(delay * 2) } else { ROUND_INTERVAL };
+        let message = error.map(|error| format!("{error:#}"));
+        record_outcome(&node.durability.backfill_error, "copying history", message);
+    }
+}
+
+/// Tries each missing chunk of `source` once. A corrupt chunk does not keep the others from being
+/// copied; any other failure ends the attempt.
+async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<()> {
+    let (peer, mut outcome) = (source.replica, Ok(()));
+    // After a group with a corrupt chunk, its batches from this one on are copied singly.
+    let mut first_single_batch = if source.is_upgraded { u64::MAX } else { 0 };
+    loop {
+        // An import can return earlier chunks to the archive, so this is read each time.
+        let missing = get_missing_batches(&node.history.get_inventory());
+        let Some(Range { start, end }) = missing.intersection(&source.batches).last() else {
+            return outcome;
+        };
+        check_free_space(node)?;
+        let (batch_id, mut group) = (BatchId(end - 1), Vec::new());
+        if batch_id.0 < first_single_batch {
+            let request = PeerRequest::ReadSmallChunks(start..end);
+            group =
+                node.peers.call(peer, &request).await.with_context(|| format!("replica {peer}"))?;
+        }
+        let batches = end - (group.len() as u64).clamp(1, end - start)..end;
+        let result = match group.is_empty() {
+            true => copy_peer_chunk(node, peer, batch_id).await,
+            false => import_group(&node.history, batches.clone(), &group),
+        };
+        let chunk_count = batches.end - batches.start;
+        match result.with_context(|| format!("batch {batch_id} from replica {peer}")) {
+            Ok(()) => {
+                _ = node.durability.copied_chunk_count.fetch_add(chunk_count, Ordering::Relaxed)
+            }
+            Err(error) if is_corrupt(&error) && chunk_count > 1 => {
+                first_single_batch = batches.start;
+                continue;
+            }
+            Err(error) if is_corrupt(&error) => {
+                // The peer's own scrub finds the damage too, but later.
+                let _ =
+                    node.peers.call::<()>(peer, &PeerRequest::ReportCorruptChunk(batch_id)).await;
+                outcome = Err(error);
+            }
+            Err(error) if is_missing_on_peer(&error) => {
+                node.durability.peers.record_missing_chunk(peer, batch_id)
+            }
+            Err(error) => return Err(error),
+        }
+        source.batches.remove(batches);
+    }
+}
+
+fn is_corrupt(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(StorageError::is_corrupt)
+}
+
+/// Release 0.4.0 gives this failure no status code of its own.
+fn is_missing_on_peer(error: &anyhow::Error) -> bool {
+    let suffix = StorageError::Missing(String::new()).to_string();
+    error.downcast_ref().is_some_and(|status: &Status| status.message().ends_with(&suffix))
+}
+
+/// Old history must not take the space that new trades need. The archive may be draining the disk.
+fn check_free_space(node: &Node) -> anyhow::Result<()> {
+    let space = node.environment.file_system.get_disk_space(&node.config.data_directory)?;
+    ensure!(
+        space.available_bytes / 2 >= node.config.tuning.min_free_disk_bytes,
+        "data_directory has {} free bytes, less than twice min_free_disk_bytes",
+        space.available_bytes
+    );
+    Ok(())
+}
+
+/// Returns the files of the last of `batches`, newest first, as far as they are readable and fit
+/// one answer whole. It blocks.
+pub(crate) fn read_small_chunks(history: &HistoryHandle, batches: Range<u64>) -> Vec<Bytes> {
+    let mut free_bytes = FILE_READ_BYTES as u64;
+    let read_file = |batch_id| {
+        free_bytes = free_bytes.checked_sub(history.open_chunk(batch_id).ok()?.get_length())?;
+        history.read_chunk_bytes(batch_id, 0, FILE_READ_BYTES).ok().map(Bytes::from)
+    };
+    batches.rev().take(MAX_GROUP_CHUNKS).map(BatchId).map_while(read_file).collect()
+}
+
+/// Imports a peer's result of [`read_small_chunks`].
+fn import_group(
+    history: &HistoryHandle,
+    batches: Range<u64>,
+    files: &[Bytes],
+) -> anyhow::Result<()> {
+    let imports = batches.rev().zip(files).map(|(batch, bytes)| {
+        let mut import = history.begin_import(BatchId(batch))?;
+        import.write(bytes).map(|()| import)
+    });
+    Ok(history.finish_imports(imports.collect::<Result<_, _>>()?)?)
+}
+
+async fn copy_peer_chunk(node: &Node, peer: ReplicaId, batch_id: BatchId) -> anyhow::Result<()> {
+    let read_chunk = |offset| async move {
+        Ok(node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?)
+    };
+    copy_chunk(&node.history, batch_id, read_chunk).await
+}
+
+/// Imports the chunk of `batch_id`. `read_chunk` takes an offset, and returns no bytes at the end.
+pub(crate) async fn copy_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
+    history: &HistoryHandle,
+    batch_id: BatchId,
+    read_chunk: impl Fn(u64) -> F,
+) -> anyhow::Result<()> {
+    let mut import = history.begin_import(batch_id)?;
+    let mut offset = 0;
+    loop {
+        let bytes = read_chunk(offset).await?;
+        if bytes.is_empty() {
+            return Ok(import.finish()?);
+        }
+        import.write(&bytes)?;
+        offset += bytes.len() as u64;
+    }
+}

@@ -1,0 +1,92 @@
+//! Keeps a copy of all settled history on every replica, and knows where one is absent.
+//!
+//! A replica that lacks history votes, takes commands and settles, so no repair delays a batch. It
+//! only does not report itself serving, because that tells an operator that it is repaired.
+
+mod archive;
+mod backfill;
+mod peers;
+mod scrub;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kairn_protocol::{HistoryInventory, StorageStatus};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use self::peers::PeerStorage;
+pub(crate) use self::{
+    archive::maintain_archive,
+    backfill::{backfill_history, copy_chunk, read_small_chunks},
+    peers::poll_peer_storage,
+    scrub::{scrub_history, scrub_snapshots},
+};
+use crate::node::Node;
+
+/// A set of batch ids.
+type BatchSet = RangeSet<u64>;
+
+#[derive(Default)]
+pub(crate) struct Durability {
+    pub peers: PeerStorage,
+    pub scrubbed_bytes: AtomicU64,
+    pub copied_chunk_count: AtomicU64,
+    archive_error: Mutex<Option<String>>,
+    snapshot_error: Mutex<Option<String>>,
+    /// Why the last round of the backfill left chunks that a peer has.
+    backfill_error: Mutex<Option<String>>,
+}
+
+fn get_missing_batches(inventory: &HistoryInventory) -> BatchSet {
+    inventory.missing_batches.iter().filter(|batches| !batches.is_empty()).cloned().collect()
+}
+
+pub(crate) fn count_batches(batches: &BatchSet) -> u64 {
+    batches.iter().map(|range| range.end - range.start).sum()
+}
+
+/// Stores the outcome of a repeated `operation` in `last_error`, and logs the first failure in a row.
+fn record_outcome(last_error: &Mutex<Option<String>>, operation: &str, error: Option<String>) {
+    let previous = std::mem::replace(&mut *last_error.lock(), error.clone());
+    match (previous, error) {
+        (None, Some(error)) => tracing::warn!(%error, "{operation} failed"),
+        (Some(_), None) => tracing::info!("{operation} no longer fails"),
+        _ => {}
+    }
+}
+
+pub(crate) fn get_storage_status(node: &Node) -> StorageStatus {
+    // Read first: an inventory from before a snapshot's installation lists nothing as missing.
+    let is_caught_up = *node.is_serving.borrow();
+    StorageStatus {
+        history: node.history.get_inventory(),
+        is_caught_up,
+        is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
+        archive_error: node.durability.archive_error.lock().clone(),
+        snapshot_error: node.durability.snapshot_error.lock().clone(),
+    }
+}
+
+/// Returns the batches that this replica lacks, and that no peer can supply.
+pub(crate) fn find_lost_batches(node: &Node) -> BatchSet {
+    peers::select_lost_batches(node, get_missing_batches(&node.history.get_inventory()))
+}
+
+/// Returns what this replica must still repair before it counts as a full copy.
+pub(crate) fn find_pending_repair(node: &Node) -> Option<String> {
+    if let Some(error) = &*node.durability.snapshot_error.lock() {
+        return Some(format!(
+            "the snapshot is damaged, and is rebuilt once a majority of other replicas serves: {error}"
+        ));
+    }
+    let missing = get_missing_batches(&node.history.get_inventory());
+    let batch_count =
+        count_batches(&missing) - count_batches(&peers::select_lost_batches(node, missing));
+    (batch_count > 0).then(|| {
+        let cause = node.durability.backfill_error.lock().as_ref().map(|it| format!(": {it}"));
+        format!(
+            "copying the history of {batch_count} batches from the other replicas{}",
+            cause.unwrap_or_default()
+        )
+    })
+}

@@ -1,0 +1,117 @@
+//! What the other replicas store.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use kairn_protocol::{BatchId, ReplicaId, StorageStatus};
+use parking_lot::Mutex;
+use tonic::Code;
+
+use super::{BatchSet, get_missing_batches};
+use crate::{ReplicaError, node::Node, peer::PeerRequest};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The outcome of the last poll of a peer.
+#[derive(Clone, Default)]
+enum PollOutcome {
+    #[default]
+    NoAnswer,
+    Status(StorageStatus),
+    /// The peer runs release 0.4.0, and shows which chunks it lacks only when they are requested.
+    Unsupported,
+}
+
+/// It outlasts the peer's reachability: a stopped replica gains no chunk.
+#[derive(Default)]
+struct PeerRecord {
+    outcome: PollOutcome,
+    last_batch: BatchId,
+    missing_batches: BatchSet,
+}
+
+/// A reachable peer, and the batches whose chunks it can supply.
+pub(super) struct Source {
+    pub replica: ReplicaId,
+    pub batches: BatchSet,
+    /// Whether it answers the requests that release 0.4.0 cannot decode.
+    pub is_upgraded: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerStorage(Mutex<BTreeMap<ReplicaId, PeerRecord>>);
+
+impl PeerStorage {
+    /// Returns the peer's answer to the last poll.
+    pub fn get_status(&self, peer: ReplicaId) -> Option<StorageStatus> {
+        match &self.0.lock().get(&peer)?.outcome {
+            PollOutcome::Status(status) => Some(status.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_source(&self, replica: ReplicaId) -> Option<Source> {
+        let records = self.0.lock();
+        let record =
+            records.get(&replica).filter(|it| !matches!(it.outcome, PollOutcome::NoAnswer))?;
+        let batches = record.missing_batches.gaps(&(0..record.last_batch.0 + 1)).collect();
+        Some(Source {
+            replica,
+            batches,
+            is_upgraded: matches!(record.outcome, PollOutcome::Status(_)),
+        })
+    }
+
+    pub(super) fn record_missing_chunk(&self, peer: ReplicaId, batch_id: BatchId) {
+        self.0.lock().entry(peer).or_default().missing_batches.insert(batch_id.0..batch_id.0 + 1);
+    }
+}
+
+/// Returns those of `batches` that every peer has reported as missing. A voter that has never
+/// answered may have any batch, unless the operator has declared it lost.
+pub(super) fn select_lost_batches(node: &Node, mut batches: BatchSet) -> BatchSet {
+    for peer in node.peers.list_peers() {
+        if batches.is_empty() || node.config.lost_replicas.contains(&peer.0) {
+            continue;
+        }
+        let is_voter = node.consensus.watch_status().borrow().voters.contains(&peer);
+        match node.durability.peers.0.lock().get(&peer) {
+            Some(record) => batches = &batches & &record.missing_batches,
+            None if is_voter => batches.clear(),
+            None => {}
+        }
+    }
+    batches
+}
+
+pub(crate) async fn poll_peer_storage(node: Arc<Node>) -> Result<(), ReplicaError> {
+    loop {
+        join_all(node.peers.list_peers().into_iter().map(|peer| poll_peer(&node, peer))).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn poll_peer(node: &Node, peer: ReplicaId) {
+    let call = node.peers.call::<StorageStatus>(peer, &PeerRequest::Storage);
+    let answer = tokio::time::timeout(POLL_TIMEOUT, call).await;
+    let mut records = node.durability.peers.0.lock();
+    match answer {
+        Ok(Ok(status)) => {
+            let (last_batch, missing_batches) =
+                (status.history.last_batch, get_missing_batches(&status.history));
+            let outcome = PollOutcome::Status(status);
+            records.insert(peer, PeerRecord { outcome, last_batch, missing_batches });
+        }
+        Ok(Err(status)) if status.code() == Code::InvalidArgument => {
+            let health = node.peers.list_health().into_iter().find(|it| it.status.replica == peer);
+            let record = records.entry(peer).or_default();
+            record.outcome = PollOutcome::Unsupported;
+            record.last_batch =
+                health.map(|it| it.status.pipeline.last_settled).unwrap_or_default();
+        }
+        _ => {
+            records.entry(peer).and_modify(|record| record.outcome = PollOutcome::NoAnswer);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The copies of settled history, and the files that nothing reads. Durations are virtual.
+
+use std::{path::Path, time::Duration};
+
+use kairn_platform::{FileSystem, MemoryFileSystem};
+use kairn_protocol::*;
+use kairn_storage::Chunk;
+
+use crate::fixture::*;
+
+const REPLICAS: [ReplicaId; 5] =
+    [ReplicaId(1), ReplicaId(2), ReplicaId(3), ReplicaId(4), ReplicaId(5)];
+const HISTORY_DIRECTORY: &str = "/data/history";
+const ARCHIVE_DIRECTORY: &str = "/archive";
+/// Covers the pause before a scrub pass, the pass, and the repair.
+const SCRUB_TIME_MS: u64 = 45_000;
+
+fn get_disk(fixture: &mut Fixture, replica: ReplicaId) -> MemoryFileSystem {
+    fixture.cluster.get_machine(replica).disk.clone()
+}
+
+fn read_chunk(disk: &MemoryFileSystem, directory: &str, batch: u64) -> Option<Vec<u8>> {
+    disk.read_file(&Chunk::get_path(Path::new(directory), BatchId(batch))).unwrap()
+}
+
+/// The bit is in the first block of events, which opening the chunk does not read.
+fn corrupt_chunk(disk: &MemoryFileSystem, directory: &str, batch: u64) {
+    disk.flip_bit(&Chunk::get_path(Path::new(directory), BatchId(batch)), 8 * 100).unwrap();
+}
+
+async fn get_storage(fixture: &Fixture, replica: ReplicaId) -> StorageStatus {
+    match fixture.operator.with_replica(replica).query(&Query::Storage).await.unwrap() {
+        Answer::Storage(status) => status,
+        answer => panic!("unexpected {answer:?}"),
+    }
+}
+
+fn remove_chunk(fixture: &mut Fixture, replica: ReplicaId, batch: u64) {
+    let path = Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(batch));
+    get_disk(fixture, replica).remove_file(&path).unwrap();
+}
+
+/// Returns a network at batch 12, and the disk of replica 1, which has archived its first batches.
+async fn start_with_archive() -> (Fixture, MemoryFileSystem) {
+    let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
+    fixture.cluster.kill_replica(replica);
+    let config = &mut fixture.cluster.get_machine(replica).config;
+    config.archive_directory = Some(ARCHIVE_DIRECTORY.into());
+    config.tuning.local_history_batches = 2;
+    fixture.cluster.start_replica(replica);
+    fixture.wait_for_batch(replica, BatchId(12)).await;
+    let disk = get_disk(&mut fixture, replica);
+    (fixture, disk)
+}
+
+/// Returns a network whose snapshots have runs of the trade-id index.
+async fn start_with_index_runs() -> Fixture {
+    let mut fixture = Fixture::start().await;
+    let trade_ids: Vec<_> = (0..200).map(|index| format!("T{index}")).collect();
+    fixture.members[0].execute(&build_purchases(&trade_ids)).await.unwrap();
+    fixture.wait_for_batch(REPLICAS[0], BatchId(10)).await;
+    fixture
+}
+
+/// Flips a bit in every snapshot file. The result tells whether one of those files is still in use.
+fn corrupt_snapshot_files(disk: MemoryFileSystem) -> impl Fn(&MemoryFileSystem) -> bool {
+    let mut paths = disk.list_files();
+    paths.retain(|path| path.starts_with("/data/snapshots/files"));
+    paths.iter().for_each(|path| disk.flip_bit(path, 8 * 40).unwrap());
+    let contents: Vec<_> = paths.iter().map(|path| disk.read_file(path).unwrap()).collect();
+    move |disk| paths.iter().zip(&contents).any(|(path, it)| disk.read_file(path).unwrap() == *it)
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasing_each_replica_once_the_previous_one_serves_keeps_all_history() {
+    let mut fixture = Fixture::start().await;
+    for batch_id in [20, 40, 60].map(BatchId) {
+        fixture.wait_for_batch(REPLICAS[0], batch_id).await;
+    }
+    let delay = Duration::from_millis(15);
+    fixture.cluster.network.set_default_delay(delay..=delay);
+    for replica in REPLICAS {
+        fixture.cluster.replace_disk(replica, None);
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_status(replica, |status| status.is_serving).await;
+        let disk = get_disk(&mut fixture, replica);
+        for batch in 1..=60 {
+            let chunk = read_chunk(&disk, HISTORY_DIRECTORY, batch);
+            assert!(chunk.is_some(), "replica {replica} serves without batch {batch}");
+        }
+    }
+    for batch_id in (1..=60).map(BatchId) {
+        assert!(fixture.auditor.read_history(batch_id).await.unwrap().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_archive_is_filled_again_without_a_read() {
+    let (_fixture, disk) = start_with_archive().await;
+    let read_archive = || [1, 2, 3, 4, 5].map(|batch| read_chunk(&disk, ARCHIVE_DIRECTORY, batch));
+    assert!(read_archive().iter().all(Option::is_some));
+    disk.remove_directory(Path::new(ARCHIVE_DIRECTORY)).unwrap();
+    sleep_ms(10_000).await;
+    assert!(read_archive().iter().all(Option::is_some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_local_and_archived_chunks_are_repaired_without_a_read() {
+    let (mut fixture, archiving_disk) = start_with_archive().await;
+    let copies = [
+        (archiving_disk, ARCHIVE_DIRECTORY),
+        (get_disk(&mut fixture, REPLICAS[1]), HISTORY_DIRECTORY),
+    ];
+    let read_copies = || copies.each_ref().map(|(disk, path)| read_chunk(disk, path, 4).unwrap());
+    let expected = read_copies();
+    copies.iter().for_each(|(disk, directory)| corrupt_chunk(disk, directory, 4));
+    sleep_ms(SCRUB_TIME_MS).await;
+    assert!(read_copies() == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_index_file_is_replaced_without_a_read() {
+    let (mut fixture, replica) = (start_with_index_runs().await, REPLICAS[0]);
+    let has_corrupt_file = corrupt_snapshot_files(get_disk(&mut fixture, replica));
+    sleep_ms(SCRUB_TIME_MS).await;
+    fixture.check_settled(replica, BatchId(10), 200).await;
+    assert!(!has_corrupt_file(&get_disk(&mut fixture, replica)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_has_not_rejoined_answers_no_settled_batch() {
+    let mut fixture = Fixture::start().await;
+    fixture.wait_for_batch(REPLICAS[0], BatchId(8)).await;
+    REPLICAS.into_iter().for_each(|replica| fixture.cluster.cut_power(replica));
+    fixture.cluster.start_replica(REPLICAS[0]);
+    fixture.wait_for_status(REPLICAS[0], |status| status.snapshot_index > 0).await;
+    // The others may have been restored from a backup that ends before this batch.
+    let auditor = fixture.auditor.with_replica(REPLICAS[0]);
+    assert!(auditor.get_batch(BatchId(2)).await.is_err());
+    assert!(auditor.get_statement(BatchId(2), MemberId(0)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_settle_but_do_not_report_serving_while_only_a_stopped_one_has_a_batch() {
+    let (mut fixture, [stopped, others @ ..]) = (Fixture::start().await, REPLICAS);
+    fixture.wait_for_batch(stopped, BatchId(10)).await;
+    fixture.cluster.kill_replica(stopped);
+    others.into_iter().for_each(|replica| remove_chunk(&mut fixture, replica, 2));
+    // After this restart, the replica has never had an answer from the stopped one.
+    fixture.cluster.kill_replica(others[0]);
+    fixture.cluster.start_replica(others[0]);
+    let batch_id = fixture.purchase("T1").await.batch_id();
+    sleep_ms(10_000).await;
+    for replica in others {
+        let status = fixture.get_status(replica).await.unwrap();
+        assert!(!status.is_serving && status.pipeline.last_settled > batch_id, "{status:?}");
+    }
+    fixture.cluster.start_replica(stopped);
+    for replica in others {
+        fixture.check_settled(replica, batch_id, 1).await;
+        assert_eq!(get_storage(&fixture, replica).await.history.missing_batches, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_that_no_replica_has_is_reported_and_blocks_no_repair() {
+    let (mut fixture, [erased, others @ ..]) = (Fixture::start().await, REPLICAS);
+    fixture.wait_for_batch(erased, BatchId(10)).await;
+    for replica in others {
+        corrupt_chunk(&get_disk(&mut fixture, replica), HISTORY_DIRECTORY, 3);
+    }
+    fixture.cluster.replace_disk(erased, None);
+    fixture.cluster.start_replica(erased);
+    // This is before the first scrub, so the peers learn of the damage from the erased replica.
+    sleep_ms(10_000).await;
+    for replica in REPLICAS {
+        assert!(fixture.get_status(replica).await.unwrap().is_serving);
+        let history = get_storage(&fixture, replica).await.history;
+        assert!(history.is_missing(BatchId(3)) && history.count_missing_batches() == 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_is_kept_until_a_batch_that_no_replica_has_is_written_again() {
+    let mut fixture = Fixture::start().await;
+    for replica in REPLICAS {
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.tuning.snapshot_interval_batches = 12;
+    }
+    fixture.cluster.start_all();
+    fixture.wait_for_batch(REPLICAS[0], BatchId(6)).await;
+    REPLICAS.into_iter().for_each(|replica| remove_chunk(&mut fixture, replica, 2));
+    for replica in REPLICAS {
+        fixture.wait_for_status(replica, |it| it.is_serving && it.snapshot_index > 0).await;
+        assert!(read_chunk(&get_disk(&mut fixture, replica), HISTORY_DIRECTORY, 2).is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_with_corrupt_snapshots_reports_them_and_keeps_settling() {
+    let mut fixture = start_with_index_runs().await;
+    for replica in &REPLICAS[..3] {
+        drop(corrupt_snapshot_files(get_disk(&mut fixture, *replica)));
+    }
+    sleep_ms(SCRUB_TIME_MS).await;
+    for replica in &REPLICAS[..3] {
+        assert!(fixture.cluster.take_failure(*replica).await.is_none());
+        assert!(get_storage(&fixture, *replica).await.snapshot_error.is_some());
+    }
+    let batch_id = fixture.purchase("last").await.batch_id();
+    fixture.check_settled(REPLICAS[4], batch_id, 201).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn backfill_leaves_the_free_space_that_trades_need() {
+    let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
+    fixture.wait_for_batch(replica, BatchId(10)).await;
+    fixture.cluster.replace_disk(replica, None);
+    fixture.cluster.get_machine(replica).config.tuning.min_free_disk_bytes = 1 << 30;
+    get_disk(&mut fixture, replica).set_capacity(2 << 30);
+    fixture.cluster.start_replica(replica);
+    sleep_ms(5_000).await;
+    let storage = get_storage(&fixture, replica).await;
+    assert!(storage.is_caught_up && !storage.is_disk_low && storage.history.is_missing(BatchId(1)));
+    get_disk(&mut fixture, replica).set_capacity(3 << 30);
+    fixture.wait_for_status(replica, |status| status.is_serving).await;
+}
