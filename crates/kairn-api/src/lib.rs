@@ -26,7 +26,7 @@ pub use key_file::{generate_key_file, load_key, load_secret, save_key, save_secr
 pub use memory::{MemoryListener, MemoryNetwork};
 pub use network_config::{NetworkConfig, validate_address};
 pub use priority::Prioritization;
-pub use server::{Caller, Listener, serve};
+pub use server::{Caller, Listener, bind_tcp_listener, serve};
 pub use settlement::*;
 pub use tls_connector::TlsConnector;
 

@@ -1,6 +1,6 @@
 //! The server side: accepts connections, identifies callers, and routes their calls.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -43,6 +43,14 @@ impl Caller {
     }
 }
 
+/// Listens on `address`, even if connections of a previous process linger there.
+pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
 /// The source of a server's connections.
 pub enum Listener {
     Tcp(TcpListener),
@@ -51,16 +59,11 @@ pub enum Listener {
 }
 
 impl Listener {
-    /// Listens on `address` (`host:port`), even if connections of a previous process linger there.
+    /// Listens on `address` (`host:port`).
     pub async fn bind(address: &str) -> io::Result<Self> {
         let bind_socket = async {
             let resolved = tokio::net::lookup_host(address).await?.min_by_key(|ip| ip.is_ipv6());
-            let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket =
-                if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(resolved)?;
-            socket.listen(LISTEN_BACKLOG)
+            bind_tcp_listener(resolved.ok_or(io::ErrorKind::AddrNotAvailable)?)
         };
         bind_socket.await.map(Self::Tcp).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))

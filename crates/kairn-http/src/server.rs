@@ -10,7 +10,7 @@ use axum::{
     middleware,
     response::Response,
 };
-use kairn_api::{ConnectionTable, get_descriptor_limit, serve_connections};
+use kairn_api::{ConnectionTable, bind_tcp_listener, get_descriptor_limit, serve_connections};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -49,7 +49,7 @@ impl Server {
             format!("cannot load {table_name}.tls.certificate_file and {table_name}.tls.key_file")
         })?;
         let address = config.listen_address;
-        let listener = (TcpListener::bind(address).await)
+        let listener = bind_tcp_listener(address)
             .with_context(|| format!("cannot listen on {address} ({table_name}.listen_address)"))?;
         tracing::info!(url = config.format_url(), "the {table_name} listens");
         Ok(Self { listener, tls })
