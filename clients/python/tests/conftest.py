@@ -51,14 +51,13 @@ def start_cluster(tmp_path_factory):
         pytest.fail("set KAIRN_BINARY to the kairn executable")
 
     @contextmanager
-    def start(*, replica_count=1, descriptor_limit=None, retention_days=None):
+    def start(*, replica_count=1, descriptor_limit=None, retention_days=5):
         cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
         # The port is random, so that concurrent test runs do not race for one range.
         first_port = random.randrange(10_000, 30_000, 20)
         options = [f"--replicas={replica_count}", "--members=2", "--batch-interval-ms=1000"]
         cluster.run_command("init", *options, f"--first-port={first_port}")
-        if retention_days:
-            path = cluster.network / "network.toml"
+        for path in cluster.network.rglob("network.toml"):
             setting = f"retention_days = {retention_days}"
             path.write_text(re.sub(r"retention_days = \d+", setting, path.read_text()))
         command = [cluster.executable, "cluster", "up", "--json"]
