@@ -48,12 +48,15 @@ class VerifiedStatement:
     settlement_digest: str
     # The assets without a transfer, whose balances no certificate of these batches states.
     uncertified_assets: list[str]
+    # False before rules 4, whose certificates cover `member_id` and `asset_id` but no BIC or ISIN.
+    are_names_certified: bool
 
 
 @dataclass(frozen=True, slots=True)
 class _Report:
     settlement_digest: str
     uncertified_assets: list[str]
+    certified_bic: str | None = None
 
 
 def verify_statement(
@@ -79,4 +82,9 @@ def verify_statement(
         raise VerificationError(process.stderr.decode(errors="replace").strip())
     report = decode_json(process.stdout, _Report)
     statement = decode_json(document, Statement)
-    return VerifiedStatement(statement, report.settlement_digest, report.uncertified_assets)
+    return VerifiedStatement(
+        statement,
+        report.settlement_digest,
+        report.uncertified_assets,
+        report.certified_bic is not None,
+    )

@@ -313,6 +313,7 @@ pub struct KeyRotation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct MovementView {
     /// The first batch whose funding closed after the movement, or the batch of the transfer.
     pub batch_id: u64,
@@ -384,6 +385,7 @@ pub struct EventPage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct BalanceLine {
     pub asset: String,
     pub asset_id: u32,
@@ -392,12 +394,14 @@ pub struct BalanceLine {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CounterpartyLine {
     pub bic: String,
     pub member_id: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct PendingLine {
     pub trade: TradeView,
     pub roll_reason: String,

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use kairn_protocol::{BatchId, Genesis, NetworkId, Statement, TradeDate, encode};
 
-use super::{FORMAT_VERSION, Proof, apply_batch, describe_batch};
+use super::{
+    FORMAT_WITH_DIRECTORY, FORMAT_WITHOUT_DIRECTORY, Proof, apply_batch, describe_batch,
+    directory::CertifiedDirectory,
+};
 use crate::{
     BooksError, Checkpoint, MemberError,
     api::{
@@ -146,8 +149,14 @@ pub(crate) fn build_statement(names: &Names, day: &Day) -> DailyStatement {
         });
         lines.collect()
     });
+    let (format_version, proof) = match day.proof.get_context() {
+        Some(context) => {
+            (FORMAT_WITH_DIRECTORY, encode(&(&day.proof, CertifiedDirectory::new(names, context))))
+        }
+        None => (FORMAT_WITHOUT_DIRECTORY, encode(&day.proof)),
+    };
     DailyStatement {
-        format_version: FORMAT_VERSION,
+        format_version,
         network_id: day.network_id.to_string(),
         bic: names.get_bic(names.member),
         member_id: names.member.0,
@@ -160,6 +169,6 @@ pub(crate) fn build_statement(names: &Names, day: &Day) -> DailyStatement {
             .flat_map(|(record, statement)| describe_batch(names, &record.movements, statement))
             .collect(),
         pending,
-        proof: hex::encode(encode(&day.proof)),
+        proof: hex::encode(proof),
     }
 }

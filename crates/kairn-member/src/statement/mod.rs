@@ -2,12 +2,15 @@
 
 mod build;
 mod csv;
+mod directory;
+mod report;
 mod verify;
 
 pub(crate) use build::{ReadError, build_statement, read_day};
-use kairn_protocol::{AssetId, Certificate, CertifiedStatement, MemberId, Statement};
+use kairn_protocol::{AssetId, BatchContext, Certificate, CertifiedStatement, MemberId, Statement};
+pub use report::VerificationReport;
 use serde::{Deserialize, Serialize};
-pub use verify::{VerificationError, VerificationReport, verify_daily_statement};
+pub use verify::{VerificationError, verify_daily_statement};
 
 pub use self::csv::format_csv;
 use crate::{
@@ -19,7 +22,10 @@ use crate::{
     books::{Amounts, StatementRecord, sum_transfers},
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// The format of a statement whose last batch precedes rules 4.
+const FORMAT_WITHOUT_DIRECTORY: u32 = 1;
+/// In this format, a [`directory::CertifiedDirectory`] follows the encoded [`Proof`].
+const FORMAT_WITH_DIRECTORY: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Proof {
@@ -29,6 +35,13 @@ struct Proof {
     /// movements start.
     previous: Option<CertifiedStatement>,
     records: Vec<StatementRecord>,
+}
+
+impl Proof {
+    /// Returns the context of the last batch, whose directory has the names of all earlier ones.
+    fn get_context(&self) -> Option<BatchContext> {
+        self.records.last()?.certified.certificate.result.context
+    }
 }
 
 /// The source of the names in a statement: the directory, or the statement itself when verifying.

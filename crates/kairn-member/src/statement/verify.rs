@@ -1,22 +1,21 @@
 //! Verifies a daily statement offline.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::{
     AssetId, BatchId, CertifiedStatement, Digest, Genesis, MemberId, RollReason, Statement,
     TradeDate, TradeNumber, decode,
 };
-use serde::Serialize;
 
-use super::{FORMAT_VERSION, NameSource, Proof, apply_batch, describe_batch};
+use super::{
+    FORMAT_WITH_DIRECTORY, FORMAT_WITHOUT_DIRECTORY, NameSource, Proof, VerificationReport,
+    apply_batch, describe_batch, directory::CertifiedDirectory,
+};
 use crate::{
     BooksError,
     api::{
         names::describe_roll_reason,
-        types::{DailyStatement, PendingLine},
+        types::{DailyStatement, PendingLine, U64},
     },
     books::{Amounts, chain_movements},
     signers::SignerHistory,
@@ -34,42 +33,6 @@ pub enum VerificationError {
     Proof(#[from] BooksError),
     #[error("the statement's {0} differ from what the proof certifies")]
     Mismatch(&'static str),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct VerificationReport {
-    pub member_id: u16,
-    pub date: String,
-    pub first_batch: u64,
-    pub last_batch: u64,
-    /// The settlement digest of `last_batch`.
-    pub settlement_digest: Digest,
-    pub movement_count: usize,
-    pub certified_balance_count: usize,
-    /// The assets without a transfer in these batches. No certificate here states their balances.
-    pub uncertified_assets: Vec<String>,
-}
-
-impl fmt::Display for VerificationReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { member_id, date, first_batch, last_batch, movement_count, .. } = self;
-        writeln!(
-            formatter,
-            "Verified: member {member_id}, {date}, batches {first_batch} to {last_batch}."
-        )?;
-        let (certified, uncertified) =
-            (self.certified_balance_count, self.uncertified_assets.len());
-        writeln!(
-            formatter,
-            "A majority of replicas certified {movement_count} movements and the \
-             balances of {certified} assets."
-        )?;
-        write!(
-            formatter,
-            "Not certified: the balances of {uncertified} assets without a transfer, the terms of \
-             pending trades, and which BIC or ISIN each member_id and asset_id stands for."
-        )
-    }
 }
 
 struct StatedNames<'a> {
@@ -128,19 +91,33 @@ impl ChainReader {
     }
 }
 
+/// Decodes the proof, and checks the names of `daily` if its last certificate covers a directory.
+fn open_proof(daily: &DailyStatement, genesis: &Genesis) -> Result<Proof, VerificationError> {
+    let bytes = hex::decode(&daily.proof).map_err(|_| VerificationError::MalformedProof)?;
+    let decoded = match daily.format_version {
+        FORMAT_WITHOUT_DIRECTORY => decode(&bytes).map(|proof| (proof, None)),
+        FORMAT_WITH_DIRECTORY => decode(&bytes).map(|(proof, directory)| (proof, Some(directory))),
+        version => return Err(VerificationError::UnsupportedVersion(version)),
+    };
+    let (proof, directory): (Proof, Option<CertifiedDirectory>) =
+        decoded.map_err(BooksError::from)?;
+    if let Some(context) = proof.get_context() {
+        let directory = directory.filter(|it| it.is_certified_by(context, &genesis.currency));
+        require(directory.is_some_and(|directory| directory.has_names_of(daily)), "names")?;
+    }
+    Ok(proof)
+}
+
 /// Checks `daily` against the certificates in its proof, trusting only `genesis`.
 pub fn verify_daily_statement(
     daily: &DailyStatement,
     genesis: &Genesis,
 ) -> Result<VerificationReport, VerificationError> {
     let mut signers = SignerHistory::new(genesis);
-    if daily.format_version != FORMAT_VERSION {
-        return Err(VerificationError::UnsupportedVersion(daily.format_version));
-    } else if daily.network_id != signers.network_id.to_string() {
+    if daily.network_id != signers.network_id.to_string() {
         return Err(VerificationError::WrongNetwork(daily.network_id.clone()));
     }
-    let proof = hex::decode(&daily.proof).map_err(|_| VerificationError::MalformedProof)?;
-    let proof: Proof = decode(&proof).map_err(BooksError::from)?;
+    let proof = open_proof(daily, genesis)?;
     for certificate in &proof.signer_changes {
         signers.verify(certificate).map_err(BooksError::from)?;
         signers.advance(certificate);
@@ -160,6 +137,7 @@ pub fn verify_daily_statement(
     require(previous.is_some() || balances.is_empty(), "opening balances")?;
     let mut stated_movements = daily.movements.iter();
     let (mut certified_assets, mut outcomes) = (BTreeSet::new(), BTreeMap::new());
+    let mut counterparties = BTreeSet::new();
     for record in &proof.records {
         let statement = chain.open_next(&record.certified)?;
         movements_digest = chain_movements(movements_digest, &record.movements);
@@ -170,6 +148,7 @@ pub fn verify_daily_statement(
             apply_batch(&mut balances, &record.movements, &statement).is_ok(),
             "opening balances",
         )?;
+        counterparties.extend(statement.transfers.iter().map(|transfer| transfer.counterparty));
         certified_assets.extend(statement.balances.iter().map(|item| item.asset));
         outcomes.extend(
             statement.retried.iter().chain(statement.cancelled.iter()).map(|number| (number, None)),
@@ -180,15 +159,23 @@ pub fn verify_daily_statement(
     }
     require(stated_movements.next().is_none(), "movements")?;
     require(balances == closing, "closing balances")?;
+    require(names.members.keys().eq(&counterparties), "counterparties")?;
 
     let results = proof.records.iter().map(|record| &record.certified.certificate.result);
     let batches = results.clone().map(|result| result.batch_id.0);
     require(batches.eq(daily.first_batch..=daily.last_batch), "batch ids")?;
-    let date = results.map(|result| TradeDate::from_time_ms(result.close_time_ms)).max();
+    let mut dates = results.map(|result| TradeDate::from_time_ms(result.close_time_ms));
+    // A batch that closes after the schedule went back stays in the statement of the later date.
+    let date = dates.next().filter(|first| dates.all(|date| date <= *first));
     require(date.is_some_and(|date| date.to_string() == daily.date), "dates")?;
     if let Some(pending) = &daily.pending {
+        let is_own_trade = |PendingLine { trade, .. }: &PendingLine| {
+            (trade.buyer == daily.bic) != (trade.seller == daily.bic)
+                && TradeNumber(trade.trade_number.0).batch_id().0 == trade.batch_id
+        };
         require(
-            is_pending_consistent(pending, &outcomes, BatchId(daily.first_batch)),
+            pending.iter().all(is_own_trade)
+                && is_pending_consistent(pending, &outcomes, BatchId(daily.first_batch)),
             "pending trades",
         )?;
     }
@@ -199,6 +186,9 @@ pub fn verify_daily_statement(
         first_batch: daily.first_batch,
         last_batch: daily.last_batch,
         settlement_digest: chain.last.map_or(Digest::ZERO, |(_, digest)| digest),
+        certified_bic: proof.get_context().map(|_| daily.bic.clone()),
+        history_epoch: proof.get_context().map(|context| U64(context.epoch.0)),
+        is_start_certified: previous.is_some() || daily.first_batch == 1,
         movement_count: daily.movements.len(),
         certified_balance_count: certified_assets.len(),
         uncertified_assets: uncertified.map(|(_, name)| (*name).to_owned()).collect(),

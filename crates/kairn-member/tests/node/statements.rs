@@ -11,7 +11,7 @@ use crate::{fixture::*, process_fixture::*};
 
 fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
     type Forgery = fn(&mut DailyStatement);
-    let forgeries: [(Forgery, &str); 9] = [
+    let forgeries: [(Forgery, &str); 10] = [
         (|statement| statement.balances[0].closing.0 += 1, "closing balances"),
         (|statement| statement.balances[0].opening.0 += 1, "opening balances"),
         (|statement| statement.movements[0].amount.0 += 1, "movements"),
@@ -19,6 +19,7 @@ fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
         (|statement| statement.balances[0].asset = "USD".to_owned(), "names"),
         (|statement| statement.pending = Some(Vec::new()), "pending trades"),
         (|statement| statement.pending.as_mut().unwrap()[0].roll_reason.clear(), "pending trades"),
+        (|statement| statement.pending.as_mut().unwrap()[0].trade.batch_id += 1, "pending trades"),
         (|statement| statement.last_batch += 1, "batch ids"),
         (|statement| statement.date = "2020-01-01".to_owned(), "dates"),
     ];

@@ -1,0 +1,78 @@
+//! What the verification of a statement has shown, and what it has not.
+
+use std::fmt;
+
+use kairn_protocol::Digest;
+use serde::Serialize;
+
+use crate::api::types::U64;
+
+/// The most assets that the text of a report names.
+const MAX_LISTED_ASSETS: usize = 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct VerificationReport {
+    pub member_id: u16,
+    pub date: String,
+    pub first_batch: u64,
+    pub last_batch: u64,
+    /// The settlement digest of `last_batch`.
+    pub settlement_digest: Digest,
+    /// The member's BIC. It is `None` before rules 4, whose certificates cover no BIC or ISIN.
+    pub certified_bic: Option<String>,
+    /// The history epoch of `last_batch`, or `None` before rules 4.
+    pub history_epoch: Option<U64>,
+    pub movement_count: usize,
+    pub certified_balance_count: usize,
+    /// The assets without a transfer in these batches. No certificate here states their balances.
+    pub uncertified_assets: Vec<String>,
+    /// False if the statement claims to start at the member's admission, after batch 1.
+    pub is_start_certified: bool,
+}
+
+impl fmt::Display for VerificationReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { member_id, date, first_batch, last_batch, movement_count, .. } = self;
+        let member = self.certified_bic.clone().unwrap_or_else(|| member_id.to_string());
+        writeln!(
+            formatter,
+            "Verified: member {member}, {date}, batches {first_batch} to {last_batch}.\n\
+             A majority of replicas certified {movement_count} movements and the balances of {} \
+             assets.\nNot certified:",
+            self.certified_balance_count
+        )?;
+        if self.certified_bic.is_none() {
+            writeln!(
+                formatter,
+                "- ANY BIC OR ISIN, because these batches precede rules 4. Only member_id and \
+                 asset_id are certified: compare the names with `kairn directory`."
+            )?;
+        }
+        let mut assets: Vec<_> = self.uncertified_assets.iter().map(String::as_str).collect();
+        let asset_count = assets.len();
+        if asset_count > MAX_LISTED_ASSETS {
+            assets.splice(MAX_LISTED_ASSETS.., ["..."]);
+        }
+        if asset_count > 0 {
+            let assets = assets.join(", ");
+            writeln!(
+                formatter,
+                "- The balances of {asset_count} assets without a transfer: {}",
+                assets.escape_debug()
+            )?;
+        }
+        if !self.is_start_certified {
+            writeln!(
+                formatter,
+                "- That batch {first_batch} is the member's first. If it is not, its deposits and \
+                 withdrawals may be older."
+            )?;
+        }
+        write!(
+            formatter,
+            "- The ids, dates and terms of pending trades, and that all of them are listed.\n\
+             - That no asset without a transfer, and no batch of the date, is left out.\n\
+             - That no later restore of the network abandoned these batches."
+        )
+    }
+}
