@@ -1,0 +1,134 @@
+"""A test network on loopback, in which each node can run another `kairn` executable."""
+
+import json
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+TIMEOUT_SECONDS = 90.0
+POLL_INTERVAL_SECONDS = 0.1
+
+
+class CheckError(Exception):
+    """The network did not behave as its documentation says."""
+
+
+class CommandError(CheckError):
+    """A `kairn` command exited with a non-zero code."""
+
+
+def check_equal(name: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise CheckError(f"{name}: got {actual!r:.2000}, expected {expected!r:.2000}")
+
+
+class LocalNetwork:
+    """A node's name is its directory in the network, such as `replicas/1` or `members/KAAADEFF`."""
+
+    def __init__(self, directory: Path, executable: Path) -> None:
+        self.directory = directory
+        # Runs the commands for which the caller names no executable.
+        self.executable = executable
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def get_config_path(self, node: str) -> Path:
+        return self.directory / "network" / node / f"{get_role(node)}.toml"
+
+    def run_command(self, *arguments: object, executable: Path | None = None) -> Any:
+        """Return the command's JSON output."""
+        command = [str(part) for part in (executable or self.executable, *arguments, "--json")]
+        result = subprocess.run(
+            command,
+            cwd=self.directory,
+            capture_output=True,
+            check=False,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+        if result.returncode != 0:
+            raise CommandError(
+                f"{' '.join(command)} exited with {result.returncode}: {result.stderr.strip()}"
+            )
+        return json.loads(result.stdout)
+
+    def provision_ledger(self) -> None:
+        """Admit and fund the members that `kairn init` planned. No node runs afterwards."""
+        command = [str(self.executable), "cluster", "up", "--json"]
+        with (
+            (self.directory / "provisioning.log").open("wb") as log,
+            subprocess.Popen(
+                command, cwd=self.directory, stdout=subprocess.PIPE, stderr=log
+            ) as process,
+        ):
+            assert process.stdout is not None
+            is_ready = bool(process.stdout.readline())
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+        if not is_ready:
+            raise CheckError("`kairn cluster up` exited before it was ready; see provisioning.log")
+
+    def start_node(self, node: str, executable: Path) -> None:
+        config_path = self.get_config_path(node)
+        with config_path.with_name("node.log").open("ab") as log:
+            command = [str(executable), get_role(node), "--config", str(config_path)]
+            self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop_node(self, node: str) -> None:
+        self.check_nodes_running()
+        self._processes[node].terminate()
+        exit_code = self._processes[node].wait(TIMEOUT_SECONDS)
+        del self._processes[node]
+        check_equal(f"the exit code of {node} after SIGTERM", exit_code, 0)
+
+    def kill_nodes(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+        self._processes.clear()
+
+    def check_nodes_running(self) -> None:
+        for node, process in self._processes.items():
+            if process.poll() is not None:
+                lines = self.get_config_path(node).with_name("node.log").read_text().splitlines()
+                raise CheckError(f"{node} exited with {process.returncode}: {lines[-5:]}")
+
+    def wait_for_check(self, check: Callable[[], object]) -> None:
+        """Repeat `check` until it raises no CheckError. At the timeout, raise its last one."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            self.check_nodes_running()
+            try:
+                check()
+                return
+            except CheckError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def list_statuses(self) -> list[dict[str, Any]]:
+        """Return the status of each replica that serves."""
+        statuses = [replica["status"] for replica in self.run_command("status")["replicas"]]
+        return [status for status in statuses if status and status["is_serving"]]
+
+    def wait_for_replicas(self, replica_count: int) -> None:
+        self.wait_for_check(
+            lambda: check_equal("serving replicas", len(self.list_statuses()), replica_count)
+        )
+
+    def get_settled_batch(self) -> int:
+        return int(max(status["pipeline"]["last_settled"] for status in self.list_statuses()))
+
+    def wait_for_batches(self, batch_count: int) -> None:
+        last_batch = self.get_settled_batch() + batch_count
+        self.wait_for_check(
+            lambda: check_equal(
+                "the last settled batch", min(self.get_settled_batch(), last_batch), last_batch
+            )
+        )
+
+
+def get_role(node: str) -> str:
+    return "replica" if node.startswith("replicas/") else "member"
