@@ -11,7 +11,7 @@ use kairn_scenario::{DEPOSITORY, Scenario, Workload, WorkloadSpec};
 
 /// The allocator of the `kairn` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TRADE_DATE: TradeDate = TradeDate(20_000);
 /// A member node sends at most one group in this time.

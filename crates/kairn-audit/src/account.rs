@@ -15,11 +15,18 @@ pub(crate) struct Account {
     pub(crate) movements_digest: Digest,
     /// Whether the member missed a funding call, and has not answered or reported ready since.
     pub(crate) is_absent: bool,
+    /// The funding switch. Only a command under rules 4 changes it.
+    pub(crate) is_funding_enabled: bool,
 }
 
 impl Account {
     pub(crate) fn new() -> Self {
-        Self { holdings: HashMap::new(), movements_digest: Digest::ZERO, is_absent: false }
+        Self {
+            holdings: HashMap::new(),
+            movements_digest: Digest::ZERO,
+            is_absent: false,
+            is_funding_enabled: true,
+        }
     }
 
     pub(crate) fn has_standing_cap(&self) -> bool {

@@ -2,8 +2,8 @@
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, LogIndex, MemberId,
-    RULES_VERSION, StreamId, TradeId,
+    AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, HistoryEpochId, LogIndex,
+    MemberId, RULES_VERSION, StreamId, TradeId,
 };
 use serde::Serialize;
 
@@ -11,12 +11,17 @@ use crate::{
     AuditError, TraceEntry, Violation, ViolationKind,
     account::Account,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
+    clock::Clock,
     close::ClosedBatch,
-    deferred::{DeferredChecks, run_jobs},
+    deferred::{DeferredChecks, DeferredCommand, run_jobs},
+    deposits::DepositReferences,
     directory::Directory,
     intake::Intake,
+    order::CommandOrder,
     pending::PendingTrades,
+    request_keys::RequestKeys,
     schedule::Schedule,
+    sequences::Sequences,
     trace::Trace,
     trade_ids::TradeIds,
     violation::{Check, require},
@@ -37,6 +42,9 @@ pub struct AuditSummary {
     pub pending: u64,
     /// The trades that settled in the batch that acknowledged them.
     pub first_batch_settled: u64,
+    /// The number of times that the end of the log was abandoned, each of which began a history epoch.
+    pub restore_count: u64,
+    pub history_epoch: HistoryEpochId,
 }
 
 /// The result of an audit that found no violation.
@@ -84,8 +92,9 @@ impl BatchSummary {
 
 /// Replays a network's history, one chunk at a time. Only [`Self::finish`] completes the audit.
 ///
-/// Memory holds the accounts and the unsettled trades. Beyond a million trades, what the history
-/// says about each trade id is kept in the system's temporary directory.
+/// Memory holds the accounts, the unsettled trades, the request keys and the deposit references.
+/// Beyond a million trades, what the history says about each trade id is kept in the system's
+/// temporary directory.
 pub struct Auditor {
     pub(crate) workers: Workers,
     pub(crate) chain: CertificateChain,
@@ -93,6 +102,11 @@ pub struct Auditor {
     pub(crate) log_position: (LogIndex, u32),
     pub(crate) directory: Directory,
     pub(crate) schedule: Schedule,
+    pub(crate) clock: Clock,
+    pub(crate) sequences: Sequences,
+    pub(crate) request_keys: RequestKeys,
+    pub(crate) command_order: CommandOrder,
+    pub(crate) deposit_references: DepositReferences,
     pub(crate) intake: Intake,
     trade_ids: TradeIds,
     pub(crate) pending: PendingTrades,
@@ -114,7 +128,12 @@ impl Auditor {
             log_position: (0, 0),
             directory: Directory::new(genesis),
             schedule: Schedule::new(genesis),
-            intake: Intake::new(genesis),
+            clock: Clock::new(genesis),
+            sequences: Sequences::default(),
+            request_keys: RequestKeys::default(),
+            command_order: CommandOrder::default(),
+            deposit_references: DepositReferences::default(),
+            intake: Intake::default(),
             trade_ids: TradeIds::default(),
             pending: PendingTrades::new(),
             closed: None,
@@ -130,6 +149,8 @@ impl Auditor {
                 cancelled: 0,
                 pending: 0,
                 first_batch_settled: 0,
+                restore_count: 0,
+                history_epoch: HistoryEpochId(0),
             },
             trace: Trace::default(),
         }
@@ -194,9 +215,9 @@ impl Auditor {
         self.trade_ids = trade_ids;
         let mut violations = violations?;
         // A wrong claim of any date may be the cause of another violation.
-        let (has_failed, oldest_date) =
-            (result.is_err() || !violations.is_empty(), self.intake.oldest_date);
-        let is_due = |date| has_failed || date < oldest_date;
+        let (has_failed, index_floor) =
+            (result.is_err() || !violations.is_empty(), self.clock.index_floor);
+        let is_due = |date| has_failed || date < index_floor;
         violations.extend(self.trade_ids.verify_dates(is_due, &self.workers)?);
         let log_index = self.log_position.0;
         // The replay stops at its violation, so any other precedes it.
@@ -206,12 +227,17 @@ impl Auditor {
         }
     }
 
-    /// Verifies the de-duplication of the dates that are still in the retention window.
+    /// Verifies the de-duplication of the dates that the ledger can still accept.
     pub fn finish(mut self) -> Result<AuditReport, AuditError> {
         match self.trade_ids.verify_dates(|_| true, &self.workers)? {
             Some(violation) => Err(violation.into()),
             None => Ok(AuditReport { summary: self.summary, trace: self.trace.entries }),
         }
+    }
+
+    /// Returns the rules that commands follow: those of the last frozen batch, or of the genesis.
+    pub(crate) fn get_active_rules(&self) -> u32 {
+        self.schedule.get_rules_version(BatchId(self.pending.collecting_batch.0 - 1))
     }
 
     fn replay_chunk<'a>(
@@ -241,6 +267,7 @@ impl Auditor {
                 InputKind::CloseFunding { batch_id } => {
                     self.replay_close_funding(*batch_id, report, &mut streams)?;
                 }
+                InputKind::BeginEpoch(epoch) => self.replay_begin_epoch(*epoch, &mut streams)?,
                 InputKind::Settle(early_report) => {
                     let batch_id = early_report.certificate.result.batch_id;
                     return Err(ViolationKind::WrongPhase { step: "Settle", batch_id });
@@ -276,9 +303,14 @@ impl Auditor {
         require(signer.stream_id() == stream, ViolationKind::UnexpectedEvent(stream))?;
         let key = self.directory.get_key(signer);
         let key = key.ok_or(ViolationKind::InvalidSignature { signer, sequence })?;
-        deferred.push_command(self.log_position.0, key, decoded);
+        let rules_version = self.get_active_rules();
+        deferred.push_command(DeferredCommand {
+            log_index: self.log_position.0,
+            key,
+            rules_version,
+            decoded,
+        });
         self.summary.command_count += 1;
-        let is_free = self.directory.consume_sequence(signer, sequence);
-        require(is_free, ViolationKind::RepeatedSequence { signer, sequence })
+        self.sequences.consume_sequence(decoded, rules_version)
     }
 }

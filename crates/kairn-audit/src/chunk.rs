@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Event, EventFrame, LogIndex, MemberId, Outcome, Principal,
-    Receipt, RecordedCommand, StreamId, TradeAcks, TradeGroup, decode, decode_sequence,
-    encode_into,
+    BatchId, BatchReport, Command, Event, EventFrame, HistoryEpoch, LogIndex, MemberId, Outcome,
+    Principal, Receipt, RecordedCommand, RequestKey, StreamId, TradeAcks, TradeGroup, decode,
+    decode_sequence, encode_into,
 };
 
 use crate::{
@@ -33,12 +33,15 @@ pub(crate) enum InputKind {
     Freeze { batch_id: BatchId, time_ms: u64 },
     CloseFunding { batch_id: BatchId },
     Settle(Box<BatchReport>),
+    BeginEpoch(HistoryEpoch),
 }
 
 pub(crate) struct DecodedCommand {
     pub(crate) recorded: RecordedCommand,
     /// Absent if the payload is malformed, which is valid only for a rejected command.
     pub(crate) command: Option<Command>,
+    pub(crate) request_key: Option<RequestKey>,
+    pub(crate) holds_conflicts: bool,
     /// Present for a well-formed trade group.
     pub(crate) row_count: Option<u32>,
 }
@@ -116,6 +119,7 @@ fn split_stream<'a>(
             (Event::FundingClosed { batch_id }, StreamId::NETWORK) => {
                 (0, InputKind::CloseFunding { batch_id })
             }
+            (Event::EpochBegan(epoch), StreamId::NETWORK) => (0, InputKind::BeginEpoch(epoch)),
             (Event::BatchSettled(report), StreamId::NETWORK) => (0, InputKind::Settle(report)),
             _ => {
                 frames.push_back((log_index, Some(event)));
@@ -131,12 +135,15 @@ fn split_stream<'a>(
 }
 
 fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
-    let command = recorded.command.decode_command().ok();
+    let (command, request_key, holds_conflicts) = match recorded.command.decode_parts() {
+        Ok(parts) => (Some(parts.command), parts.request_key, parts.holds_conflicts),
+        Err(_) => (None, None, false),
+    };
     let row_count = match &command {
         Some(Command::SubmitTrades(group)) => count_rows(group),
         _ => None,
     };
-    Box::new(DecodedCommand { recorded, command, row_count })
+    Box::new(DecodedCommand { recorded, command, request_key, holds_conflicts, row_count })
 }
 
 impl<'a> Streams<'a> {

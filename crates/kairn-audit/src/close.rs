@@ -4,16 +4,16 @@
 //! in one chunk, so the check reads ahead.
 
 use kairn_protocol::{
-    AgreementBacklog, AssetId, BatchId, BatchReport, Digest, Event, MemberId, RollReason,
-    TradeNumber, compute_backlog_digest, compute_batch_salt, compute_positions_digest,
+    AgreementBacklog, AssetId, BatchId, BatchReport, Digest, Event, MemberId, RULES_4, RollReason,
+    Trade, TradeNumber, compute_backlog_digest, compute_batch_salt, compute_positions_digest,
 };
 
 use crate::{
     Auditor, BatchSummary, TradeStep, ViolationKind,
     chunk::Streams,
     freeze::iter_member_ids,
-    pending::{FrozenBatch, PendingTrade},
-    statement::{MemberOutcome, StatementContext, is_shortage},
+    pending::{FrozenBatch, PendingTrade, get_parties},
+    statement::{MemberOutcome, StatementContext, is_own_shortage, is_shortage},
     transfers::check_transfers_match,
     violation::{Check, find_mismatch, require},
 };
@@ -37,6 +37,10 @@ impl ClosedBatch {
         index.map_or(0, |index| net[index].net.min(0).unsigned_abs())
     }
 
+    pub(crate) fn get_trades(&self) -> &[PendingTrade] {
+        &self.batch.trades
+    }
+
     pub(crate) fn find_rolled_trade(&self, number: TradeNumber) -> Option<&PendingTrade> {
         let index = self.batch.find_trade_index(number)?;
         self.roll_reasons[index].map(|_| &self.batch.trades[index])
@@ -53,6 +57,10 @@ impl Auditor {
         let is_in_order = batch_id == self.chain.batch_id.next() && self.closed.is_none();
         let batch = self.pending.frozen.pop_front().filter(|_| is_in_order);
         let batch = batch.ok_or(ViolationKind::WrongPhase { step: "CloseFunding", batch_id })?;
+        require(
+            !self.schedule.is_paused,
+            ViolationKind::Paused { step: "CloseFunding", batch_id },
+        )?;
         let member_count = batch.calls.len();
         for member in iter_member_ids(member_count) {
             streams.expect_event(
@@ -63,6 +71,11 @@ impl Auditor {
         }
 
         let certificate = &report.certificate;
+        let rules_version = self.schedule.get_rules_version(batch_id);
+        require(
+            certificate.result.rules_version == rules_version,
+            ViolationKind::WrongReport("rules_version"),
+        )?;
         let cancelled = self.take_cancelled_trades();
         let outcomes = self.workers.try_map_items(iter_member_ids(member_count), |member| {
             let (call, account) =
@@ -80,10 +93,11 @@ impl Auditor {
         let batch_salt = compute_batch_salt(outcomes.iter().map(|outcome| outcome.salt));
         let call_digests: Vec<_> = batch.calls.iter().map(|call| call.digest).collect();
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
-        let rules_version = self.schedule.get_rules_version(batch_id);
+        let context = (rules_version >= RULES_4)
+            .then(|| self.directory.compute_context(self.summary.history_epoch));
         find_mismatch(&[
             ("positions_digest", certificate.result.positions_digest == positions_digest),
-            ("rules_version", certificate.result.rules_version == rules_version),
+            ("context", certificate.result.context == context),
             (
                 "next_signers",
                 certificate.result.next_signers == self.directory.list_next_signers(rules_version),
@@ -149,18 +163,19 @@ impl Auditor {
         let mut stated = vec![[None; 2]; batch.trades.len()];
         for (member, outcome) in iter_member_ids(outcomes.len()).zip(outcomes) {
             for (index, reason) in &outcome.rolled {
-                let party_index = usize::from(batch.trades[*index as usize].trade.seller == member);
+                let party_index = batch.trades[*index as usize].get_party_index(member);
                 stated[*index as usize][party_index] = Some(*reason);
             }
         }
         let is_anybody_short = outcomes.iter().any(|outcome| !outcome.was_covered);
         let mut roll_reasons = Vec::with_capacity(stated.len());
-        for (PendingTrade { trade, .. }, [for_buyer, for_seller]) in batch.trades.iter().zip(stated)
+        for (pending @ PendingTrade { trade, .. }, [for_buyer, for_seller]) in
+            batch.trades.iter().zip(stated)
         {
             let is_agreed = for_buyer.is_some() == for_seller.is_some();
             require(is_agreed, ViolationKind::PartiesDisagree(trade.number))?;
             let reasons = for_buyer.zip(for_seller).map(<[RollReason; 2]>::from);
-            let withholding = self.pending.find_withholding(trade, &self.directory);
+            let withholding = self.pending.find_withholding(pending, &self.directory);
             let is_allowed = match withholding {
                 Some(_) => reasons == withholding,
                 None => reasons.iter().flatten().all(|reason| is_shortage(*reason)),
@@ -170,7 +185,7 @@ impl Auditor {
                 && let Some(reasons) = reasons
             {
                 require(is_anybody_short, ViolationKind::UnjustifiedRoll(trade.number))?;
-                require(is_same_shortage(reasons), ViolationKind::PartiesDisagree(trade.number))?;
+                check_shortage_reasons(trade, reasons, outcomes)?;
             }
             roll_reasons.push(reasons);
         }
@@ -214,6 +229,8 @@ impl Auditor {
         self.intake.get_agreement_mut(agreement).used_value -= amount;
         if !self.pending.instructions.is_empty() {
             self.pending.instructions.remove(&pending.trade.number);
+            // An unmatched trade ends only by cancellation, which is an instruction.
+            self.pending.unmatched.remove(&pending.trade.number);
         }
         if is_in_backlog && let Some((trade_count, value)) = self.backlog.get_mut(&agreement) {
             *trade_count -= 1;
@@ -272,21 +289,27 @@ impl Auditor {
             }
         });
         for pending in &closed.cancelled {
-            if self.trace.is_traced_number(pending.trade.number) {
-                self.trace.record_step(log_index, build_settled(true));
-            }
+            self.trace.record_trade(log_index, pending.trade.number, || build_settled(true));
         }
     }
 }
 
-/// Returns whether the reasons of both parties name the same party and kind of asset.
-fn is_same_shortage(reasons: [RollReason; 2]) -> bool {
-    use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
-    matches!(
-        reasons,
-        [OwnCash, CounterpartyCash]
-            | [CounterpartyCash, OwnCash]
-            | [OwnSecurities, CounterpartySecurities]
-            | [CounterpartySecurities, OwnSecurities]
-    )
+/// Checks that the `reasons` of both parties name the same party and kind of asset, and that the
+/// short party is told whether its balance or its authorisation was missing.
+fn check_shortage_reasons(
+    trade: &Trade,
+    reasons: [RollReason; 2],
+    outcomes: &[MemberOutcome],
+) -> Check {
+    let short_index = usize::from(is_own_shortage(reasons[1]));
+    let member = get_parties(trade)[short_index];
+    let [for_cash, for_securities] = outcomes[member.to_index()].shortage_reasons;
+    let actual = reasons[short_index];
+    let expected = match reasons[1 - short_index] {
+        RollReason::CounterpartyCash if is_own_shortage(actual) => for_cash,
+        RollReason::CounterpartySecurities if is_own_shortage(actual) => for_securities,
+        _ => return Err(ViolationKind::PartiesDisagree(trade.number)),
+    };
+    let trade = trade.number;
+    require(actual == expected, ViolationKind::WrongRollReason { member, trade, expected, actual })
 }

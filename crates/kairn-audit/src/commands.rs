@@ -3,19 +3,17 @@
 //! A rejected command changes nothing here, so any effect that it had on a replica shows later, as
 //! an unexplained event or a wrong statement.
 
-use std::collections::BTreeMap;
-
 use kairn_protocol::{
-    AssetAmount, AuditorId, Command, Deposit, Event, Instruction, IssuerId, MemberAdmission,
-    MemberId, Outcome, Principal, Receipt, TradeNumber, extend_movements_digest,
+    AssetAmount, AuditorId, Command, Event, Instruction, IssuerId, MemberAdmission, MemberId,
+    Outcome, Principal, RULES_4, Receipt, SignedCommand, extend_movements_digest,
 };
 
 use crate::{
-    Auditor, TradeStep, ViolationKind,
+    Auditor, ViolationKind,
     account::Account,
     chunk::{DecodedCommand, Streams},
     deferred::DeferredChecks,
-    pending::get_parties,
+    request_keys::check_key_rejection,
     violation::{Check, require},
 };
 
@@ -26,24 +24,32 @@ impl Auditor {
         streams: &mut Streams<'a>,
         deferred: &mut DeferredChecks<'a>,
     ) -> Check {
-        let (signer, outcome) = (decoded.recorded.command.signer, &decoded.recorded.outcome);
-        let validated = self.validate_command(decoded);
-        let Outcome::Applied(actual) = outcome else {
-            let has_further_rules = matches!(signer, Principal::Operator | Principal::Replica(_));
-            let violation =
-                ViolationKind::WrongRejection { signer, actual: outcome.clone().into() };
-            return require(validated.is_err() || has_further_rules, violation);
+        let signed @ &SignedCommand { signer, sequence, .. } = &decoded.recorded.command;
+        let has_rules_4 = self.get_active_rules() >= RULES_4;
+        let well_formed = self.validate_payload(decoded);
+        let key_rejection = (has_rules_4 && well_formed.is_ok())
+            .then(|| self.request_keys.consume_key(decoded, self.log_position.0))
+            .flatten();
+        check_key_rejection(decoded, key_rejection.as_ref())?;
+        let Outcome::Applied(actual) = &decoded.recorded.outcome else {
+            return match (well_formed, key_rejection) {
+                (Ok(command), None) => self.replay_rejection(decoded, command),
+                _ => Ok(()),
+            };
         };
-        let expected = match (signer, validated?) {
-            (Principal::Member(_), Command::SubmitTrades(_)) => {
-                return self.replay_trades(decoded, streams, deferred);
-            }
-            (Principal::Replica(id), _) => {
-                self.directory.unreported_replicas.remove(&id);
+        let command = well_formed?;
+        self.validate_command(decoded, command)?;
+        if has_rules_4 {
+            self.command_order.record_command(signed, command);
+        }
+        let expected = match (signer, command) {
+            (_, Command::SubmitTrades(_)) => return self.replay_trades(decoded, streams, deferred),
+            (_, Command::ReportRules { version }) => {
+                self.directory.reported_rules.insert(signer, *version);
                 Receipt::Done
             }
             (_, Command::Fence) => {
-                self.directory.fence_sequences(signer, decoded.recorded.command.sequence);
+                self.sequences.fence_sequences(signer, sequence);
                 Receipt::Done
             }
             (_, Command::RotateKey { new_key }) => {
@@ -59,10 +65,13 @@ impl Auditor {
                 self.replay_deposits(deposits, streams)?;
                 Receipt::Done
             }
-            (Principal::Member(member), command) => {
-                self.replay_member_command(member, command, streams)?
+            (_, Command::DepositOnce(rows)) => {
+                self.replay_referenced_deposits(signer, rows, streams)?
             }
-            (Principal::Operator, command) => self.replay_operator_command(command, streams)?,
+            (Principal::Member(member), _) => {
+                self.replay_member_command(member, decoded, command, streams)?
+            }
+            (Principal::Operator, _) => self.replay_operator_command(command, streams)?,
             _ => unreachable!("no other command of this signer is valid"),
         };
         if expected == *actual {
@@ -72,12 +81,31 @@ impl Auditor {
         Err(ViolationKind::WrongReceipt { signer, expected, actual })
     }
 
+    /// Checks the rejection of a well-formed `command` whose request key was not used before.
+    fn replay_rejection(&mut self, decoded: &DecodedCommand, command: &Command) -> Check {
+        let (signer, outcome) = (decoded.recorded.command.signer, &decoded.recorded.outcome);
+        let has_further_rules = signer == Principal::Operator;
+        require(
+            has_further_rules || self.validate_command(decoded, command).is_err(),
+            ViolationKind::WrongRejection { signer, actual: outcome.clone().into() },
+        )?;
+        if let Command::DepositOnce(rows) = command {
+            self.replay_rejected_deposits(signer, rows);
+        }
+        Ok(())
+    }
+
     fn replay_member_command(
         &mut self,
         member: MemberId,
+        decoded: &DecodedCommand,
         command: &Command,
         streams: &mut Streams,
     ) -> Check<Receipt> {
+        let sequence = decoded.recorded.command.sequence;
+        let (origin, remembered_sequence) =
+            ((member, sequence), self.get_remembered_sequence(sequence));
+        let has_rules_4 = self.get_active_rules() >= RULES_4;
         let account = &mut self.accounts[member.to_index()];
         match command {
             Command::SetAgreements(agreements) => {
@@ -100,9 +128,17 @@ impl Auditor {
                     self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
                 let call = &mut batch.expect("the command is valid").calls[member.to_index()];
                 call.authorisation = Some(answer.clone());
+                call.is_automatic = decoded.request_key.is_none();
+                call.answer_sequence = remembered_sequence;
                 account.is_absent = false;
             }
             Command::ReportReady => account.is_absent = false,
+            Command::ReportFundingEnabled { is_enabled } if has_rules_4 => {
+                account.is_funding_enabled = *is_enabled;
+                for call in self.pending.iter_calls_mut(member) {
+                    call.authorisation.take_if(|_| call.is_automatic && !is_enabled);
+                }
+            }
             Command::Withdraw(withdrawal) => {
                 account.get_holding_mut(withdrawal.asset).balance -= withdrawal.amount;
                 account.movements_digest =
@@ -110,13 +146,13 @@ impl Auditor {
                 *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
             }
             Command::Hold { trade } => {
-                return self.replay_instruction(member, *trade, Instruction::Hold, streams);
+                return self.replay_instruction(origin, *trade, Instruction::Hold, streams);
             }
             Command::Release { trade } => {
-                return self.replay_instruction(member, *trade, Instruction::Release, streams);
+                return self.replay_instruction(origin, *trade, Instruction::Release, streams);
             }
             Command::Cancel { trade } => {
-                return self.replay_instruction(member, *trade, Instruction::Cancel, streams);
+                return self.replay_instruction(origin, *trade, Instruction::Cancel, streams);
             }
             _ => {}
         }
@@ -165,7 +201,6 @@ impl Auditor {
             Command::AddReplica(replica) => {
                 let principal = Principal::Replica(replica.id);
                 if directory.get_key(principal).is_none() {
-                    directory.unreported_replicas.insert(replica.id);
                     directory.set_key(principal, replica.key);
                 }
             }
@@ -175,6 +210,8 @@ impl Auditor {
             Command::SetSchedule { first_close_ms } => {
                 self.schedule.next_close_ms = Some(*first_close_ms)
             }
+            Command::SetPaused { is_paused } => self.replay_pause(*is_paused, streams)?,
+            Command::RewindClock => self.clock.is_rewind_due = true,
             Command::ActivateRules { version, first_batch } => {
                 self.schedule.activate_rules(*version, *first_batch)
             }
@@ -197,61 +234,10 @@ impl Auditor {
         )
     }
 
-    fn replay_deposits(&mut self, deposits: &[Deposit], streams: &mut Streams) -> Check {
-        let mut credits = BTreeMap::<MemberId, Vec<AssetAmount>>::new();
-        for &Deposit { member, asset, amount } in deposits {
-            *self.supplies.entry(asset).or_default() += amount;
-            credits.entry(member).or_default().push(AssetAmount { asset, amount });
-        }
-        for (member, amounts) in credits {
-            let account = &mut self.accounts[member.to_index()];
-            amounts.iter().for_each(|it| account.get_holding_mut(it.asset).balance += it.amount);
-            let digest = &mut account.movements_digest;
-            *digest = extend_movements_digest(*digest, true, &amounts);
-            streams.expect_event(member.into(), "Deposited", &Event::Deposited(amounts))?;
-        }
-        Ok(())
-    }
-
     fn revoke_all_authorisations(&mut self, member: MemberId) {
         for holding in self.accounts[member.to_index()].holdings.values_mut() {
             holding.standing_cap = 0;
         }
-        let frozen = self.pending.frozen.iter_mut();
-        for call in frozen.filter_map(|batch| batch.calls.get_mut(member.to_index())) {
-            call.authorisation = None;
-        }
-    }
-
-    /// Returns the buyer and the seller of a trade that is pending, and not about to settle.
-    pub(crate) fn find_unreserved_parties(&self, number: TradeNumber) -> Option<[MemberId; 2]> {
-        let pending = (self.pending.find_trade(number))
-            .or_else(|| self.closed.as_ref()?.find_rolled_trade(number));
-        pending.map(|pending| get_parties(&pending.trade))
-    }
-
-    fn replay_instruction(
-        &mut self,
-        member: MemberId,
-        number: TradeNumber,
-        instruction: Instruction,
-        streams: &mut Streams,
-    ) -> Check<Receipt> {
-        let parties = self.find_unreserved_parties(number).expect("the command is valid");
-        let party_index = usize::from(parties[1] == member);
-        let event = Event::CounterpartyInstruction { trade: number, instruction };
-        streams.expect_event(parties[1 - party_index].into(), "CounterpartyInstruction", &event)?;
-        if self.trace.is_traced_number(number) {
-            let member = self.directory.bics[member.to_index()].clone();
-            self.trace
-                .record_step(self.log_position.0, TradeStep::Instructed { member, instruction });
-        }
-        let instructions = self.pending.instructions.entry(number).or_default();
-        if instruction == Instruction::Cancel {
-            instructions.has_cancel[party_index] = true;
-            return Ok(Receipt::Cancellation { is_complete: instructions.is_cancelled() });
-        }
-        instructions.has_hold[party_index] = instruction == Instruction::Hold;
-        Ok(Receipt::Done)
+        self.pending.iter_calls_mut(member).for_each(|call| call.authorisation = None);
     }
 }

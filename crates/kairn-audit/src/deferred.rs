@@ -7,14 +7,15 @@ use std::{
 };
 
 use kairn_protocol::{
-    BatchId, Event, LogIndex, NetworkId, PublicKey, TradeAck, TradeDate, TradeId, TradeNumber,
-    encode_into, verify_signatures,
+    BatchId, Event, LogIndex, NetworkId, PublicKey, RULES_4, TradeAck, TradeDate, TradeId,
+    TradeNumber, encode_into, verify_signatures,
 };
 
 use crate::{
     Violation, ViolationKind,
     chunk::DecodedCommand,
-    trade_ids::{Claim, TradeIds},
+    claim::{Claim, IdScope, RowOrigin, is_conflict},
+    trade_ids::TradeIds,
     workers::Workers,
 };
 
@@ -24,11 +25,20 @@ const MAX_JOB_TRADES: usize = 16_384;
 /// The claims of this many jobs are in memory at once.
 const MAX_RUNNING_JOBS: usize = 64;
 
+pub(crate) struct DeferredCommand<'a> {
+    pub(crate) log_index: LogIndex,
+    /// The key that the signer held at that point.
+    pub(crate) key: PublicKey,
+    pub(crate) rules_version: u32,
+    pub(crate) decoded: &'a DecodedCommand,
+}
+
 /// Consecutive commands of the log.
 #[derive(Default)]
 pub(crate) struct DeferredJob<'a> {
-    /// Each with its log index, and the key that its signer held at that point.
-    commands: Vec<(LogIndex, PublicKey, &'a DecodedCommand)>,
+    commands: Vec<DeferredCommand<'a>>,
+    /// For each conflicting row, whether a free id would have been accepted. A violation ends the list early.
+    acceptable_conflicts: Vec<bool>,
     /// The event that the replay took for each accepted trade. A violation ends the list early.
     received_events: Vec<&'a [u8]>,
     /// The row of the last command whose acknowledgement the replay found wrong.
@@ -55,17 +65,17 @@ impl<'a> DeferredChecks<'a> {
         (Self { job: DeferredJob::default(), sender }, receiver)
     }
 
-    pub(crate) fn push_command(
-        &mut self,
-        log_index: LogIndex,
-        key: PublicKey,
-        command: &'a DecodedCommand,
-    ) {
+    pub(crate) fn push_command(&mut self, command: DeferredCommand<'a>) {
         let DeferredJob { commands, received_events, .. } = &self.job;
         if commands.len() >= MAX_JOB_COMMANDS || received_events.len() >= MAX_JOB_TRADES {
             self.queue_job();
         }
-        self.job.commands.push((log_index, key, command));
+        self.job.commands.push(command);
+    }
+
+    /// Adds the last command's next conflicting row.
+    pub(crate) fn push_conflict(&mut self, is_otherwise_acceptable: bool) {
+        self.job.acceptable_conflicts.push(is_otherwise_acceptable);
     }
 
     /// Adds the event of the last command's next accepted trade.
@@ -117,7 +127,9 @@ impl DeferredJob<'_> {
         let mut result = JobResult { violations, claims: Vec::new() };
         let (mut received_events, mut expected) = (self.received_events.iter(), Vec::new());
         let mut wrong_event = None;
-        for (count, &(log_index, _, decoded)) in (1..).zip(&self.commands) {
+        let mut acceptable_conflicts = self.acceptable_conflicts.iter();
+        for (count, command) in (1..).zip(&self.commands) {
+            let DeferredCommand { log_index, rules_version, decoded, .. } = *command;
             let Some((submitter, group, acks)) = decoded.get_applied_group() else { continue };
             let trade_date = group.trade_date;
             if result.claims.last().is_none_or(|(date, _)| *date != trade_date) {
@@ -130,13 +142,22 @@ impl DeferredJob<'_> {
                 .map_while(Result::ok)
                 .zip(acks.iter())
                 .take(row_limit.unwrap_or(usize::MAX));
-            for (row_index, (row, ack)) in (0..).zip(rows) {
+            for (row_index, (row, ack)) in (0..=u16::MAX).zip(rows) {
                 let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id_suffix) else {
                     continue;
                 };
                 let trade = row.terms.to_trade(submitter, TradeNumber(0));
-                let origin = (batch_id, log_index, submitter, row_index);
-                claims.extend(Claim::new(&trade_id, &trade, ack, origin));
+                let is_acceptable = match ack {
+                    _ if is_conflict(ack) => acceptable_conflicts.next() != Some(&false),
+                    _ => matches!(ack, TradeAck::Accepted(_)),
+                };
+                let scope = match is_acceptable {
+                    _ if rules_version < RULES_4 => IdScope::Network,
+                    true => IdScope::BothParties,
+                    false => IdScope::Submitter,
+                };
+                let origin = RowOrigin { batch_id, log_index, submitter, row: row_index };
+                claims.extend(Claim::new(&trade_id, &trade, ack, scope, origin));
                 if let TradeAck::Accepted(number) = ack
                     && let Some(actual) = received_events.next()
                 {
@@ -164,13 +185,13 @@ impl DeferredJob<'_> {
         network_id: NetworkId,
         batch_id: BatchId,
     ) -> Option<Violation> {
-        let items = self.commands.iter().map(|(_, key, decoded)| {
+        let items = self.commands.iter().map(|DeferredCommand { key, decoded, .. }| {
             let command = &decoded.recorded.command;
             (*key, command.compute_digest(network_id), command.signature)
         });
         let index =
             verify_signatures(&Vec::from_iter(items)).iter().position(|is_valid| !is_valid)?;
-        let (log_index, _, decoded) = self.commands[index];
+        let DeferredCommand { log_index, decoded, .. } = self.commands[index];
         let (signer, sequence) =
             (decoded.recorded.command.signer, decoded.recorded.command.sequence);
         let kind = ViolationKind::InvalidSignature { signer, sequence };

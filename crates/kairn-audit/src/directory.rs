@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    AssetId, Genesis, IssuerId, MemberId, Parameters, Principal, PublicKey, ReplicaId, ReplicaKey,
-    limits::SEQUENCE_WINDOW,
+    AssetId, BatchContext, FIRST_RULES_VERSION, Genesis, HistoryEpochId, IssuerId, MemberId,
+    Parameters, Principal, PublicKey, ReplicaKey, compute_directory_digest,
 };
+
+use crate::freeze::iter_member_ids;
 
 pub(crate) struct Directory {
     pub(crate) parameters: Parameters,
@@ -20,16 +22,10 @@ pub(crate) struct Directory {
     pub(crate) issuer_count: u16,
     pub(crate) auditor_count: u16,
     pub(crate) suspended_members: BTreeSet<MemberId>,
-    /// The added replicas that have not reported their rules yet.
-    pub(crate) unreported_replicas: BTreeSet<ReplicaId>,
-    sequences: HashMap<Principal, UsedSequences>,
-}
-
-#[derive(Default)]
-struct UsedSequences {
-    /// No sequence up to this one may be used any more.
-    floor: u64,
-    highest: BTreeSet<u64>,
+    /// The rules that each replica and member last reported. An added replica has joined once it has any.
+    pub(crate) reported_rules: HashMap<Principal, u32>,
+    /// The last result of [`Self::compute_context`].
+    context: Option<BatchContext>,
 }
 
 impl Directory {
@@ -39,7 +35,7 @@ impl Directory {
             (Principal::Operator, genesis.operator_key),
             (Principal::Issuer(IssuerId::CENTRAL_BANK), genesis.central_bank_key),
         ];
-        let keys: BTreeMap<_, _> = replicas.chain(founders).collect();
+        let keys: BTreeMap<_, _> = replicas.clone().chain(founders).collect();
         Self {
             parameters: genesis.parameters.clone(),
             keys_in_use: keys.values().copied().collect(),
@@ -50,8 +46,8 @@ impl Directory {
             issuer_count: 1,
             auditor_count: 0,
             suspended_members: BTreeSet::new(),
-            unreported_replicas: BTreeSet::new(),
-            sequences: HashMap::new(),
+            reported_rules: replicas.map(|(replica, _)| (replica, genesis.rules_version)).collect(),
+            context: None,
         }
     }
 
@@ -90,30 +86,61 @@ impl Directory {
         members.iter().any(|member| self.suspended_members.contains(member))
     }
 
-    /// Returns every replica, or since rules 2 the only one that has reported.
-    pub(crate) fn list_next_signers(&self, rules_version: u32) -> Vec<ReplicaKey> {
-        let to_replica_key = |(principal, key): (&Principal, &PublicKey)| match principal {
+    fn iter_replicas(&self) -> impl Iterator<Item = ReplicaKey> {
+        self.keys.iter().filter_map(|(principal, key)| match principal {
             Principal::Replica(id) => Some(ReplicaKey { id: *id, key: *key }),
             _ => None,
-        };
-        let replicas: Vec<_> = self.keys.iter().filter_map(to_replica_key).collect();
+        })
+    }
+
+    /// Returns every replica, or since rules 2 the only one that has reported.
+    pub(crate) fn list_next_signers(&self, rules_version: u32) -> Vec<ReplicaKey> {
+        let replicas: Vec<_> = self.iter_replicas().collect();
         let mut reported = replicas.clone();
-        reported.retain(|replica| !self.unreported_replicas.contains(&replica.id));
+        reported.retain(|replica| {
+            self.has_reported(Principal::Replica(replica.id), FIRST_RULES_VERSION)
+        });
         if rules_version >= 2 && reported.len() == 1 { reported } else { replicas }
     }
 
-    /// Makes the sequences of `signer` up to `sequence` unusable.
-    pub(crate) fn fence_sequences(&mut self, signer: Principal, sequence: u64) {
-        self.sequences.entry(signer).or_default().floor = sequence;
+    fn has_reported(&self, principal: Principal, version: u32) -> bool {
+        self.reported_rules.get(&principal) >= Some(&version)
     }
 
-    /// Returns whether `sequence` was still free.
-    pub(crate) fn consume_sequence(&mut self, signer: Principal, sequence: u64) -> bool {
-        let used = self.sequences.entry(signer).or_default();
-        let is_free = sequence > used.floor && used.highest.insert(sequence);
-        if used.highest.len() > SEQUENCE_WINDOW {
-            used.floor = used.floor.max(used.highest.pop_first().expect("the set is not empty"));
-        }
-        is_free
+    pub(crate) fn have_replicas_reported(&self, version: u32) -> bool {
+        self.iter_replicas()
+            .all(|replica| self.has_reported(Principal::Replica(replica.id), version))
+    }
+
+    /// Suspended members do not count.
+    pub(crate) fn have_members_reported(&self, version: u32) -> bool {
+        iter_member_ids(self.bics.len())
+            .filter(|member| !self.suspended_members.contains(member))
+            .all(|member| self.has_reported(Principal::Member(member), version))
+    }
+
+    /// Returns what a result must certify. Names never change, so equal counts have an equal digest.
+    pub(crate) fn compute_context(&mut self, epoch: HistoryEpochId) -> BatchContext {
+        let ((currency, _), instruments) = self.assets.split_first().expect("asset 0 is cash");
+        let (member_count, instrument_count) = (self.bics.len() as u32, instruments.len() as u32);
+        let directory_digest = match self.context {
+            Some(last)
+                if (last.member_count, last.instrument_count)
+                    == (member_count, instrument_count) =>
+            {
+                last.directory_digest
+            }
+            _ => compute_directory_digest(
+                currency,
+                self.bics.iter().map(String::as_str),
+                instruments.iter().map(|(isin, _)| isin.as_str()),
+            ),
+        };
+        *self.context.insert(BatchContext {
+            epoch,
+            member_count,
+            instrument_count,
+            directory_digest,
+        })
     }
 }

@@ -2,8 +2,8 @@
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, Event, FundingCall, MemberId, Trade, TradeNumberSet, compute_call_digest, decode,
-    limits::MAX_BATCHES_IN_FLIGHT,
+    BatchId, Event, FundingCall, MemberId, RULES_4, Trade, TradeNumberSet, compute_call_digest,
+    decode, limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     account::net_trades,
     chunk::Streams,
     pending::{FrozenBatch, MemberCall, get_parties},
-    violation::{Check, find_mismatch},
+    violation::{Check, find_mismatch, require},
 };
 
 /// Returns the ids from 0, in order.
@@ -28,11 +28,19 @@ impl Auditor {
     ) -> Check {
         let is_in_order = batch_id == self.pending.collecting_batch
             && batch_id.0 < self.chain.batch_id.0 + MAX_BATCHES_IN_FLIGHT;
-        let close_time_ms = self.schedule.take_close_time_ms(time_ms, &self.directory.parameters);
+        let close_time_ms =
+            self.schedule.take_close_time_ms(batch_id, time_ms, &self.directory.parameters);
         let close_time_ms = close_time_ms.filter(|_| is_in_order);
         let close_time_ms =
             close_time_ms.ok_or(ViolationKind::WrongPhase { step: "Freeze", batch_id })?;
-        self.intake.advance_clock(time_ms, &self.directory.parameters);
+        require(!self.schedule.is_paused, ViolationKind::Paused { step: "Freeze", batch_id })?;
+        let (previous_version, version) =
+            (self.get_active_rules(), self.schedule.get_rules_version(batch_id));
+        self.clock.apply_freeze(time_ms, &self.directory.parameters, version);
+        self.pending.start_next_batch();
+        if previous_version < RULES_4 {
+            self.expect_broadcast("RulesActivated", &Event::RulesActivated { version }, streams)?;
+        }
 
         let events = iter_member_ids(self.accounts.len())
             .map(|member| Ok((member, streams.take_event(member.into(), "FundingCalled")?)))
@@ -49,7 +57,6 @@ impl Auditor {
         } else {
             trades.append(&mut self.pending.collecting);
         }
-        self.pending.collecting_batch = batch_id.next();
 
         let mut trade_indexes = vec![Vec::new(); calls.len()];
         for (index, pending) in (0..).zip(&trades) {
@@ -94,6 +101,8 @@ fn check_call(
         digest: compute_call_digest(batch.batch_id, member, &positions),
         positions,
         authorisation: None,
+        is_automatic: false,
+        answer_sequence: 0,
     })
 }
 

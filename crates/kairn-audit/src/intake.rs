@@ -1,16 +1,17 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AssetId, Genesis, MemberId, Parameters, TradeAck, TradeDate, TradeId,
-    TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_4, TradeAck,
+    TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
     Auditor, ViolationKind,
     chunk::{DecodedCommand, Streams},
+    claim::is_conflict,
+    close::ClosedBatch,
     deferred::DeferredChecks,
     pending::{PendingTrade, get_parties},
-    trade_ids::is_repeat,
     violation::Check,
 };
 
@@ -21,62 +22,28 @@ pub(crate) struct AgreementState {
     pub(crate) used_value: u128,
 }
 
-/// The state that decides whether a trade is accepted.
+/// The submission agreements.
+#[derive(Default)]
 pub(crate) struct Intake {
-    clock_ms: u64,
-    /// The start of the retention window.
-    pub(crate) oldest_date: TradeDate,
     /// By submitter, then by counterparty.
     agreements: Vec<Vec<AgreementState>>,
 }
 
+/// The changes of a trade group whose events follow its last `TradeReceived`, in row order.
+#[derive(Default)]
+struct GroupEffects {
+    unmatched: Vec<PendingTrade>,
+    matched: Vec<PendingTrade>,
+    held: Vec<TradeNumber>,
+}
+
 impl Intake {
-    pub(crate) fn new(genesis: &Genesis) -> Self {
-        let mut intake =
-            Self { clock_ms: genesis.time_ms, oldest_date: TradeDate(0), agreements: Vec::new() };
-        intake.advance_clock(genesis.time_ms, &genesis.parameters);
-        intake
-    }
-
-    pub(crate) fn advance_clock(&mut self, time_ms: u64, parameters: &Parameters) {
-        let latest_ms = self.clock_ms.saturating_add(parameters.max_clock_step_ms);
-        self.clock_ms = time_ms.clamp(self.clock_ms, latest_ms);
-        let today = TradeDate::from_time_ms(self.clock_ms);
-        let window_start = TradeDate(today.0.saturating_sub(parameters.retention_days));
-        self.oldest_date = self.oldest_date.max(window_start);
-    }
-
     #[inline]
     pub(crate) fn get_agreement_mut(
         &mut self,
         (submitter, counterparty): (MemberId, MemberId),
     ) -> &mut AgreementState {
         get_or_extend(get_or_extend(&mut self.agreements, submitter), counterparty)
-    }
-
-    fn is_date_in_window(&self, date: TradeDate) -> bool {
-        let tomorrow = TradeDate::from_time_ms(self.clock_ms).0.saturating_add(1);
-        (self.oldest_date.0..=tomorrow).contains(&date.0)
-    }
-
-    /// Records a well-formed `pending` trade with a free id, if its counterparty has agreed.
-    #[inline]
-    fn admit_trade(&mut self, pending: &PendingTrade, has_suspended_party: bool) -> TradeAck {
-        let PendingTrade { trade, .. } = pending;
-        let agreement = self.get_agreement_mut(pending.get_agreement());
-        let used_value = agreement.used_value + u128::from(trade.amount);
-        let rejection = match agreement.limit {
-            _ if has_suspended_party => TradeRejection::MemberSuspended,
-            AgreementLimit::Revoked => TradeRejection::NoAgreement,
-            AgreementLimit::Value(limit) if used_value > limit.into() => {
-                TradeRejection::AgreementLimitExceeded
-            }
-            _ => {
-                agreement.used_value = used_value;
-                return TradeAck::Accepted(trade.number);
-            }
-        };
-        TradeAck::Rejected(rejection)
     }
 }
 
@@ -102,21 +69,27 @@ impl Auditor {
                 (decoded.recorded.command.signer, "it has no answer for each row");
             return Err(ViolationKind::InvalidCommand { signer, cause });
         };
-        let trade_date = group.trade_date;
+        let (trade_date, has_rules_4) = (group.trade_date, self.get_active_rules() >= RULES_4);
+        let (first_index, mut effects) = (self.pending.collecting.len(), GroupEffects::default());
         for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
             let row = row?;
             let index_in_batch = self.pending.collecting.len() as u32;
             let number = TradeNumber::new(self.pending.collecting_batch, index_in_batch);
-            let pending = PendingTrade { trade: row.terms.to_trade(submitter, number), submitter };
             let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
+            let id_hash = self.pending.hash_id(trade_date, trade_id.as_ref());
+            let pending =
+                PendingTrade { trade: row.terms.to_trade(submitter, number), submitter, id_hash };
+            let has_padded_id = has_rules_4 && trade_id.as_ref().is_some_and(is_padded);
+            // Whether the id was free is verified later; see `trade_ids`.
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
                 Some(rejection) => TradeAck::Rejected(rejection),
-                // Whether the id was free is verified later; see `trade_ids`.
-                None if is_repeat(actual) => actual,
-                None => {
-                    let is_suspended = self.directory.is_any_suspended(get_parties(&pending.trade));
-                    self.intake.admit_trade(&pending, is_suspended)
+                None if matches!(actual, TradeAck::Duplicate(_)) => actual,
+                None if is_conflict(actual) => {
+                    deferred.push_conflict(self.find_rejection(&pending, has_padded_id).is_none());
+                    self.answer_conflict(&pending, decoded, &mut effects)
                 }
+                None => (self.find_rejection(&pending, has_padded_id))
+                    .map_or(TradeAck::Accepted(number), TradeAck::Rejected),
             };
             if actual != expected {
                 deferred.stop_at_row(row_index);
@@ -127,18 +100,90 @@ impl Auditor {
                     actual,
                 });
             }
-            let Some(trade_id) = trade_id else { continue };
-            if self.trace.is_traced_id(&trade_id) {
+            if trade_id.as_ref().is_some_and(|trade_id| self.trace.is_traced_id(trade_id)) {
                 self.trace_submission(trade_date, &pending, actual, decoded);
             }
-            if expected == TradeAck::Accepted(number) {
-                self.pending.collecting.push(pending);
-                self.summary.accepted += 1;
-                let stream = row.terms.counterparty.into();
-                deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
+            match actual {
+                TradeAck::Accepted(_) => {
+                    self.accept_trade(pending, &mut effects);
+                    let stream = row.terms.counterparty.into();
+                    deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
+                }
+                TradeAck::Duplicate(first) => {
+                    effects.matched.extend(self.set_matched(submitter, first, true))
+                }
+                TradeAck::Rejected(_) => {}
             }
         }
+        if self.pending.collecting.len() > first_index {
+            self.clock.traded_dates.insert(trade_date);
+        }
+        self.expect_match_events(&effects.unmatched, false, streams)?;
+        self.expect_match_events(&effects.matched, true, streams)?;
+        let origin = (submitter, decoded.recorded.command.sequence);
+        for trade in effects.held {
+            streams.expect_event(
+                submitter.into(),
+                "ConflictHeld",
+                &Event::ConflictHeld { trade },
+            )?;
+            self.replay_instruction(origin, trade, Instruction::Hold, streams)?;
+        }
         Ok(())
+    }
+
+    #[inline]
+    fn accept_trade(&mut self, pending: PendingTrade, effects: &mut GroupEffects) {
+        let agreement = self.intake.get_agreement_mut(pending.get_agreement());
+        agreement.used_value += u128::from(pending.trade.amount);
+        if agreement.limit.get_mode() == Some(AgreementMode::Matched) {
+            self.pending.unmatched.insert(pending.trade.number);
+            effects.unmatched.push(pending);
+        }
+        self.pending.collecting.push(pending);
+        self.summary.accepted += 1;
+    }
+
+    /// Decides whether a `row` that conflicts with an accepted trade holds that trade.
+    fn answer_conflict(
+        &mut self,
+        row: &PendingTrade,
+        decoded: &DecodedCommand,
+        effects: &mut GroupEffects,
+    ) -> TradeAck {
+        let closed = self.closed.as_ref().map_or(&[][..], ClosedBatch::get_trades);
+        if decoded.holds_conflicts
+            && let Some(number) = self.pending.find_counterpart(row, closed)
+            && self.validate_hold(row.submitter, decoded.recorded.command.sequence, number).is_ok()
+        {
+            effects.held.push(number);
+            return TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+        }
+        TradeAck::Rejected(TradeRejection::ConflictingTerms)
+    }
+
+    /// Returns why a well-formed `row` is rejected even if no trade has its id.
+    #[inline]
+    fn find_rejection(
+        &mut self,
+        row: &PendingTrade,
+        has_padded_id: bool,
+    ) -> Option<TradeRejection> {
+        let AgreementState { limit, used_value } =
+            *self.intake.get_agreement_mut(row.get_agreement());
+        let used_value = used_value + u128::from(row.trade.amount);
+        find_failed_condition([
+            (!has_padded_id, TradeRejection::PaddedTradeId),
+            (
+                !self.directory.is_any_suspended(get_parties(&row.trade)),
+                TradeRejection::MemberSuspended,
+            ),
+            (limit != AgreementLimit::Revoked, TradeRejection::NoAgreement),
+            (
+                limit.get_value().is_none_or(|limit| used_value <= limit.into()),
+                TradeRejection::AgreementLimitExceeded,
+            ),
+        ])
     }
 
     /// Returns why a row is rejected whatever was submitted before it.
@@ -152,15 +197,26 @@ impl Auditor {
     ) -> Option<TradeRejection> {
         let is_listed =
             terms.instrument != AssetId::CASH && self.directory.has_asset(terms.instrument);
-        let conditions = [
-            (self.intake.is_date_in_window(trade_date), TradeRejection::DateOutsideWindow),
+        find_failed_condition([
+            (self.clock.is_date_in_window(trade_date), TradeRejection::DateOutsideWindow),
             (trade_id.is_some(), TradeRejection::InvalidTradeId),
             (self.directory.has_member(terms.counterparty), TradeRejection::UnknownMember),
             (terms.counterparty != submitter, TradeRejection::SelfTrade),
             (is_listed, TradeRejection::UnknownInstrument),
             ((1..=MAX_AMOUNT).contains(&terms.quantity), TradeRejection::InvalidQuantity),
             ((1..=MAX_AMOUNT).contains(&terms.amount), TradeRejection::InvalidAmount),
-        ];
-        conditions.into_iter().find(|(is_met, _)| !is_met).map(|(_, rejection)| rejection)
+        ])
     }
+}
+
+#[inline]
+fn find_failed_condition<const N: usize>(
+    conditions: [(bool, TradeRejection); N],
+) -> Option<TradeRejection> {
+    conditions.into_iter().find(|(is_met, _)| !is_met).map(|(_, rejection)| rejection)
+}
+
+#[inline]
+fn is_padded(trade_id: &TradeId) -> bool {
+    matches!(trade_id.as_bytes(), [b' ', ..] | [.., b' '])
 }

@@ -1,19 +1,27 @@
 //! The unsettled trades. Each is in exactly one place: the collecting batch, a frozen batch, or the
 //! rolled trades that wait for a retry.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::BuildHasher,
+};
 
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use kairn_protocol::{
-    BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeNumber,
-    TradeNumberSet,
+    BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeDate, TradeId,
+    TradeNumber, TradeNumberSet,
 };
 
 use crate::{directory::Directory, rolled::RolledTrades};
+
+/// A randomly keyed hash of a trade date and id. It fits the padding of [`PendingTrade`].
+type IdHash = [u8; 6];
 
 #[derive(Clone, Copy)]
 pub(crate) struct PendingTrade {
     pub(crate) trade: Trade,
     pub(crate) submitter: MemberId,
+    pub(crate) id_hash: IdHash,
 }
 
 impl PendingTrade {
@@ -21,6 +29,11 @@ impl PendingTrade {
     #[inline]
     pub(crate) fn get_agreement(&self) -> (MemberId, MemberId) {
         (self.submitter, self.trade.to_terms(self.submitter).counterparty)
+    }
+
+    #[inline]
+    pub(crate) fn get_party_index(&self, party: MemberId) -> usize {
+        usize::from(self.trade.seller == party)
     }
 }
 
@@ -35,6 +48,8 @@ pub(crate) fn get_parties(trade: &Trade) -> [MemberId; 2] {
 pub(crate) struct Instructions {
     pub(crate) has_hold: [bool; 2],
     pub(crate) has_cancel: [bool; 2],
+    /// The sequence of the last hold or release.
+    pub(crate) hold_sequences: [u64; 2],
 }
 
 impl Instructions {
@@ -60,6 +75,10 @@ pub(crate) struct MemberCall {
     pub(crate) positions: Vec<Position>,
     pub(crate) digest: Digest,
     pub(crate) authorisation: Option<BatchAuthorisation>,
+    /// Whether `authorisation` came without a request key, so that a stop of funding removes it.
+    pub(crate) is_automatic: bool,
+    /// The sequence of the last authorisation, even if it was removed since.
+    pub(crate) answer_sequence: u64,
 }
 
 impl FrozenBatch {
@@ -75,6 +94,17 @@ pub(crate) struct PendingTrades {
     pub(crate) frozen: VecDeque<FrozenBatch>,
     pub(crate) rolled: RolledTrades,
     pub(crate) instructions: BTreeMap<TradeNumber, Instructions>,
+    pub(crate) unmatched: HashSet<TradeNumber>,
+    id_hasher: DefaultHashBuilder,
+    /// Built at the first conflict while a batch collects. Most batches have none.
+    id_index: Option<IdIndex>,
+}
+
+struct IdIndex {
+    /// By id and agreement. A trade may have settled since it was added.
+    numbers: HashMap<(IdHash, (MemberId, MemberId)), TradeNumber>,
+    /// The number of collecting trades that `numbers` has.
+    collecting_count: usize,
 }
 
 impl PendingTrades {
@@ -85,7 +115,49 @@ impl PendingTrades {
             frozen: VecDeque::new(),
             rolled: RolledTrades::default(),
             instructions: BTreeMap::new(),
+            unmatched: HashSet::new(),
+            id_hasher: DefaultHashBuilder::default(),
+            id_index: None,
         }
+    }
+
+    /// The caller must then move `collecting` into a frozen batch.
+    pub(crate) fn start_next_batch(&mut self) {
+        self.collecting_batch = self.collecting_batch.next();
+        self.id_index = None;
+    }
+
+    /// Returns the funding calls of `member` that are still open.
+    pub(crate) fn iter_calls_mut(
+        &mut self,
+        member: MemberId,
+    ) -> impl Iterator<Item = &mut MemberCall> {
+        self.frozen.iter_mut().filter_map(move |batch| batch.calls.get_mut(member.to_index()))
+    }
+
+    #[inline]
+    pub(crate) fn hash_id(&self, trade_date: TradeDate, trade_id: Option<&TradeId>) -> IdHash {
+        let hash = self.id_hasher.hash_one((trade_date, trade_id.map(TradeId::as_bytes)));
+        *hash.to_le_bytes().first_chunk().expect("8 bytes")
+    }
+
+    /// Finds the trade with the date and id of `row` that its counterparty submitted against its
+    /// submitter. `closed` are the trades of the batch whose funding has closed.
+    pub(crate) fn find_counterpart(
+        &mut self,
+        row: &PendingTrade,
+        closed: &[PendingTrade],
+    ) -> Option<TradeNumber> {
+        let to_entry = |it: &PendingTrade| ((it.id_hash, it.get_agreement()), it.trade.number);
+        let index = self.id_index.get_or_insert_with(|| {
+            let frozen = self.frozen.iter().flat_map(|batch| &batch.trades);
+            let numbers = self.rolled.iter().chain(closed).chain(frozen).map(to_entry).collect();
+            IdIndex { numbers, collecting_count: 0 }
+        });
+        index.numbers.extend(self.collecting[index.collecting_count..].iter().map(to_entry));
+        index.collecting_count = self.collecting.len();
+        let (submitter, counterparty) = row.get_agreement();
+        index.numbers.get(&(row.id_hash, (counterparty, submitter))).copied()
     }
 
     /// Finds a trade that is not in the batch whose funding has closed.
@@ -102,7 +174,7 @@ impl PendingTrades {
     #[inline]
     pub(crate) fn find_withholding(
         &self,
-        trade: &Trade,
+        PendingTrade { trade, submitter, .. }: &PendingTrade,
         directory: &Directory,
     ) -> Option<[RollReason; 2]> {
         let instructions = self.instructions.get(&trade.number).copied().unwrap_or_default();
@@ -112,6 +184,11 @@ impl PendingTrades {
             let to_reason =
                 |is_own| if is_own { RollReason::OwnHold } else { RollReason::CounterpartyHold };
             Some(instructions.has_hold.map(to_reason))
+        } else if self.unmatched.contains(&trade.number) {
+            Some(get_parties(trade).map(|party| match party == *submitter {
+                true => RollReason::CounterpartyUnmatched,
+                false => RollReason::OwnUnmatched,
+            }))
         } else {
             directory.is_any_suspended(get_parties(trade)).then_some([RollReason::Suspended; 2])
         }

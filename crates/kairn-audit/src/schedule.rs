@@ -2,38 +2,52 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{BatchId, Genesis, Parameters};
+use kairn_protocol::{BatchId, Genesis, Parameters, RULES_4};
+
+/// From rules 4, a `Freeze` that is early by at most this, or by at most an interval, is on time.
+const MIN_EARLY_TOLERANCE_MS: u64 = 60_000;
 
 pub(crate) struct Schedule {
     /// `None` until the operator sets the schedule.
     pub(crate) next_close_ms: Option<u64>,
+    pub(crate) is_paused: bool,
     /// Each rules version, by its first batch.
     rules_versions: BTreeMap<BatchId, u32>,
 }
 
 impl Schedule {
     pub(crate) fn new(genesis: &Genesis) -> Self {
-        Self { next_close_ms: None, rules_versions: [(BatchId(0), genesis.rules_version)].into() }
+        Self {
+            next_close_ms: None,
+            is_paused: false,
+            rules_versions: [(BatchId(0), genesis.rules_version)].into(),
+        }
     }
 
-    /// Returns the scheduled close of the batch that freezes at `time_ms`, and schedules the next.
+    /// Returns the close of `batch_id`, which freezes at `time_ms`, and schedules the next.
     ///
     /// Closes stay whole intervals apart. The next is the first one after `time_ms`, but a freeze
-    /// that is early by at most `max_clock_step_ms` counts as on time.
+    /// that is slightly early counts as on time.
     pub(crate) fn take_close_time_ms(
         &mut self,
+        batch_id: BatchId,
         time_ms: u64,
         parameters: &Parameters,
     ) -> Option<u64> {
         let close_ms = self.next_close_ms?;
         let (lateness_ms, interval_ms) =
             (i128::from(time_ms) - i128::from(close_ms), i128::from(parameters.batch_interval_ms));
-        let is_on_time = (-i128::from(parameters.max_clock_step_ms)..=0).contains(&lateness_ms);
+        let has_rules_4 = self.get_rules_version(batch_id) >= RULES_4;
+        let tolerance_ms = match has_rules_4 {
+            true => parameters.batch_interval_ms.max(MIN_EARLY_TOLERANCE_MS),
+            false => parameters.max_clock_step_ms,
+        };
+        let is_on_time = (-i128::from(tolerance_ms)..=0).contains(&lateness_ms);
         let skipped_count =
             if is_on_time { 0 } else { lateness_ms.checked_div_euclid(interval_ms)? };
         let next_close_ms = i128::from(close_ms) + (skipped_count + 1) * interval_ms;
         self.next_close_ms = Some(next_close_ms.try_into().unwrap_or(u64::MAX));
-        Some(close_ms)
+        Some(if has_rules_4 && !is_on_time { close_ms.min(time_ms) } else { close_ms })
     }
 
     /// Replaces any activation at or after `first_batch`.

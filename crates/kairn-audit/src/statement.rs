@@ -1,8 +1,8 @@
 //! Checks one member's certified statement against its trades, account and authorisations.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, Certificate, Digest, Event, MemberId, Position,
-    RollReason, StatementTransfer, TradeNumberSet, decode,
+    AssetAmount, AssetId, Certificate, Digest, Event, MemberId, Position, RULES_4, RollReason,
+    StatementTransfer, TradeNumberSet, decode,
 };
 
 use crate::{
@@ -24,6 +24,8 @@ pub(crate) struct MemberOutcome {
     pub(crate) standing_draws: Vec<AssetAmount>,
     /// Whether the member could have settled all its trades that were not withheld.
     pub(crate) was_covered: bool,
+    /// The reasons that the member must be given for its own lack of cash, and of securities.
+    pub(crate) shortage_reasons: [RollReason; 2],
     pub(crate) salt: Digest,
 }
 
@@ -85,8 +87,31 @@ impl StatementContext<'_> {
             transfers,
             standing_draws,
             was_covered,
+            shortage_reasons: [RollReason::OwnCash, RollReason::OwnSecurities]
+                .map(|reason| self.refine_shortage(reason, &statement.shortfalls)),
             salt: statement.salt,
         })
+    }
+
+    /// Returns `reason`, unless `shortfalls` show that the member's balances sufficed.
+    fn refine_shortage(&self, reason: RollReason, shortfalls: &[(AssetId, u128)]) -> RollReason {
+        let is_of_kind = |asset| (asset == AssetId::CASH) == (reason == RollReason::OwnCash);
+        let has_kind = shortfalls.iter().any(|(asset, _)| is_of_kind(*asset));
+        let mut relevant = shortfalls.iter().filter(|(asset, _)| !has_kind || is_of_kind(*asset));
+        let exceeds_balance = |&(asset, shortfall): &(AssetId, u128)| {
+            let balance = u128::from(self.account.get_holding(asset).balance);
+            shortfall > balance.saturating_sub(self.sum_caps(asset))
+        };
+        if self.certificate.result.rules_version < RULES_4
+            || shortfalls.is_empty()
+            || relevant.any(exceeds_balance)
+        {
+            reason
+        } else if self.call.authorisation.is_none() && self.account.is_funding_enabled {
+            RollReason::OwnNoAnswer
+        } else {
+            RollReason::OwnNotAuthorised
+        }
     }
 
     /// Returns the net of the member's trades without `omitted`, which are in ascending order.
@@ -128,27 +153,38 @@ impl StatementContext<'_> {
         let (member, holding) = (self.member, self.account.get_holding(asset));
         let available = holding.balance.into();
         require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })?;
-        let batch_cap = self.call.authorisation.as_ref().map_or(0, |it| get_batch_cap(it, asset));
-        let authorised = u128::from(batch_cap) + u128::from(holding.standing_cap);
-        require(
-            debit <= authorised,
-            ViolationKind::UnauthorisedDebit { member, asset, debit, authorised },
-        )?;
-        Ok((debit as u64).saturating_sub(batch_cap))
+        let batch_cap = self.get_batch_cap(asset);
+        let standing_draw = (debit as u64).saturating_sub(batch_cap);
+        if standing_draw > holding.standing_cap {
+            let authorised = self.sum_caps(asset);
+            return Err(ViolationKind::UnauthorisedDebit { member, asset, debit, authorised });
+        }
+        Ok(standing_draw)
+    }
+
+    fn sum_caps(&self, asset: AssetId) -> u128 {
+        u128::from(self.get_batch_cap(asset))
+            + u128::from(self.account.get_holding(asset).standing_cap)
+    }
+
+    fn get_batch_cap(&self, asset: AssetId) -> u64 {
+        let Some(authorisation) = &self.call.authorisation else { return 0 };
+        let caps = &authorisation.delivery_caps;
+        match caps.binary_search_by_key(&asset, |cap| cap.asset) {
+            _ if asset == AssetId::CASH => authorisation.cash_cap,
+            Ok(index) => caps[index].amount,
+            // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
+            Err(_) => u64::MAX,
+        }
     }
 }
 
-fn get_batch_cap(authorisation: &BatchAuthorisation, asset: AssetId) -> u64 {
-    let caps = &authorisation.delivery_caps;
-    match caps.binary_search_by_key(&asset, |cap| cap.asset) {
-        _ if asset == AssetId::CASH => authorisation.cash_cap,
-        Ok(index) => caps[index].amount,
-        // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
-        Err(_) => u64::MAX,
-    }
+pub(crate) fn is_own_shortage(reason: RollReason) -> bool {
+    use RollReason::{OwnCash, OwnNoAnswer, OwnNotAuthorised, OwnSecurities};
+    matches!(reason, OwnCash | OwnSecurities | OwnNoAnswer | OwnNotAuthorised)
 }
 
 pub(crate) fn is_shortage(reason: RollReason) -> bool {
-    use RollReason::{CounterpartyCash, CounterpartySecurities, OwnCash, OwnSecurities};
-    matches!(reason, OwnCash | OwnSecurities | CounterpartyCash | CounterpartySecurities)
+    is_own_shortage(reason)
+        || matches!(reason, RollReason::CounterpartyCash | RollReason::CounterpartySecurities)
 }

@@ -15,6 +15,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TraceEntry {
     pub log_index: LogIndex,
+    /// Tells apart the trades that share the id. A rejected submission has none.
+    pub trade_number: Option<TradeNumber>,
     #[serde(flatten)]
     pub step: TradeStep,
 }
@@ -27,6 +29,10 @@ pub enum TradeStep {
     Instructed {
         member: String,
         instruction: Instruction,
+    },
+    /// The trade now waits for a second submission, or no longer does.
+    MatchChanged {
+        is_matched: bool,
     },
     Frozen {
         batch_id: BatchId,
@@ -65,7 +71,7 @@ pub struct Submission {
 #[derive(Default)]
 pub(crate) struct Trace {
     pub(crate) trade_id: Option<TradeId>,
-    /// The trades accepted under `trade_id`: at most one per trade date.
+    /// The trades accepted under `trade_id`: at most one per trade date and party.
     numbers: Vec<TradeNumber>,
     pub(crate) entries: Vec<TraceEntry>,
 }
@@ -76,12 +82,21 @@ impl Trace {
         self.trade_id.as_ref() == Some(trade_id)
     }
 
-    pub(crate) fn is_traced_number(&self, number: TradeNumber) -> bool {
-        self.numbers.contains(&number)
-    }
-
-    pub(crate) fn record_step(&mut self, log_index: LogIndex, step: TradeStep) {
-        self.entries.push(TraceEntry { log_index, step });
+    /// Records a step if the trade with `number` is traced.
+    #[inline]
+    pub(crate) fn record_trade(
+        &mut self,
+        log_index: LogIndex,
+        number: TradeNumber,
+        build_step: impl FnOnce() -> TradeStep,
+    ) {
+        if self.numbers.contains(&number) {
+            self.entries.push(TraceEntry {
+                log_index,
+                trade_number: Some(number),
+                step: build_step(),
+            });
+        }
     }
 
     /// Records a step for each traced trade of `batch`. `build_step` takes the trade's index.
@@ -91,8 +106,11 @@ impl Trace {
         batch: &FrozenBatch,
         build_step: impl Fn(usize) -> TradeStep,
     ) {
-        let indexes = self.numbers.iter().filter_map(|number| batch.find_trade_index(*number));
-        self.entries.extend(indexes.map(|index| TraceEntry { log_index, step: build_step(index) }));
+        for number in self.numbers.clone() {
+            if let Some(index) = batch.find_trade_index(number) {
+                self.record_trade(log_index, number, || build_step(index));
+            }
+        }
     }
 }
 
@@ -100,7 +118,7 @@ impl Auditor {
     pub(crate) fn trace_submission(
         &mut self,
         trade_date: TradeDate,
-        PendingTrade { trade, submitter }: &PendingTrade,
+        PendingTrade { trade, submitter, .. }: &PendingTrade,
         ack: TradeAck,
         decoded: &DecodedCommand,
     ) {
@@ -126,6 +144,11 @@ impl Auditor {
         if let TradeAck::Accepted(number) = ack {
             self.trace.numbers.push(number);
         }
-        self.trace.record_step(self.log_position.0, TradeStep::Submitted(Box::new(submission)));
+        let trade_number = match ack {
+            TradeAck::Accepted(number) | TradeAck::Duplicate(number) => Some(number),
+            TradeAck::Rejected(_) => None,
+        };
+        let (log_index, step) = (self.log_position.0, TradeStep::Submitted(Box::new(submission)));
+        self.trace.entries.push(TraceEntry { log_index, trade_number, step });
     }
 }

@@ -2,146 +2,27 @@
 //!
 //! Each acknowledgement makes a *claim* about its trade id, such as "it was free". The replay takes
 //! the claim as true, and appends it to one of a date's partitions, which spill to a temporary
-//! file. When the date leaves the retention window, or the audit ends, each partition's claims are
+//! file. When the date falls below the index floor, or the audit ends, each partition's claims are
 //! verified in log order against a table of that partition alone.
 
 use std::{
     collections::BTreeMap,
     fs::File,
-    hash::{BuildHasher, RandomState},
     io::{self, Write},
     os::unix::fs::FileExt,
-    sync::LazyLock,
 };
 
-use hashbrown::HashMap;
-use kairn_protocol::{
-    BatchId, LogIndex, MemberId, Trade, TradeAck, TradeDate, TradeId, TradeNumber, TradeRejection,
-};
+use kairn_protocol::TradeDate;
 
-use crate::{Violation, ViolationKind, pending::get_parties, workers::Workers};
+use crate::{
+    Violation,
+    claim::{AcceptedTrades, CLAIM_BYTES, Claim},
+    workers::Workers,
+};
 
 const PARTITION_COUNT: usize = 256;
-const CLAIM_BYTES: usize = 56;
 /// About 56 MiB.
 const MAX_BUFFERED_CLAIMS: usize = 1 << 20;
-/// The rejections that the ledger gives only after it has found the id free.
-const LATER_REJECTIONS: [TradeRejection; 3] = [
-    TradeRejection::MemberSuspended,
-    TradeRejection::NoAgreement,
-    TradeRejection::AgreementLimitExceeded,
-];
-
-/// One row's acknowledgement, with what identifies the row.
-pub(crate) struct Claim {
-    key: [u64; 2],
-    terms_hash: u64,
-    ack: TradeAck,
-    batch_id: BatchId,
-    log_index: LogIndex,
-    submitter: MemberId,
-    row: u32,
-}
-
-impl Claim {
-    /// Returns `None` if `ack` does not depend on earlier trades. `batch_id` is that of the chunk.
-    #[inline]
-    pub(crate) fn new(
-        trade_id: &TradeId,
-        trade: &Trade,
-        ack: TradeAck,
-        (batch_id, log_index, submitter, row): (BatchId, LogIndex, MemberId, u32),
-    ) -> Option<Self> {
-        if let TradeAck::Rejected(rejection) = ack
-            && rejection != TradeRejection::ConflictingTerms
-            && !LATER_REJECTIONS.contains(&rejection)
-        {
-            return None;
-        }
-        let key = trade_id.compute_key().0;
-        let (key, terms_hash) = ([key as u64, (key >> 64) as u64], hash_terms(trade));
-        Some(Self { key, terms_hash, ack, batch_id, log_index, submitter, row })
-    }
-
-    #[inline]
-    fn encode(&self) -> [u8; CLAIM_BYTES] {
-        let (ack_kind, ack_value) = match self.ack {
-            TradeAck::Accepted(number) => (0, number.0),
-            TradeAck::Duplicate(number) => (1, number.0),
-            TradeAck::Rejected(rejection) => {
-                let index = LATER_REJECTIONS.iter().position(|later| *later == rejection);
-                index.map_or((2, 0), |index| (3, index as u64))
-            }
-        };
-        let packed = ack_kind << 48 | u64::from(self.submitter.0) << 32 | u64::from(self.row);
-        let Self { key: [low, high], terms_hash, batch_id, log_index, .. } = *self;
-        let words = [low, high, terms_hash, ack_value, batch_id.0, log_index, packed];
-        words.map(u64::to_le_bytes).as_flattened().try_into().expect("seven words")
-    }
-
-    #[inline]
-    fn decode(bytes: &[u8; CLAIM_BYTES]) -> Self {
-        let [low, high, terms_hash, ack_value, batch, log_index, packed] =
-            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-        let ack = match packed >> 48 {
-            0 => TradeAck::Accepted(TradeNumber(ack_value)),
-            1 => TradeAck::Duplicate(TradeNumber(ack_value)),
-            2 => TradeAck::Rejected(TradeRejection::ConflictingTerms),
-            _ => TradeAck::Rejected(LATER_REJECTIONS[ack_value as usize]),
-        };
-        let (submitter, row) = (MemberId((packed >> 32) as u16), packed as u32);
-        Self {
-            key: [low, high],
-            terms_hash,
-            ack,
-            batch_id: BatchId(batch),
-            log_index,
-            submitter,
-            row,
-        }
-    }
-
-    /// `accepted` has the number and the terms hash of each id that earlier claims accepted.
-    #[inline]
-    fn verify(
-        &self,
-        accepted: &mut HashMap<[u64; 2], (TradeNumber, u64)>,
-    ) -> Result<(), Violation> {
-        let Self { key, terms_hash, ack: actual, batch_id, log_index, submitter, .. } = *self;
-        let row = self.row as usize;
-        let first_trade = match actual {
-            TradeAck::Accepted(number) => accepted.insert(key, (number, terms_hash)),
-            _ => accepted.get(&key).copied(),
-        };
-        let expected = first_trade.map(|(number, first_hash)| match first_hash == terms_hash {
-            true => TradeAck::Duplicate(number),
-            false => TradeAck::Rejected(TradeRejection::ConflictingTerms),
-        });
-        let kind = match expected {
-            Some(expected) if expected != actual => {
-                ViolationKind::WrongAck { submitter, row, expected, actual }
-            }
-            None if is_repeat(actual) => ViolationKind::FalseRepeat { submitter, row, actual },
-            _ => return Ok(()),
-        };
-        Err(Violation { batch_id, log_index, kind })
-    }
-}
-
-/// Returns whether `ack` claims that an earlier trade has the id.
-#[inline]
-pub(crate) fn is_repeat(ack: TradeAck) -> bool {
-    matches!(ack, TradeAck::Duplicate(_) | TradeAck::Rejected(TradeRejection::ConflictingTerms))
-}
-
-/// The hash has a random key, so a member cannot construct different terms with the same one.
-#[inline]
-fn hash_terms(trade: &Trade) -> u64 {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    let [buyer, seller] = get_parties(trade).map(|party| u64::from(party.0));
-    let names = buyer << 48 | seller << 32 | u64::from(trade.instrument.0);
-    HASHER.hash_one([names, trade.quantity, trade.amount])
-}
 
 /// Encoded claims, in log order.
 #[derive(Clone, Default)]
@@ -182,13 +63,13 @@ impl DateClaims {
         let pass_count = claim_count.div_ceil(max_table_claims) as u64;
         let (mut violations, mut buffer) = (Vec::new(), Vec::new());
         for pass in 0..pass_count {
-            let mut accepted = HashMap::with_capacity(claim_count / pass_count as usize);
+            let mut accepted = AcceptedTrades::with_capacity(claim_count / pass_count as usize);
             let mut result = Ok(());
             let mut verify_claims = |claims: &[[u8; CLAIM_BYTES]]| {
                 let claims = claims.iter().map(Claim::decode);
                 let mut claims = claims.filter(|claim| claim.key[1] % pass_count == pass);
                 if result.is_ok() {
-                    result = claims.try_for_each(|claim| claim.verify(&mut accepted));
+                    result = claims.try_for_each(|claim| accepted.verify_claim(&claim));
                 }
             };
             for (offset, count) in &partition.spilled {

@@ -1,12 +1,12 @@
 //! Decides whether a command may apply to the current state, without changing it.
 //!
-//! The rules for members and issuers are complete, so they also show a wrong rejection. Those for
-//! the operator protect identities, and leave out the conditions on parameters and replica sets.
+//! The rules for members, issuers and replicas are complete, so they also show a wrong rejection.
+//! Those for the operator protect identities, and leave out the conditions on parameters and replica sets.
 
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
-    AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Deposit,
-    MemberAdmission, MemberId, Principal, PublicKey, TradeGroup,
+    Agreement, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command,
+    FIRST_RULES_VERSION, MemberAdmission, MemberId, Principal, PublicKey, RULES_4, TradeGroup,
     limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
 };
 
@@ -17,24 +17,48 @@ use crate::{
 };
 
 /// The error completes the sentence "a command was applied although ...".
-type Validity = Result<(), &'static str>;
+pub(crate) type Validity = Result<(), &'static str>;
 
+pub(crate) const SUPERSEDED: &str = "a command with a higher sequence had named its subject";
 const WRONG_ROLE: &str = "the signer's role may not send it";
 
-fn require_rule(condition: bool, cause: &'static str) -> Validity {
+pub(crate) fn require_rule(condition: bool, cause: &'static str) -> Validity {
     if condition { Ok(()) } else { Err(cause) }
 }
 
 impl Auditor {
-    /// Returns the command if it is valid.
-    pub(crate) fn validate_command<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
+    /// Returns the command if its payload is well-formed under the active rules.
+    pub(crate) fn validate_payload<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
         let signed = &decoded.recorded.command;
         let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
         let command =
             decoded.command.as_ref().filter(|_| signed.payload.len() <= MAX_COMMAND_BYTES);
         let command = command.ok_or(to_violation("its payload is malformed"))?;
+        let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
+        let required_rules = match command {
+            Command::Fence | Command::RevokeAuditor { .. } => 2,
+            Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,
+            Command::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
+            Command::SetPaused { .. } if self.summary.restore_count == 0 => RULES_4,
+            Command::ClaimEpoch { .. }
+            | Command::RequireMatch { .. }
+            | Command::DepositOnce(_)
+            | Command::RewindClock => RULES_4,
+            _ => FIRST_RULES_VERSION,
+        };
+        require(self.get_active_rules() >= required_rules, to_violation("it needs later rules"))?;
+        Ok(command)
+    }
+
+    /// `command` is the result of [`Self::validate_payload`] for `decoded`.
+    pub(crate) fn validate_command(&self, decoded: &DecodedCommand, command: &Command) -> Check {
+        let signed = &decoded.recorded.command;
+        let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
         match (signed.signer, command) {
-            (Principal::Replica(_), Command::ReportRules { .. }) => Ok(()),
+            _ if self.command_order.is_superseded(signed, command) => Err(SUPERSEDED),
+            (Principal::Replica(_) | Principal::Member(_), Command::ReportRules { version }) => {
+                self.validate_report(signed.signer, *version)
+            }
             (Principal::Replica(_), _) => Err(WRONG_ROLE),
             (_, Command::RotateKey { new_key })
             | (Principal::Recovery(_), Command::RecoverKey { new_key }) => {
@@ -43,10 +67,15 @@ impl Auditor {
             (Principal::Issuer(_), Command::Deposit(deposits)) => {
                 self.validate_deposits(signed.signer, deposits)
             }
+            (Principal::Issuer(_), Command::DepositOnce(rows)) => {
+                self.validate_referenced_deposits(signed.signer, rows)
+            }
             (Principal::Member(_), Command::SubmitTrades(_)) => {
                 require_rule(decoded.row_count.is_some(), "its rows are malformed or too many")
             }
-            (Principal::Member(member), _) => self.validate_member_command(member, command),
+            (Principal::Member(member), _) => {
+                self.validate_member_command(member, decoded, command)
+            }
             (Principal::Operator, _) => self.validate_operator_command(command),
             _ => Err(WRONG_ROLE),
         }
@@ -55,17 +84,23 @@ impl Auditor {
         {
             self.check_unreserved_balance(member, *withdrawal)?;
         }
-        Ok(command)
+        Ok(())
     }
 
-    fn validate_member_command(&self, member: MemberId, command: &Command) -> Validity {
+    fn validate_member_command(
+        &self,
+        member: MemberId,
+        decoded: &DecodedCommand,
+        command: &Command,
+    ) -> Validity {
+        let sequence = decoded.recorded.command.sequence;
         match command {
             Command::SetAgreements(agreements) => {
                 validate_item_count(agreements.len())?;
                 agreements.iter().try_for_each(|agreement| {
                     let is_known = self.directory.has_member(agreement.submitter);
                     require_rule(is_known, "the submitter is not a member")?;
-                    let is_too_large = matches!(agreement.limit, AgreementLimit::Value(limit) if limit > MAX_AMOUNT);
+                    let is_too_large = agreement.limit.get_value() > Some(MAX_AMOUNT);
                     require_rule(!is_too_large, "the limit exceeds 2^63 - 1")
                 })
             }
@@ -80,14 +115,20 @@ impl Auditor {
             Command::Revoke { asset } | Command::Withdraw(AssetAmount { asset, .. }) => {
                 self.validate_assets(std::iter::once(*asset))
             }
-            Command::AuthoriseBatch(answer) => self.validate_batch_authorisation(member, answer),
-            Command::Fence => self.require_second_rules(),
-            Command::ReportReady | Command::ReportFundingEnabled { .. } => Ok(()),
-            Command::Hold { trade } | Command::Release { trade } | Command::Cancel { trade } => {
-                let is_party =
-                    self.find_unreserved_parties(*trade).is_some_and(|it| it.contains(&member));
-                require_rule(is_party, "the trade is settled, reserved or not the signer's")
+            Command::AuthoriseBatch(answer) => {
+                self.validate_batch_authorisation(member, sequence, answer)?;
+                let is_enabled = self.accounts[member.to_index()].is_funding_enabled;
+                require_rule(is_enabled || decoded.request_key.is_some(), "funding is stopped")
             }
+            Command::Fence
+            | Command::ClaimEpoch { .. }
+            | Command::ReportReady
+            | Command::ReportFundingEnabled { .. } => Ok(()),
+            Command::RequireMatch { trades } => validate_item_count(trades.len()),
+            Command::Hold { trade } | Command::Release { trade } => {
+                self.validate_hold(member, sequence, *trade)
+            }
+            Command::Cancel { trade } => self.validate_cancellation(member, *trade),
             _ => Err(WRONG_ROLE),
         }
     }
@@ -105,8 +146,7 @@ impl Auditor {
                 require_rule(are_new, "an ISIN is already listed")
             }
             Command::RevokeAuditor { auditor } => {
-                require_rule(auditor.0 < directory.auditor_count, "the auditor does not exist")?;
-                self.require_second_rules()
+                require_rule(auditor.0 < directory.auditor_count, "the auditor does not exist")
             }
             Command::SetSuspended { member, .. } => {
                 require_rule(directory.has_member(*member), "the member does not exist")
@@ -116,9 +156,8 @@ impl Auditor {
                 Some(key) => require_rule(key == replica.key, "the replica has another key"),
                 None => self.validate_new_keys([replica.key]),
             },
-            Command::ActivateRules { first_batch, .. } => {
-                let is_in_future = *first_batch >= self.pending.collecting_batch;
-                require_rule(is_in_future, "first_batch is already frozen")
+            Command::ActivateRules { version, first_batch } => {
+                self.validate_activation(*version, *first_batch)
             }
             Command::SetParameters(parameters) => {
                 require_rule(parameters.batch_interval_ms > 0, "batch_interval_ms is 0")
@@ -128,16 +167,41 @@ impl Auditor {
         }
     }
 
-    fn require_second_rules(&self) -> Validity {
-        let last_frozen = BatchId(self.pending.collecting_batch.0 - 1);
-        require_rule(self.schedule.get_rules_version(last_frozen) >= 2, "it needs rules 2")
+    fn validate_report(&self, signer: Principal, version: u32) -> Validity {
+        let is_permitted = matches!(signer, Principal::Replica(_))
+            || self.get_active_rules() >= RULES_4
+            || self.directory.have_replicas_reported(RULES_4);
+        require_rule(is_permitted, "a replica has not reported rules 4")?;
+        require_rule(version >= FIRST_RULES_VERSION, "the version is 0")
+    }
+
+    fn validate_activation(&self, version: u32, first_batch: BatchId) -> Validity {
+        require_rule(
+            first_batch >= self.pending.collecting_batch,
+            "first_batch is already frozen",
+        )?;
+        let previous_version = self.schedule.get_rules_version(BatchId(first_batch.0 - 1));
+        require_rule(version >= previous_version, "the version is older than the one before it")?;
+        require_rule(
+            self.directory.have_replicas_reported(version),
+            "a replica has not reported the version",
+        )?;
+        let needs_members = version >= RULES_4 && version > self.get_active_rules();
+        require_rule(
+            !needs_members || self.directory.have_members_reported(version),
+            "a member has not reported the version",
+        )
     }
 
     fn validate_admissions(&self, admissions: &[MemberAdmission]) -> Validity {
         let has_room = self.accounts.len() + admissions.len() <= MAX_MEMBERS;
         require_rule(has_room, "the network has the most members")?;
-        let bics = admissions.iter().map(|admission| &admission.bic);
-        let are_new = are_all_new(bics, |bic| self.directory.bics.contains(bic));
+        let has_rules_4 = self.get_active_rules() >= RULES_4;
+        let normalise_bic =
+            |bic: &String| if has_rules_4 { format!("{bic:X<11}") } else { bic.clone() };
+        let known_bics: HashSet<_> = self.directory.bics.iter().map(normalise_bic).collect();
+        let bics = admissions.iter().map(|admission| normalise_bic(&admission.bic));
+        let are_new = are_all_new(bics, |bic| known_bics.contains(bic));
         require_rule(are_new, "a BIC is already admitted")?;
         self.validate_new_keys(admissions.iter().flat_map(|it| [it.key, it.recovery_key]))
     }
@@ -147,33 +211,25 @@ impl Auditor {
         require_rule(are_all_new(keys, is_unusable), "a new key is invalid or in use")
     }
 
-    fn validate_assets(&self, mut assets: impl ExactSizeIterator<Item = AssetId>) -> Validity {
+    pub(crate) fn validate_assets(
+        &self,
+        mut assets: impl ExactSizeIterator<Item = AssetId>,
+    ) -> Validity {
         validate_item_count(assets.len())?;
         require_rule(assets.all(|asset| self.directory.has_asset(asset)), "an asset does not exist")
-    }
-
-    fn validate_deposits(&self, signer: Principal, deposits: &[Deposit]) -> Validity {
-        self.validate_assets(deposits.iter().map(|deposit| deposit.asset))?;
-        for Deposit { member, asset, .. } in deposits {
-            let issuer = Principal::Issuer(self.directory.assets[asset.to_index()].1);
-            require_rule(issuer == signer, "the signer is not the issuer")?;
-            require_rule(self.directory.has_member(*member), "the member does not exist")?;
-        }
-        let get_supply = |asset| self.supplies.get(&asset).copied().unwrap_or(0);
-        let is_in_range =
-            are_sums_in_range(deposits.iter().map(|it| (it.asset, it.amount)), get_supply);
-        require_rule(is_in_range, "the supply exceeds 2^63 - 1")
     }
 
     fn validate_batch_authorisation(
         &self,
         member: MemberId,
+        sequence: u64,
         answer: &BatchAuthorisation,
     ) -> Validity {
         let batch = self.pending.frozen.iter().find(|batch| batch.batch_id == answer.batch_id);
         let call = batch.and_then(|batch| batch.calls.get(member.to_index()));
         let call = call.ok_or("the batch is not open for funding")?;
         require_rule(call.digest == answer.call_digest, "call_digest is wrong")?;
+        require_rule(sequence >= call.answer_sequence, SUPERSEDED)?;
         let caps = &answer.delivery_caps;
         self.validate_assets(caps.iter().map(|cap| cap.asset))?;
         let is_ascending = caps.is_sorted_by(|left, right| left.asset < right.asset)
@@ -201,7 +257,7 @@ fn validate_item_count(item_count: usize) -> Validity {
 }
 
 /// Returns whether `items` are distinct, and `is_known` holds for none.
-fn are_all_new<T: Eq + std::hash::Hash>(
+pub(crate) fn are_all_new<T: Eq + std::hash::Hash>(
     items: impl IntoIterator<Item = T>,
     is_known: impl Fn(&T) -> bool,
 ) -> bool {
@@ -210,7 +266,7 @@ fn are_all_new<T: Eq + std::hash::Hash>(
 }
 
 /// Returns whether each asset's total stays an amount when all `increments` are added to it.
-fn are_sums_in_range(
+pub(crate) fn are_sums_in_range(
     mut increments: impl Iterator<Item = (AssetId, u64)>,
     get_total: impl Fn(AssetId) -> u64,
 ) -> bool {

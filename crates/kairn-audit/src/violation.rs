@@ -4,7 +4,7 @@ use std::fmt;
 
 use kairn_protocol::{
     AssetId, BatchId, CertificateError, DecodeError, LogIndex, MemberId, Outcome, Principal,
-    Receipt, StatementError, StreamId, TradeAck, TradeNumber,
+    Receipt, Rejection, RollReason, StatementError, StreamId, TradeAck, TradeNumber,
 };
 
 /// The first point at which the history breaks a rule.
@@ -51,7 +51,7 @@ pub enum ViolationKind {
     ExcessRetries(usize),
     #[error("trade {0} is retried, but it is not a rolled trade outside every batch")]
     InvalidRetry(TradeNumber),
-    #[error("trade {0} is retried, but it is held, cancelled or of a suspended member")]
+    #[error("trade {0} is retried, but it is held, cancelled, unmatched or of a suspended member")]
     WithheldRetry(TradeNumber),
     #[error("{0} trades of absent members are retried, which exceeds a tenth of max_retry_trades")]
     ExcessAbsentRetries(usize),
@@ -59,16 +59,27 @@ pub enum ViolationKind {
     MissingRetries(usize),
     #[error("the parties of trade {0} were told different outcomes")]
     PartiesDisagree(TradeNumber),
-    #[error("trade {0} settled or rolled against its holds, cancellation or suspension")]
+    #[error("trade {0} settled or rolled against its holds, cancellation, matching or suspension")]
     WrongWithholding(TradeNumber),
     #[error("trade {0} rolled although every debit of the batch was covered")]
     UnjustifiedRoll(TradeNumber),
+    #[error(
+        "member {member} was told that trade {trade} rolled for {actual:?}, expected {expected:?}"
+    )]
+    WrongRollReason {
+        member: MemberId,
+        trade: TradeNumber,
+        expected: RollReason,
+        actual: RollReason,
+    },
 
     #[error("the {field} in the funding call of member {member} differs from its trades")]
     WrongFundingCall { member: MemberId, field: &'static str },
 
     #[error("{step} of batch {batch_id} is out of order")]
     WrongPhase { step: &'static str, batch_id: BatchId },
+    #[error("{step} of batch {batch_id} applied while settlement was paused")]
+    Paused { step: &'static str, batch_id: BatchId },
     #[error("the transfers of member {0} differ from the net of its settled trades")]
     WrongTransfers(MemberId),
     #[error("a transfer of asset {asset} to or from member {member} is in only one statement")]
@@ -78,6 +89,20 @@ pub enum ViolationKind {
 
     #[error("the signature of sequence {sequence} does not match the key of {signer}")]
     InvalidSignature { signer: Principal, sequence: u64 },
+    #[error(
+        "{signer} used sequence {sequence}, which the active node epoch {active_epoch} does not allow"
+    )]
+    WrongNodeEpoch { signer: Principal, sequence: u64, active_epoch: u64 },
+    #[error("{signer} used sequence {sequence}, which is more than 2^20 above its highest")]
+    SequenceGap { signer: Principal, sequence: u64 },
+    #[error(
+        "a command of {signer} got {actual:?}, but the rejection for its request key is {expected:?}"
+    )]
+    WrongRequestOutcome {
+        signer: Principal,
+        expected: Option<Box<Rejection>>,
+        actual: Box<Outcome>,
+    },
     #[error("a command of {signer} was applied although {cause}")]
     InvalidCommand { signer: Principal, cause: &'static str },
     #[error("a command of {signer} got {actual:?}, although it was valid")]
@@ -95,6 +120,8 @@ pub enum ViolationKind {
     Statement(#[from] StatementError),
     #[error("the {0} of the batch's report differs from the recomputed value")]
     WrongReport(&'static str),
+    #[error("the {0} of a history epoch does not follow from the history before it")]
+    WrongHistoryEpoch(&'static str),
     #[error("stream {stream} lacks the expected {event} event, or has a different one")]
     MissingEvent { stream: StreamId, event: &'static str },
     #[error("stream {0} has an event that no command or control entry caused")]
@@ -118,13 +145,18 @@ impl ViolationKind {
             | Self::MissingRetries(_)
             | Self::PartiesDisagree(_)
             | Self::WrongWithholding(_)
+            | Self::WrongRollReason { .. }
             | Self::UnjustifiedRoll(_) => Promise::ExactlyOnce,
             Self::WrongFundingCall { .. } => Promise::FrozenPositions,
             Self::WrongPhase { .. }
+            | Self::Paused { .. }
             | Self::WrongTransfers(_)
             | Self::UnmatchedTransfer { .. }
             | Self::WrongStatement { .. } => Promise::AllOrNothing,
             Self::InvalidSignature { .. }
+            | Self::WrongNodeEpoch { .. }
+            | Self::SequenceGap { .. }
+            | Self::WrongRequestOutcome { .. }
             | Self::InvalidCommand { .. }
             | Self::WrongRejection { .. }
             | Self::WrongReceipt { .. }
@@ -133,6 +165,7 @@ impl ViolationKind {
             Self::Certificate(_)
             | Self::Statement(_)
             | Self::WrongReport(_)
+            | Self::WrongHistoryEpoch(_)
             | Self::MissingEvent { .. }
             | Self::UnexpectedEvent(_)
             | Self::OutOfOrder

@@ -87,6 +87,7 @@ fn format_summary(summary: &AuditSummary) -> String {
         ("  in their first batch", summary.first_batch_settled.to_string()),
         ("  by cancellation", summary.cancelled.to_string()),
         ("pending", summary.pending.to_string()),
+        ("restores", summary.restore_count.to_string()),
         ("last settlement digest", summary.settlement_digest.to_string()),
     ]);
     format!("Audited batches 1 to {}: no violation.\n{fields}", summary.batch_count)
@@ -96,6 +97,10 @@ fn format_entry(entry: &TraceEntry) -> String {
     let description = match &entry.step {
         TradeStep::Submitted(submission) => format_submission(submission),
         TradeStep::Instructed { member, instruction } => format!("{instruction:?} by {member}"),
+        TradeStep::MatchChanged { is_matched: true } => "matched".to_owned(),
+        TradeStep::MatchChanged { is_matched: false } => {
+            "waits for the counterparty's submission".to_owned()
+        }
         TradeStep::Frozen { batch_id } => format!("frozen in batch {batch_id}"),
         TradeStep::Rolled { batch_id, buyer_reason, seller_reason } => format!(
             "rolled out of batch {batch_id}; the buyer's reason is {buyer_reason:?}, \
@@ -112,7 +117,8 @@ fn format_entry(entry: &TraceEntry) -> String {
             )
         }
     };
-    format!("log index {}: {description}\n", entry.log_index)
+    let trade = entry.trade_number.map(|number| format!(", trade {number}")).unwrap_or_default();
+    format!("log index {}{trade}: {description}\n", entry.log_index)
 }
 
 fn format_submission(submission: &Submission) -> String {

@@ -1,0 +1,194 @@
+//! What one acknowledgement says about its trade id, and whether the earlier ones confirm it.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+};
+
+use hashbrown::HashMap;
+use kairn_protocol::{
+    BatchId, LogIndex, MemberId, Trade, TradeAck, TradeId, TradeNumber, TradeRejection,
+};
+
+use crate::{Violation, ViolationKind, pending::get_parties};
+
+pub(crate) const CLAIM_BYTES: usize = 56;
+const CONFLICT: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
+/// The rejections that the ledger gives only after it has looked the id up.
+const CLAIMING_REJECTIONS: [TradeRejection; 6] = [
+    TradeRejection::ConflictingTerms,
+    TradeRejection::ConflictingTermsHeld,
+    TradeRejection::PaddedTradeId,
+    TradeRejection::MemberSuspended,
+    TradeRejection::NoAgreement,
+    TradeRejection::AgreementLimitExceeded,
+];
+
+/// Whose trades with a row's id decide its answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IdScope {
+    /// Before rules 4.
+    Network,
+    /// The row fails a rule that precedes the one on the counterparty's trades.
+    Submitter,
+    BothParties,
+}
+
+/// Where a row is in the history.
+#[derive(Clone, Copy)]
+pub(crate) struct RowOrigin {
+    /// The batch of the chunk.
+    pub(crate) batch_id: BatchId,
+    pub(crate) log_index: LogIndex,
+    pub(crate) submitter: MemberId,
+    pub(crate) row: u16,
+}
+
+/// One row's acknowledgement, with what identifies the row.
+pub(crate) struct Claim {
+    pub(crate) key: [u64; 2],
+    terms_hash: u64,
+    counterparty: MemberId,
+    ack: TradeAck,
+    scope: IdScope,
+    origin: RowOrigin,
+}
+
+impl Claim {
+    /// Returns `None` if `ack` does not depend on earlier trades.
+    #[inline]
+    pub(crate) fn new(
+        trade_id: &TradeId,
+        trade: &Trade,
+        ack: TradeAck,
+        scope: IdScope,
+        origin: RowOrigin,
+    ) -> Option<Self> {
+        if let TradeAck::Rejected(rejection) = ack
+            && !CLAIMING_REJECTIONS.contains(&rejection)
+        {
+            return None;
+        }
+        let key = trade_id.compute_key().0;
+        let (key, terms_hash) = ([key as u64, (key >> 64) as u64], hash_terms(trade));
+        let counterparty = trade.to_terms(origin.submitter).counterparty;
+        Some(Self { key, terms_hash, counterparty, ack, scope, origin })
+    }
+
+    #[inline]
+    pub(crate) fn encode(&self) -> [u8; CLAIM_BYTES] {
+        let (ack_kind, ack_value) = match self.ack {
+            TradeAck::Accepted(number) => (0, number.0),
+            TradeAck::Duplicate(number) => (1, number.0),
+            TradeAck::Rejected(rejection) => {
+                let index = CLAIMING_REJECTIONS.iter().position(|it| *it == rejection);
+                (2, index.expect("`new` accepts no other rejection") as u64)
+            }
+        };
+        let RowOrigin { batch_id, log_index, submitter, row } = self.origin;
+        let fields = [ack_kind << 8 | self.scope as u16, submitter.0, self.counterparty.0, row];
+        let packed = fields.into_iter().fold(0, |packed, field| packed << 16 | u64::from(field));
+        let words =
+            [self.key[0], self.key[1], self.terms_hash, ack_value, batch_id.0, log_index, packed];
+        words.map(u64::to_le_bytes).as_flattened().try_into().expect("seven words")
+    }
+
+    #[inline]
+    pub(crate) fn decode(bytes: &[u8; CLAIM_BYTES]) -> Self {
+        let [low, high, terms_hash, ack_value, batch, log_index, packed] =
+            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let [kinds, submitter, counterparty, row] =
+            [48, 32, 16, 0].map(|shift| (packed >> shift) as u16);
+        let ack = match kinds >> 8 {
+            0 => TradeAck::Accepted(TradeNumber(ack_value)),
+            1 => TradeAck::Duplicate(TradeNumber(ack_value)),
+            _ => TradeAck::Rejected(CLAIMING_REJECTIONS[ack_value as usize]),
+        };
+        let scope =
+            [IdScope::Network, IdScope::Submitter, IdScope::BothParties][usize::from(kinds as u8)];
+        let origin =
+            RowOrigin { batch_id: BatchId(batch), log_index, submitter: MemberId(submitter), row };
+        Self {
+            key: [low, high],
+            terms_hash,
+            counterparty: MemberId(counterparty),
+            ack,
+            scope,
+            origin,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct AcceptedTrade {
+    number: TradeNumber,
+    terms_hash: u64,
+    parties: [MemberId; 2],
+}
+
+/// The trades that the verified claims of one date accepted.
+pub(crate) struct AcceptedTrades {
+    /// The first trade of each id.
+    first: HashMap<[u64; 2], AcceptedTrade>,
+    /// Each later trade of an id, under both of its parties.
+    later: HashMap<([u64; 2], MemberId), AcceptedTrade>,
+}
+
+impl AcceptedTrades {
+    pub(crate) fn with_capacity(trade_count: usize) -> Self {
+        Self { first: HashMap::with_capacity(trade_count), later: HashMap::new() }
+    }
+
+    /// `claim` must follow all earlier ones in the log.
+    #[inline]
+    pub(crate) fn verify_claim(&mut self, claim: &Claim) -> Result<(), Violation> {
+        let Claim { key, terms_hash, counterparty, ack: actual, scope, origin } = *claim;
+        let RowOrigin { batch_id, log_index, submitter, row } = origin;
+        let first = self.first.get(&key);
+        let find_trade = |party| match first? {
+            first if scope == IdScope::Network || first.parties.contains(&party) => Some(first),
+            _ => self.later.get(&(key, party)),
+        };
+        let expected = match find_trade(submitter) {
+            Some(own) if own.terms_hash == terms_hash => Some(TradeAck::Duplicate(own.number)),
+            Some(_) => Some(CONFLICT),
+            None if scope == IdScope::BothParties => find_trade(counterparty).map(|_| CONFLICT),
+            None => None,
+        };
+        let row = row.into();
+        let kind = match (expected, actual) {
+            (None, TradeAck::Accepted(number)) => {
+                let parties = [submitter, counterparty];
+                let accepted = AcceptedTrade { number, terms_hash, parties };
+                if first.is_some() {
+                    self.later.extend(parties.map(|party| ((key, party), accepted)));
+                } else {
+                    self.first.insert(key, accepted);
+                }
+                return Ok(());
+            }
+            (None, TradeAck::Rejected(_)) if !is_conflict(actual) => return Ok(()),
+            (None, _) => ViolationKind::FalseRepeat { submitter, row, actual },
+            // The replay has checked whether the conflict holds the trade.
+            (Some(CONFLICT), _) if is_conflict(actual) => return Ok(()),
+            (Some(expected), _) if expected == actual => return Ok(()),
+            (Some(expected), _) => ViolationKind::WrongAck { submitter, row, expected, actual },
+        };
+        Err(Violation { batch_id, log_index, kind })
+    }
+}
+
+/// Returns whether `ack` claims that an earlier trade has the id, with other terms.
+#[inline]
+pub(crate) fn is_conflict(ack: TradeAck) -> bool {
+    matches!(ack, CONFLICT | TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))
+}
+
+/// The hash has a random key, so a member cannot construct different terms with the same one.
+#[inline]
+fn hash_terms(trade: &Trade) -> u64 {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let [buyer, seller] = get_parties(trade).map(|party| u64::from(party.0));
+    let names = buyer << 48 | seller << 32 | u64::from(trade.instrument.0);
+    HASHER.hash_one([names, trade.quantity, trade.amount])
+}

@@ -1,0 +1,48 @@
+//! History epochs and pauses.
+
+use kairn_protocol::{Event, HistoryEpoch, RULES_4};
+
+use crate::{
+    Auditor, ViolationKind,
+    chunk::Streams,
+    freeze::iter_member_ids,
+    violation::{Check, find_mismatch},
+};
+
+impl Auditor {
+    pub(crate) fn replay_begin_epoch(
+        &mut self,
+        epoch: HistoryEpoch,
+        streams: &mut Streams,
+    ) -> Check {
+        find_mismatch(&[
+            ("id", epoch.id > self.summary.history_epoch),
+            ("first_index", epoch.first_index <= self.log_position.0),
+            ("last_settled", epoch.last_settled == self.chain.batch_id),
+        ])
+        .map_err(ViolationKind::WrongHistoryEpoch)?;
+        self.summary.history_epoch = epoch.id;
+        self.summary.restore_count += 1;
+        self.schedule.is_paused = true;
+        self.expect_broadcast("EpochBegan", &Event::EpochBegan(epoch), streams)
+    }
+
+    pub(crate) fn replay_pause(&mut self, is_paused: bool, streams: &mut Streams) -> Check {
+        self.schedule.is_paused = is_paused;
+        self.expect_broadcast("PauseChanged", &Event::PauseChanged { is_paused }, streams)
+    }
+
+    /// Expects `event` in the stream of every member, if rules 4 are active.
+    pub(crate) fn expect_broadcast(
+        &self,
+        name: &'static str,
+        event: &Event,
+        streams: &mut Streams,
+    ) -> Check {
+        if self.get_active_rules() < RULES_4 {
+            return Ok(());
+        }
+        iter_member_ids(self.accounts.len())
+            .try_for_each(|member| streams.expect_event(member.into(), name, event))
+    }
+}

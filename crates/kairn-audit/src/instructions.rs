@@ -1,0 +1,123 @@
+//! Holds, cancellations and matching of unsettled trades.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{Event, Instruction, MemberId, RULES_4, Receipt, TradeNumber};
+
+use crate::{
+    Auditor, TradeStep,
+    chunk::Streams,
+    pending::{PendingTrade, get_parties},
+    validation::{SUPERSEDED, Validity, require_rule},
+    violation::Check,
+};
+
+impl Auditor {
+    /// Finds a trade of `member` that is pending, and not about to settle.
+    fn find_unreserved_trade(&self, member: MemberId, number: TradeNumber) -> Option<PendingTrade> {
+        (self.pending.find_trade(number))
+            .or_else(|| self.closed.as_ref()?.find_rolled_trade(number))
+            .filter(|pending| get_parties(&pending.trade).contains(&member))
+            .copied()
+    }
+
+    pub(crate) fn validate_cancellation(&self, member: MemberId, number: TradeNumber) -> Validity {
+        // Nothing supersedes a cancellation.
+        self.validate_hold(member, u64::MAX, number)
+    }
+
+    /// Validates a `Hold` or a `Release`.
+    pub(crate) fn validate_hold(
+        &self,
+        member: MemberId,
+        sequence: u64,
+        number: TradeNumber,
+    ) -> Validity {
+        let pending = self.find_unreserved_trade(member, number);
+        let pending = pending.ok_or("the trade is settled, reserved or not the signer's")?;
+        let instructions = self.pending.instructions.get(&number).copied().unwrap_or_default();
+        require_rule(
+            sequence >= instructions.hold_sequences[pending.get_party_index(member)],
+            SUPERSEDED,
+        )
+    }
+
+    /// Returns `sequence`, or 0 if the active rules do not remember the order of commands.
+    pub(crate) fn get_remembered_sequence(&self, sequence: u64) -> u64 {
+        if self.get_active_rules() >= RULES_4 { sequence } else { 0 }
+    }
+
+    pub(crate) fn replay_instruction(
+        &mut self,
+        (member, sequence): (MemberId, u64),
+        number: TradeNumber,
+        instruction: Instruction,
+        streams: &mut Streams,
+    ) -> Check<Receipt> {
+        let pending = self.find_unreserved_trade(member, number).expect("the command is valid");
+        let party_index = pending.get_party_index(member);
+        let counterparty = get_parties(&pending.trade)[1 - party_index];
+        let event = Event::CounterpartyInstruction { trade: number, instruction };
+        streams.expect_event(counterparty.into(), "CounterpartyInstruction", &event)?;
+        self.trace.record_trade(self.log_position.0, number, || TradeStep::Instructed {
+            member: self.directory.bics[member.to_index()].clone(),
+            instruction,
+        });
+        let sequence = self.get_remembered_sequence(sequence);
+        let instructions = self.pending.instructions.entry(number).or_default();
+        if instruction == Instruction::Cancel {
+            instructions.has_cancel[party_index] = true;
+            instructions.has_cancel[1 - party_index] |=
+                member == pending.submitter && self.pending.unmatched.contains(&number);
+            return Ok(Receipt::Cancellation { is_complete: instructions.is_cancelled() });
+        }
+        instructions.has_hold[party_index] = instruction == Instruction::Hold;
+        instructions.hold_sequences[party_index] = sequence;
+        Ok(Receipt::Done)
+    }
+
+    /// Matches or unmatches a trade that was submitted against `member`. Returns it if that is a change.
+    pub(crate) fn set_matched(
+        &mut self,
+        member: MemberId,
+        number: TradeNumber,
+        is_matched: bool,
+    ) -> Option<PendingTrade> {
+        if self.pending.unmatched.contains(&number) != is_matched {
+            return None;
+        }
+        let pending =
+            self.find_unreserved_trade(member, number).filter(|it| it.submitter != member)?;
+        if is_matched {
+            self.pending.unmatched.remove(&number);
+        } else {
+            self.pending.unmatched.insert(number);
+        }
+        Some(pending)
+    }
+
+    /// Expects one `MatchChanged` for each party of `changed`.
+    pub(crate) fn expect_match_events(
+        &mut self,
+        changed: &[PendingTrade],
+        is_matched: bool,
+        streams: &mut Streams,
+    ) -> Check {
+        let mut numbers_by_party = BTreeMap::<MemberId, Vec<TradeNumber>>::new();
+        for PendingTrade { trade, .. } in changed {
+            self.trace.record_trade(self.log_position.0, trade.number, || {
+                TradeStep::MatchChanged { is_matched }
+            });
+            for party in get_parties(trade) {
+                numbers_by_party.entry(party).or_default().push(trade.number);
+            }
+        }
+        numbers_by_party.into_iter().try_for_each(|(party, trades)| {
+            streams.expect_event(
+                party.into(),
+                "MatchChanged",
+                &Event::MatchChanged { trades, is_matched },
+            )
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! Keeps a command with a lower sequence from overriding a later one.
+//!
+//! Trades and batches are subjects too. Their sequences are stored with them, and end with them.
+
+use std::mem::{Discriminant, discriminant};
+
+use hashbrown::HashMap;
+use kairn_protocol::{AssetId, Command, MemberId, Principal, ReplicaId, SignedCommand};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    Agreement(MemberId),
+    StandingCap(AssetId),
+    Suspension(MemberId),
+    Replica(ReplicaId),
+    Setting(Discriminant<Command>),
+}
+
+/// The highest applied sequence, by signer and subject.
+#[derive(Default)]
+pub(crate) struct CommandOrder(HashMap<(Principal, Subject), u64>);
+
+impl CommandOrder {
+    pub(crate) fn is_superseded(&self, signed: &SignedCommand, command: &Command) -> bool {
+        let is_later = |subject| self.0.get(&(signed.signer, subject)) > Some(&signed.sequence);
+        !matches!(command, Command::Revoke { .. })
+            && list_subjects(command).into_iter().any(is_later)
+    }
+
+    pub(crate) fn record_command(&mut self, signed: &SignedCommand, command: &Command) {
+        // Increments commute, so one does not supersede another.
+        if matches!(command, Command::Authorise(_)) {
+            return;
+        }
+        for subject in list_subjects(command) {
+            let highest = self.0.entry((signed.signer, subject)).or_default();
+            *highest = signed.sequence.max(*highest);
+        }
+    }
+}
+
+fn list_subjects(command: &Command) -> Vec<Subject> {
+    match command {
+        Command::SetAgreements(agreements) => {
+            agreements.iter().map(|it| Subject::Agreement(it.submitter)).collect()
+        }
+        Command::Authorise(increments) => {
+            increments.iter().map(|it| Subject::StandingCap(it.asset)).collect()
+        }
+        Command::Revoke { asset } => vec![Subject::StandingCap(*asset)],
+        Command::SetSuspended { member, .. } => vec![Subject::Suspension(*member)],
+        Command::AddReplica(replica) => vec![Subject::Replica(replica.id)],
+        Command::ReportFundingEnabled { .. }
+        | Command::ReportRules { .. }
+        | Command::RecoverKey { .. }
+        | Command::SetParameters(_)
+        | Command::SetSchedule { .. }
+        | Command::SetPaused { .. }
+        | Command::ActivateRules { .. } => vec![Subject::Setting(discriminant(command))],
+        _ => Vec::new(),
+    }
+}
