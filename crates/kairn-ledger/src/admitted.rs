@@ -1,9 +1,9 @@
 //! What `Admission` passes to `Settlement`, and what both answer to signers.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchId, Certificate, CertificateChain, Deposit,
-    Digest, Instruction, MemberId, Outcome, Principal, PublicKey, ReplicaKey, SignedCommand,
-    TradeNumber,
+    AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Certificate, CertificateChain,
+    Deposit, Digest, HistoryEpoch, Instruction, MemberId, Outcome, Principal, PublicKey, RULES_4,
+    ReplicaKey, SignedCommand, TradeAcks, TradeKey, TradeNumber,
 };
 
 use crate::prepare::PreparedGroup;
@@ -28,7 +28,8 @@ impl AdmittedEntry {
     pub fn count_trades(&self) -> usize {
         let AdmittedBody::Commands(commands) = &self.0 else { return 0 };
         let row_counts = commands.iter().map(|command| match &command.action {
-            Action::Decided(_, Effect::Trades(_, group)) => group.rows.len(),
+            Action::Decided(_, Effect::Trades(_, group))
+            | Action::Deferred(Request::ConflictingTrades { group, .. }) => group.rows.len(),
             _ => 0,
         });
         row_counts.sum()
@@ -52,6 +53,7 @@ pub(crate) enum AdmittedBody {
     Freeze(AdmittedFreeze),
     CloseFunding(AdmittedClose),
     Settle(Box<AdmittedSettle>),
+    BeginEpoch { epoch: HistoryEpoch, notifies_members: bool },
 }
 
 #[derive(Debug)]
@@ -60,6 +62,8 @@ pub(crate) struct AdmittedFreeze {
     pub time_ms: u64,
     pub close_time_ms: u64,
     pub retry_rules: RetryRules,
+    /// The rules that become active with this entry, if members are told of them.
+    pub activated_rules: Option<u32>,
 }
 
 /// How one batch retries rolled trades.
@@ -89,6 +93,7 @@ pub(crate) struct AdmittedClose {
     pub is_readmission_enabled: bool,
     pub rules_version: u32,
     pub next_signers: Vec<ReplicaKey>,
+    pub context: Option<BatchContext>,
 }
 
 #[derive(Debug)]
@@ -104,10 +109,16 @@ pub(crate) struct AdmittedCommand {
     pub index_in_entry: u32,
     pub signed: SignedCommand,
     pub digest: Digest,
+    pub rules_version: u32,
     pub action: Action,
 }
 
 impl AdmittedCommand {
+    /// Returns the sequence, if the rules order commands by it.
+    pub fn get_ordered_sequence(&self) -> Option<u64> {
+        (self.rules_version >= RULES_4).then_some(self.signed.sequence)
+    }
+
     pub fn build_reply(&self, outcome: Outcome) -> Reply {
         Reply {
             index_in_entry: self.index_in_entry,
@@ -139,14 +150,41 @@ pub(crate) enum Effect {
     SetSuspended(MemberId, bool),
     ReportReady(MemberId),
     RevokeAuthorisations(MemberId),
+    SetFundingEnabled(MemberId, bool),
+    AnnouncePause {
+        is_paused: bool,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) enum Request {
     Deposit(Vec<Deposit>),
+    DepositOnce(Vec<BoundDeposit>),
     Withdraw(MemberId, AssetAmount),
     Authorise(MemberId, Vec<AssetAmount>),
     Revoke(MemberId, AssetId),
-    AuthoriseBatch(MemberId, BatchAuthorisation),
+    AuthoriseBatch {
+        member: MemberId,
+        authorisation: BatchAuthorisation,
+        is_automatic: bool,
+    },
     Instruct(MemberId, TradeNumber, Instruction),
+    RequireMatch(MemberId, Vec<TradeNumber>),
+    /// A group with rows that may hold a trade. Each of `conflicts` is an index into
+    /// `acks.exceptions`, and that trade.
+    ConflictingTrades {
+        submitter: MemberId,
+        group: PreparedGroup,
+        acks: TradeAcks,
+        conflicts: Vec<(usize, TradeNumber)>,
+    },
+}
+
+/// A deposit whose reference is bound to it.
+#[derive(Debug)]
+pub(crate) struct BoundDeposit {
+    pub deposit: Deposit,
+    pub reference_key: TradeKey,
+    /// Whether this command bound the reference.
+    pub is_new: bool,
 }

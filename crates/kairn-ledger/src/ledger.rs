@@ -1,5 +1,7 @@
 //! The whole state machine behind one call, for replay and tests.
 
+use std::convert::Infallible;
+
 use kairn_protocol::{
     Attestation, Certificate, Command, Entry, EventBuffer, Genesis, LogIndex, Outcome, Principal,
     SecretKey, SettleEntry, Signature, SignedCommand, TradeDate, TradeKey, TradeRecord, encode,
@@ -55,20 +57,26 @@ impl Ledger {
         let matches = self.index.find_records(prepared.lookups());
         let (output, new_records) = self.apply_with_matches(prepared, &matches, on_step)?;
         self.index.insert_records(&new_records);
-        self.index.drop_dates_before(self.admission.retention_floor());
+        self.index.drop_dates_before(self.admission.index_floor());
         Ok(output)
     }
 
-    /// Like [`Self::apply_prepared`], for a caller that keeps the trade-id index itself. `matches`
-    /// answers [`PreparedEntry::lookups`], and the returned records must enter that index.
+    /// Like [`Self::apply_prepared`], for a caller that itself keeps the records of
+    /// [`PreparedEntry::lookups`]. `matches` answers those, and the caller stores the returned records.
     pub fn apply_with_matches(
         &mut self,
         prepared: PreparedEntry,
         matches: &[Option<TradeRecord>],
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<(SettlementOutput, NewRecords), Diverged> {
-        let admission_output = self.admission.apply(prepared, matches);
         self.log_index += 1;
+        let find_records = |keys: &_| Ok::<_, Infallible>(self.index.find_records(keys));
+        let Ok(mut admission_output) =
+            self.admission.apply_entry(self.log_index, prepared, matches, find_records);
+        let lookup_record_count =
+            admission_output.new_records.len() - admission_output.party_record_count;
+        self.index.insert_records(&admission_output.new_records[lookup_record_count..]);
+        admission_output.new_records.truncate(lookup_record_count);
         self.events.clear();
         let mut output =
             self.settlement.apply(admission_output.admitted, &mut self.events, on_step)?;

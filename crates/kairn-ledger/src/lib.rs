@@ -18,6 +18,7 @@
 mod admission;
 mod admitted;
 mod directory;
+mod index_keys;
 mod ledger;
 mod member_table;
 mod memory_index;
@@ -30,6 +31,7 @@ mod snapshot;
 pub use admission::{Admission, AdmissionOutput};
 pub use admitted::{AdmittedEntry, Reply};
 pub use directory::{Directory, InvalidGenesis};
+pub use index_keys::{find_member_trade, find_request_index};
 pub use ledger::Ledger;
 pub use parameters::validate_parameters;
 pub use prepare::{PreparedEntry, SignatureCheck, prepare_entries, prepare_entry};

@@ -4,17 +4,21 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
-    BatchId, Command, Digest, Entry, PublicKey, Rejection, SettleEntry, SignedCommand, TradeDate,
-    TradeGroup, TradeId, TradeKey, TradeTerms,
+    BatchId, Command, Digest, Entry, FIRST_RULES_VERSION, HistoryEpochId, LogIndex, PERMANENT_DATE,
+    PayloadParts, PublicKey, RULES_4, Rejection, SettleEntry, SignedCommand, TradeDate, TradeGroup,
+    TradeId, TradeKey, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
     verify_signatures,
 };
 
-use crate::Directory;
+use crate::{
+    Directory,
+    index_keys::{ContentHash, compute_reference_key, compute_request_key},
+};
 
 /// The usual size of an encoded trade row, rounded down. It only sizes buffers.
 const TYPICAL_ROW_BYTES: usize = 24;
-pub(crate) const UNDECODABLE_PAYLOAD: &str = "the payload is not an encoded command";
+const UNDECODABLE_PAYLOAD: &str = "the payload is not an encoded command";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignatureCheck {
@@ -28,11 +32,13 @@ pub enum SignatureCheck {
 pub struct PreparedEntry {
     pub(crate) body: PreparedBody,
     pub(crate) lookups: Vec<(TradeDate, TradeKey)>,
+    /// Whether two items of the entry have the same lookup.
+    pub(crate) has_repeated_lookups: bool,
 }
 
 impl PreparedEntry {
-    /// Returns the distinct trades of the entry. The caller looks each up in the trade-id index,
-    /// after it has inserted the records of all earlier entries.
+    /// Returns the distinct trade ids, request keys and deposit references of the entry. The caller
+    /// looks each up in the trade-id index, after it has inserted the records of all earlier entries.
     pub fn lookups(&self) -> &[(TradeDate, TradeKey)] {
         &self.lookups
     }
@@ -44,6 +50,7 @@ pub(crate) enum PreparedBody {
     Freeze { batch_id: BatchId, time_ms: u64 },
     CloseFunding { batch_id: BatchId },
     Settle(Box<SettleEntry>),
+    BeginEpoch { id: HistoryEpochId, first_index: LogIndex },
 }
 
 #[derive(Debug)]
@@ -51,6 +58,8 @@ pub(crate) struct PreparedCommand {
     pub signed: SignedCommand,
     pub digest: Digest,
     pub payload: Result<Payload, Rejection>,
+    /// The first rules whose replicas can decode the payload.
+    pub required_rules: u32,
     signature_status: SignatureStatus,
 }
 
@@ -62,6 +71,19 @@ enum SignatureStatus {
 }
 
 impl PreparedCommand {
+    /// Gives the command the outcome that it has on a replica that cannot decode it.
+    pub fn discard_payload(&mut self) {
+        self.payload = Err(Rejection::Invalid(UNDECODABLE_PAYLOAD.to_owned()));
+    }
+
+    /// Returns the command, unless it is a trade group or malformed.
+    pub fn get_command(&self) -> Option<&Command> {
+        match &self.payload {
+            Ok(Payload::Other(other)) => Some(&other.command),
+            _ => None,
+        }
+    }
+
     /// Verifies the signature again only if it was not checked against `expected_key`.
     pub fn is_signed_by(&self, expected_key: PublicKey) -> bool {
         match self.signature_status {
@@ -76,7 +98,23 @@ impl PreparedCommand {
 pub(crate) enum Payload {
     Trades(PreparedGroup),
     /// Any command but `SubmitTrades`.
-    Other(Command),
+    Other(Box<OtherCommand>),
+}
+
+#[derive(Debug)]
+pub(crate) struct OtherCommand {
+    pub command: Command,
+    pub request_key: Option<PermanentLookup>,
+    /// One for each row of a `DepositOnce`.
+    pub references: Vec<PermanentLookup>,
+}
+
+/// One use of a request key or of a deposit reference.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PermanentLookup {
+    /// The key's index in [`PreparedEntry::lookups`].
+    pub lookup_index: u32,
+    pub content_hash: ContentHash,
 }
 
 #[derive(Debug)]
@@ -84,6 +122,7 @@ pub(crate) struct PreparedGroup {
     pub trade_date: TradeDate,
     /// `None` stands for a row with an invalid trade id.
     pub rows: Vec<Option<PreparedRow>>,
+    pub holds_conflicts: bool,
 }
 
 #[derive(Debug)]
@@ -91,6 +130,8 @@ pub(crate) struct PreparedRow {
     pub trade_id: TradeId,
     pub terms: TradeTerms,
     pub terms_hash: u64,
+    /// `Admission` sets this if it accepts the row under a matched agreement.
+    pub is_unmatched: bool,
     /// The trade's index in [`PreparedEntry::lookups`].
     pub lookup_index: u32,
 }
@@ -136,12 +177,12 @@ fn check_signatures(entries: &mut [PreparedEntry], directory: &Directory) {
 }
 
 fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> PreparedEntry {
-    let mut lookups = Vec::new();
+    let (mut lookups, mut has_repeated_lookups) = (Vec::new(), false);
     let body = match entry {
         Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
         Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
         Entry::Settle(settle) => PreparedBody::Settle(settle),
-        Entry::BeginEpoch { .. } => PreparedBody::Commands(Vec::new()),
+        Entry::BeginEpoch { id, first_index } => PreparedBody::BeginEpoch { id, first_index },
         Entry::Commands(commands) => {
             let groups = commands.iter().filter(|command| command.is_trade_group());
             let group_bytes: usize = groups.map(|command| command.payload.len()).sum();
@@ -150,33 +191,80 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
                 SignatureCheck::Verify => SignatureStatus::Unchecked,
                 SignatureCheck::Skip => SignatureStatus::Trusted,
             };
-            let commands = commands.into_iter().map(|signed| PreparedCommand {
-                digest: signed.compute_digest(directory.network_id()),
-                payload: decode_payload(&signed, &mut table).map_err(Rejection::Invalid),
-                signed,
-                signature_status,
+            let commands = commands.into_iter().map(|signed| {
+                let (required_rules, payload) = decode_payload(&signed, &mut table);
+                PreparedCommand {
+                    digest: signed.compute_digest(directory.network_id()),
+                    payload: payload.map_err(Rejection::Invalid),
+                    required_rules,
+                    signed,
+                    signature_status,
+                }
             });
             let body = PreparedBody::Commands(commands.collect());
-            lookups = table.lookups;
+            (lookups, has_repeated_lookups) = (table.lookups, table.has_repeats);
             body
         }
     };
-    PreparedEntry { body, lookups }
+    PreparedEntry { body, lookups, has_repeated_lookups }
 }
 
-/// The error texts enter event streams, so they must not depend on a library's version.
-fn decode_payload(signed: &SignedCommand, table: &mut LookupTable) -> Result<Payload, String> {
+/// Also returns [`PreparedCommand::required_rules`]. The error texts enter event streams, so they
+/// must not depend on a library's version.
+fn decode_payload(
+    signed: &SignedCommand,
+    table: &mut LookupTable,
+) -> (u32, Result<Payload, String>) {
     if signed.payload.len() > MAX_COMMAND_BYTES {
-        return Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes"));
+        return (
+            FIRST_RULES_VERSION,
+            Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes")),
+        );
     }
-    match signed.decode_command() {
-        Ok(Command::SubmitTrades(group)) => decode_group(&group, table).map(Payload::Trades),
-        Ok(command) => Ok(Payload::Other(command)),
-        Err(_) => Err(UNDECODABLE_PAYLOAD.to_owned()),
-    }
+    let Ok(PayloadParts { command, request_key, holds_conflicts }) = signed.decode_parts() else {
+        return (FIRST_RULES_VERSION, Err(UNDECODABLE_PAYLOAD.to_owned()));
+    };
+    let required_rules = if holds_conflicts { RULES_4 } else { command.get_required_rules() };
+    let deposits = match &command {
+        Command::SubmitTrades(group) => {
+            return (
+                required_rules,
+                decode_group(group, holds_conflicts, table).map(Payload::Trades),
+            );
+        }
+        Command::DepositOnce(deposits) => &deposits[..],
+        _ => &[],
+    };
+    let mut add_lookup = |key, content_hash| PermanentLookup {
+        lookup_index: table.insert(PERMANENT_DATE, key),
+        content_hash,
+    };
+    // A claim that consumes its sequence has begun its epoch, so no key may reject it.
+    let is_claim = matches!(command, Command::ClaimEpoch { .. });
+    let request_key = request_key.filter(|it| it.key != Digest::ZERO && !is_claim).map(|it| {
+        add_lookup(
+            compute_request_key(signed.signer, it.key),
+            ContentHash::from_request(it.request),
+        )
+    });
+    let references = deposits.iter().map(|row| {
+        add_lookup(
+            compute_reference_key(signed.signer, &row.reference),
+            ContentHash::from_deposit(&row.deposit),
+        )
+    });
+    let references = references.collect();
+    (
+        required_rules,
+        Ok(Payload::Other(Box::new(OtherCommand { command, request_key, references }))),
+    )
 }
 
-fn decode_group(group: &TradeGroup, table: &mut LookupTable) -> Result<PreparedGroup, String> {
+fn decode_group(
+    group: &TradeGroup,
+    holds_conflicts: bool,
+    table: &mut LookupTable,
+) -> Result<PreparedGroup, String> {
     let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
     for row in group.iter_rows() {
         let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
@@ -187,10 +275,16 @@ fn decode_group(group: &TradeGroup, table: &mut LookupTable) -> Result<PreparedG
             let key = trade_id.compute_key();
             let lookup_index = table.insert(group.trade_date, key);
             let terms_hash = key.hash_terms(&row.terms);
-            PreparedRow { trade_id, terms: row.terms, terms_hash, lookup_index }
+            PreparedRow {
+                trade_id,
+                terms: row.terms,
+                terms_hash,
+                is_unmatched: false,
+                lookup_index,
+            }
         }));
     }
-    Ok(PreparedGroup { trade_date: group.trade_date, rows })
+    Ok(PreparedGroup { trade_date: group.trade_date, rows, holds_conflicts })
 }
 
 /// Gives repeats of a trade within one entry the same index, so that `Admission` detects them
@@ -200,6 +294,7 @@ struct LookupTable {
     /// Indexes into `lookups`: four bytes each, so that the table stays in the cache.
     indexes: HashTable<u32>,
     hasher: DefaultHashBuilder,
+    has_repeats: bool,
 }
 
 impl LookupTable {
@@ -208,17 +303,19 @@ impl LookupTable {
             lookups: Vec::with_capacity(capacity),
             indexes: HashTable::with_capacity(capacity),
             hasher: DefaultHashBuilder::default(),
+            has_repeats: false,
         }
     }
 
     fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
-        let Self { lookups, indexes, hasher } = self;
+        let Self { lookups, indexes, hasher, has_repeats } = self;
         let lookup = (trade_date, key);
         let entry = indexes.entry(
             hasher.hash_one(lookup),
             |index| lookups[*index as usize] == lookup,
             |index| hasher.hash_one(lookups[*index as usize]),
         );
+        *has_repeats |= matches!(entry, hashbrown::hash_table::Entry::Occupied(_));
         let entry = entry.or_insert_with(|| {
             lookups.push(lookup);
             lookups.len() as u32 - 1

@@ -2,23 +2,68 @@
 //!
 //! A frame is its length and its CRC-32C (each a little-endian `u32`), then postcard values. Long
 //! sequences span many frames, so neither side holds a second copy of the state.
+//!
+//! Format 2 is format 1 followed by [`Sections`]. A state without any section is written in format 1,
+//! because replicas of different releases must agree on a snapshot's digest.
 
-use std::io::{self, Read, Write};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read, Write},
+};
 
+use bytes::Bytes;
 use kairn_protocol::{decode, decode_sequence, encode, encode_into};
 use serde::{Serialize, de::DeserializeOwned};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_WITHOUT_SECTIONS: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// A frame of a sequence ends with the first item that takes it to this size.
 const FRAME_BYTES: usize = 64 * 1024;
 
-pub(crate) struct SnapshotWriter<'a>(&'a mut dyn Write);
+/// Encoded values by name: the state that rules 1 to 3 lack. A default value has no section, so new
+/// state needs only a new name.
+#[derive(Default)]
+pub(crate) struct Sections(BTreeMap<String, Bytes>);
+
+impl Sections {
+    pub fn insert<T: Default + PartialEq + Serialize>(&mut self, name: &str, value: &T) {
+        if *value != T::default() {
+            self.0.insert(name.to_owned(), encode(value).into());
+        }
+    }
+
+    pub fn take<T: Default + DeserializeOwned>(&mut self, name: &str) -> io::Result<T> {
+        self.0
+            .remove(name)
+            .map_or_else(|| Ok(T::default()), |bytes| decode(&bytes).map_err(build_error))
+    }
+
+    /// Fails if a section was not taken.
+    pub fn finish(self) -> io::Result<()> {
+        self.0
+            .keys()
+            .next()
+            .map_or(Ok(()), |name| Err(build_error(format!("section {name} is unknown"))))
+    }
+}
+
+pub(crate) struct SnapshotWriter<'a> {
+    writer: &'a mut dyn Write,
+    sections: Sections,
+}
 
 impl<'a> SnapshotWriter<'a> {
-    pub fn new(writer: &'a mut dyn Write, magic: &[u8; 8]) -> io::Result<Self> {
+    pub fn new(writer: &'a mut dyn Write, magic: &[u8; 8], sections: Sections) -> io::Result<Self> {
         writer.write_all(magic)?;
-        writer.write_all(&FORMAT_VERSION.to_le_bytes())?;
-        Ok(Self(writer))
+        let format = if sections.0.is_empty() { FORMAT_WITHOUT_SECTIONS } else { FORMAT_VERSION };
+        writer.write_all(&format.to_le_bytes())?;
+        Ok(Self { writer, sections })
+    }
+
+    /// Writes the sections.
+    pub fn finish(mut self) -> io::Result<()> {
+        let sections = std::mem::take(&mut self.sections.0);
+        if sections.is_empty() { Ok(()) } else { self.write_items(sections) }
     }
 
     pub fn write_value(&mut self, value: &impl Serialize) -> io::Result<()> {
@@ -46,14 +91,16 @@ impl<'a> SnapshotWriter<'a> {
 
     fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = u32::try_from(frame.len()).map_err(io::Error::other)?;
-        self.0.write_all([length, crc32c::crc32c(frame)].map(u32::to_le_bytes).as_flattened())?;
-        self.0.write_all(frame)
+        self.writer
+            .write_all([length, crc32c::crc32c(frame)].map(u32::to_le_bytes).as_flattened())?;
+        self.writer.write_all(frame)
     }
 }
 
 pub(crate) struct SnapshotReader<'a> {
     reader: &'a mut dyn Read,
     frame: Vec<u8>,
+    has_sections: bool,
 }
 
 impl<'a> SnapshotReader<'a> {
@@ -63,10 +110,11 @@ impl<'a> SnapshotReader<'a> {
         if actual_magic != *magic {
             return Err(build_error(format!("magic is not {}", magic.escape_ascii())));
         }
-        let mut reader = Self { reader, frame: Vec::new() };
+        let mut reader = Self { reader, frame: Vec::new(), has_sections: false };
         match reader.read_word()? {
-            FORMAT_VERSION => Ok(reader),
-            other => Err(build_error(format!("format is {other}, expected {FORMAT_VERSION}"))),
+            FORMAT_WITHOUT_SECTIONS => Ok(reader),
+            FORMAT_VERSION => Ok(Self { has_sections: true, ..reader }),
+            other => Err(build_error(format!("format is {other}, expected 1 to {FORMAT_VERSION}"))),
         }
     }
 
@@ -87,6 +135,12 @@ impl<'a> SnapshotReader<'a> {
         let mut collection = C::default();
         self.read_items(|item| collection.extend([item]))?;
         Ok(collection)
+    }
+
+    /// Reads the end of the snapshot.
+    pub fn read_sections(mut self) -> io::Result<Sections> {
+        let sections = self.has_sections.then(|| self.collect_items::<(String, Bytes), _>());
+        Ok(Sections(sections.transpose()?.unwrap_or_default()))
     }
 
     fn read_word(&mut self) -> io::Result<u32> {

@@ -195,6 +195,10 @@ impl<'de> Deserialize<'de> for TradeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TradeKey(pub u128);
 
+/// The date under which the trade-id index keeps request keys and deposit references. It is never
+/// below the retention floor.
+pub const PERMANENT_DATE: TradeDate = TradeDate(u16::MAX);
+
 /// What the trade-id index keeps of an accepted trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeRecord {

@@ -1,19 +1,20 @@
 //! Every command but `SubmitTrades`: who may send it, and whether its fields are valid.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit,
-    FIRST_RULES_VERSION, Instruction, IssuerId, MemberId, Outcome, Principal, PublicKey, Receipt,
-    Rejection,
+    Agreement, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit, Instruction, IssuerId,
+    MemberId, Outcome, Principal, PublicKey, RULES_4, Receipt, ReferencedDeposit, Rejection,
+    is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
-use super::Admission;
+use super::{Admission, entry_index::EntryIndex};
 use crate::{
     Directory,
-    admitted::{Action, Effect, Request},
-    prepare::UNDECODABLE_PAYLOAD,
+    admitted::{Action, BoundDeposit, Effect, Request},
+    index_keys::get_log_index,
+    prepare::{OtherCommand, PermanentLookup},
 };
 
 fn decide_done(effect: Effect) -> Action {
@@ -25,20 +26,39 @@ fn decide_assigned(first_id: u32, effect: Effect) -> Action {
 }
 
 impl Admission {
-    pub(super) fn execute_command(
+    pub(super) fn admit_command(
         &mut self,
         signer: Principal,
         sequence: u64,
-        command: Command,
+        prepared: OtherCommand,
+        index: &mut EntryIndex,
     ) -> Result<Action, Rejection> {
-        let rules_version = self.directory.get_rules_version(self.pipeline.state.last_frozen);
-        match (signer, command) {
-            // This is the outcome on a replica that does not know the variant.
-            (_, Command::Fence | Command::RevokeAuditor { .. })
-                if rules_version == FIRST_RULES_VERSION =>
-            {
-                Err(Rejection::Invalid(UNDECODABLE_PAYLOAD.to_owned()))
-            }
+        if self.get_active_rules() < RULES_4 {
+            return self.execute_command(signer, sequence, prepared, index);
+        }
+        if let Some(request_key) = prepared.request_key
+            && let Some(first_use) = index.record_use(request_key)
+        {
+            return Err(if request_key.content_hash.matches(&first_use) {
+                Rejection::RequestRepeated { log_index: get_log_index(first_use) }
+            } else {
+                Rejection::RequestKeyReused
+            });
+        }
+        let subjects = self.order.check_command(signer, sequence, &prepared.command)?;
+        let action = self.execute_command(signer, sequence, prepared, index)?;
+        self.order.record_subjects(signer, sequence, subjects);
+        Ok(action)
+    }
+
+    fn execute_command(
+        &mut self,
+        signer: Principal,
+        sequence: u64,
+        prepared: OtherCommand,
+        index: &mut EntryIndex,
+    ) -> Result<Action, Rejection> {
+        match (signer, prepared.command) {
             (Principal::Member(_), Command::Fence) => {
                 self.signers.fence_sequences(signer, sequence);
                 Ok(decide_done(Effect::None))
@@ -57,10 +77,20 @@ impl Admission {
                 Ok(decide_done(Effect::RevokeAuthorisations(member)))
             }
             (Principal::Issuer(issuer), Command::Deposit(deposits)) => {
-                self.check_deposits(issuer, &deposits)?;
+                self.check_deposits(issuer, deposits.iter())?;
                 Ok(Action::Deferred(Request::Deposit(deposits)))
             }
-            (Principal::Member(member), command) => self.execute_member_command(member, command),
+            (Principal::Issuer(issuer), Command::DepositOnce(rows)) => {
+                self.check_deposits(issuer, rows.iter().map(|row| &row.deposit))?;
+                Ok(Action::Deferred(Request::DepositOnce(bind_references(
+                    &rows,
+                    &prepared.references,
+                    index,
+                )?)))
+            }
+            (Principal::Member(member), command) => {
+                self.execute_member_command(member, command, prepared.request_key.is_some())
+            }
             (Principal::Operator, command) => self.execute_operator_command(command),
             _ => Err(Rejection::NotPermitted),
         }
@@ -70,6 +100,7 @@ impl Admission {
         &mut self,
         member: MemberId,
         command: Command,
+        has_request_key: bool,
     ) -> Result<Action, Rejection> {
         let request = match command {
             Command::SetAgreements(agreements) => {
@@ -77,7 +108,22 @@ impl Admission {
                 return Ok(decide_done(Effect::None));
             }
             Command::ReportReady => return Ok(decide_done(Effect::ReportReady(member))),
+            Command::ReportFundingEnabled { is_enabled } if self.get_active_rules() >= RULES_4 => {
+                return Ok(decide_done(Effect::SetFundingEnabled(member, is_enabled)));
+            }
             Command::ReportFundingEnabled { .. } => return Ok(decide_done(Effect::None)),
+            Command::ReportRules { version } => {
+                self.report_member_rules(member, version)?;
+                return Ok(decide_done(Effect::None));
+            }
+            Command::ClaimEpoch { node, is_promoted, .. } => {
+                self.set_active_node(member, node, is_promoted);
+                return Ok(decide_done(Effect::None));
+            }
+            Command::RequireMatch { trades } => {
+                check_item_count(trades.len())?;
+                Request::RequireMatch(member, trades)
+            }
             Command::Authorise(increments) => {
                 self.check_asset_amounts(&increments)?;
                 Request::Authorise(member, increments)
@@ -88,7 +134,7 @@ impl Admission {
             }
             Command::AuthoriseBatch(authorisation) => {
                 self.check_batch_authorisation(&authorisation)?;
-                Request::AuthoriseBatch(member, authorisation)
+                Request::AuthoriseBatch { member, authorisation, is_automatic: !has_request_key }
             }
             Command::Withdraw(withdrawal) => {
                 self.check_asset_amounts(&[withdrawal])?;
@@ -103,9 +149,11 @@ impl Admission {
     }
 
     fn execute_operator_command(&mut self, command: Command) -> Result<Action, Rejection> {
+        let rules_version = self.get_active_rules();
         match command {
             Command::AdmitMembers(admissions) => {
-                let first_id = self.get_directory_mut().admit_members(&admissions)?;
+                let first_id =
+                    self.get_directory_mut().admit_members(&admissions, rules_version)?;
                 self.exposures.resize_with(self.directory.member_count(), Arc::default);
                 let keys = admissions.iter().map(|admission| admission.key).collect();
                 return Ok(decide_assigned(first_id, Effect::AdmitMembers(keys)));
@@ -148,8 +196,21 @@ impl Admission {
             }
             Command::ActivateRules { version, first_batch } => {
                 let last_frozen = self.pipeline.state.last_frozen;
-                self.get_directory_mut().activate_rules(version, first_batch, last_frozen)?;
+                let outdated_member = self.find_outdated_member(version);
+                self.get_directory_mut().activate_rules(
+                    version,
+                    first_batch,
+                    last_frozen,
+                    outdated_member,
+                )?;
             }
+            Command::SetPaused { is_paused } => {
+                self.history.is_paused = is_paused;
+                if rules_version >= RULES_4 {
+                    return Ok(decide_done(Effect::AnnouncePause { is_paused }));
+                }
+            }
+            Command::RewindClock => self.clock.is_rewind_due = true,
             _ => return Err(Rejection::NotPermitted),
         }
         Ok(decide_done(Effect::None))
@@ -174,7 +235,7 @@ impl Admission {
         check_item_count(agreements.len())?;
         for agreement in agreements {
             self.directory.check_member(agreement.submitter)?;
-            if let AgreementLimit::Value(limit) = agreement.limit {
+            if let Some(limit) = agreement.limit.get_value() {
                 check_amount(limit)?;
             }
         }
@@ -186,7 +247,11 @@ impl Admission {
         Ok(())
     }
 
-    fn check_deposits(&self, issuer: IssuerId, deposits: &[Deposit]) -> Result<(), Rejection> {
+    fn check_deposits<'a>(
+        &self,
+        issuer: IssuerId,
+        deposits: impl ExactSizeIterator<Item = &'a Deposit>,
+    ) -> Result<(), Rejection> {
         check_item_count(deposits.len())?;
         for deposit in deposits {
             self.directory.check_member(deposit.member)?;
@@ -217,6 +282,35 @@ impl Admission {
         check_item_count(items.len())?;
         items.iter().try_for_each(|item| self.directory.check_asset(item.asset))
     }
+}
+
+/// Binds the reference of every row, or of none. `lookups` has one item per row.
+fn bind_references(
+    rows: &[ReferencedDeposit],
+    lookups: &[PermanentLookup],
+    index: &mut EntryIndex,
+) -> Result<Vec<BoundDeposit>, Rejection> {
+    let mut references = BTreeSet::new();
+    for (row, ReferencedDeposit { reference, .. }) in rows.iter().enumerate() {
+        if !is_valid_deposit_reference(reference) {
+            return Err(Rejection::Invalid(format!("the reference at index {row} is malformed")));
+        }
+        if !references.insert(reference) {
+            return Err(Rejection::Invalid(format!("the reference at index {row} occurs twice")));
+        }
+    }
+    let is_reused = |lookup: &PermanentLookup| {
+        index.find_first_use(*lookup).is_some_and(|record| !lookup.content_hash.matches(&record))
+    };
+    if let Some(row) = lookups.iter().position(is_reused) {
+        return Err(Rejection::ReferenceReused { row: row as u32 });
+    }
+    let bound = rows.iter().zip(lookups).map(|(row, lookup)| BoundDeposit {
+        deposit: row.deposit,
+        reference_key: index.get_key(*lookup),
+        is_new: index.record_use(*lookup).is_none(),
+    });
+    Ok(bound.collect())
 }
 
 fn check_item_count(item_count: usize) -> Result<(), Rejection> {

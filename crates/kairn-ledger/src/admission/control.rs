@@ -3,13 +3,37 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BatchId, CertificateChain, Genesis, Parameters, PipelineState, ReplicaKey, SettleEntry,
-    TradeDate, compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
+    BatchId, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex, PERMANENT_DATE,
+    Parameters, PipelineState, RULES_4, ReplicaKey, SettleEntry, TradeDate, compute_backlog_digest,
+    limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
 use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle, RetryRules};
+
+/// From rules 4, a `Freeze` that is early by more than this, and than an interval, resets the schedule.
+const EARLY_FREEZE_TOLERANCE_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct History {
+    pub epochs: Vec<HistoryEpoch>,
+    pub is_paused: bool,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { epochs: vec![HistoryEpoch::default()], is_paused: false }
+    }
+}
+
+/// What lets the clock go back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ClockState {
+    /// `None`, which stands for the retention floor, until the first `Freeze` of rules 4.
+    pub index_floor: Option<TradeDate>,
+    pub is_rewind_due: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pipeline {
@@ -51,13 +75,15 @@ fn compute_retention_floor(time_ms: u64, parameters: &Parameters) -> TradeDate {
 }
 
 /// Returns the close that follows `close_time_ms`, whose batch froze at `time_ms`.
-fn compute_next_close_ms(close_time_ms: u64, time_ms: u64, parameters: &Parameters) -> u64 {
-    let interval_ms = parameters.batch_interval_ms;
+fn compute_next_close_ms(
+    close_time_ms: u64,
+    time_ms: u64,
+    interval_ms: u64,
+    tolerance_ms: u64,
+) -> u64 {
     match close_time_ms.checked_sub(time_ms) {
         // Another leader's clock is slightly behind.
-        Some(early_ms) if early_ms <= parameters.max_clock_step_ms => {
-            close_time_ms.saturating_add(interval_ms)
-        }
+        Some(early_ms) if early_ms <= tolerance_ms => close_time_ms.saturating_add(interval_ms),
         // A leader with a wrong clock moved the schedule far ahead: return to the present.
         Some(early_ms) => time_ms + (early_ms - 1) % interval_ms + 1,
         None => time_ms.saturating_add(interval_ms - (time_ms - close_time_ms) % interval_ms),
@@ -68,20 +94,78 @@ impl Admission {
     pub(super) fn freeze_batch(&mut self, batch_id: BatchId, time_ms: u64) -> Option<AdmittedBody> {
         let parameters = self.directory.parameters();
         let state = &mut self.pipeline.state;
-        let close_time_ms = state.next_close_ms?;
+        let mut close_time_ms = state.next_close_ms?;
         if batch_id != state.collecting_batch()
             || state.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT
         {
             return None;
         }
+        let [previous_rules, rules_version] =
+            [state.last_frozen, batch_id].map(|it| self.directory.get_rules_version(it));
+        let (has_rules_4, interval_ms) = (rules_version >= RULES_4, parameters.batch_interval_ms);
+        let tolerance_ms = if has_rules_4 {
+            interval_ms.max(EARLY_FREEZE_TOLERANCE_MS)
+        } else {
+            parameters.max_clock_step_ms
+        };
         state.last_frozen = batch_id;
-        state.next_close_ms = Some(compute_next_close_ms(close_time_ms, time_ms, parameters));
-        self.pipeline.max_collection_ms = Some(parameters.batch_interval_ms);
+        state.next_close_ms =
+            Some(compute_next_close_ms(close_time_ms, time_ms, interval_ms, tolerance_ms));
+        if has_rules_4 && close_time_ms.saturating_sub(time_ms) > tolerance_ms {
+            close_time_ms = time_ms;
+        }
+        self.pipeline.max_collection_ms = Some(interval_ms);
         self.pipeline.collecting_trade_count = 0;
+        if has_rules_4 {
+            self.move_reversible_clock(time_ms);
+        } else {
+            self.pipeline.advance_clock(time_ms, parameters);
+        }
+        let index_floor = self.index_floor();
+        self.index_checksums.retain(|date, _| *date >= index_floor);
+        Some(AdmittedBody::Freeze(AdmittedFreeze {
+            batch_id,
+            time_ms,
+            close_time_ms,
+            retry_rules: RetryRules::new(&self.directory, batch_id),
+            activated_rules: (has_rules_4 && rules_version != previous_rules)
+                .then_some(rules_version),
+        }))
+    }
+
+    /// Only trades on newer dates displace a date from the index. A clock that is ahead therefore
+    /// leaves the ids of the correct dates in it, and those dates can be accepted again.
+    fn move_reversible_clock(&mut self, time_ms: u64) {
+        let (parameters, index_floor) = (self.directory.parameters(), self.index_floor());
+        if std::mem::take(&mut self.clock.is_rewind_due) {
+            self.pipeline.time_ms = self.pipeline.time_ms.min(time_ms);
+            self.pipeline.retention_floor = index_floor;
+        }
         self.pipeline.advance_clock(time_ms, parameters);
-        self.index_checksums.retain(|date, _| *date >= self.pipeline.retention_floor);
-        let retry_rules = RetryRules::new(&self.directory, batch_id);
-        Some(AdmittedBody::Freeze(AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules }))
+        let newest_first =
+            self.index_checksums.range(..PERMANENT_DATE).rev().map(|(date, _)| *date);
+        let mut displaced = newest_first.skip(usize::from(parameters.retention_days) + 1);
+        let last_dropped = displaced.find(|date| *date < self.pipeline.retention_floor);
+        self.clock.index_floor =
+            Some(last_dropped.map_or(index_floor, |date| TradeDate(date.0 + 1)));
+    }
+
+    pub(super) fn begin_epoch(
+        &mut self,
+        id: HistoryEpochId,
+        first_index: LogIndex,
+    ) -> Option<AdmittedBody> {
+        if id <= self.history_epoch().id {
+            return None;
+        }
+        let epoch =
+            HistoryEpoch { id, first_index, last_settled: self.pipeline.state.last_settled };
+        self.history.epochs.push(epoch);
+        self.history.is_paused = true;
+        Some(AdmittedBody::BeginEpoch {
+            epoch,
+            notifies_members: self.get_active_rules() >= RULES_4,
+        })
     }
 
     pub(super) fn close_funding(&mut self, batch_id: BatchId) -> Option<AdmittedBody> {
@@ -94,10 +178,13 @@ impl Admission {
         }
         state.last_closed = batch_id;
         self.pipeline.next_signers = self.directory.list_next_signers(batch_id);
+        let rules_version = self.directory.get_rules_version(batch_id);
         Some(AdmittedBody::CloseFunding(AdmittedClose {
             batch_id,
             is_readmission_enabled: self.directory.parameters().is_readmission_enabled,
-            rules_version: self.directory.get_rules_version(batch_id),
+            rules_version,
+            context: (rules_version >= RULES_4)
+                .then(|| self.directory.build_context(self.history_epoch().id)),
             next_signers: self.pipeline.next_signers.clone(),
         }))
     }

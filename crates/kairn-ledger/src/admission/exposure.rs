@@ -53,28 +53,22 @@ impl Exposure {
         self.iter_usages().map(|usage| usage.trade_count).fold(0, u64::saturating_add)
     }
 
-    /// Counts a trade of `amount` in `batch_id`, if the agreement of `counterparty` covers it.
+    /// Checks that the value limit of `counterparty` has room for a trade of `amount`.
     #[inline]
-    pub fn add_trade(
-        &mut self,
-        batch_id: BatchId,
-        counterparty: MemberId,
-        amount: u64,
-    ) -> Result<(), TradeRejection> {
-        match self.get_limit(counterparty) {
-            AgreementLimit::Revoked => return Err(TradeRejection::NoAgreement),
-            AgreementLimit::Value(limit) | AgreementLimit::MatchedValue(limit) => {
-                let values = self
-                    .iter_usages()
-                    .filter_map(|usage| usage.values.get(counterparty.to_index()));
-                if values.copied().fold(amount, u64::saturating_add) > limit {
-                    return Err(TradeRejection::AgreementLimitExceeded);
-                }
+    pub fn check_limit(&self, counterparty: MemberId, amount: u64) -> Result<(), TradeRejection> {
+        if let Some(limit) = self.get_limit(counterparty).get_value() {
+            let values =
+                self.iter_usages().filter_map(|usage| usage.values.get(counterparty.to_index()));
+            if values.copied().fold(amount, u64::saturating_add) > limit {
+                return Err(TradeRejection::AgreementLimitExceeded);
             }
-            AgreementLimit::Unlimited | AgreementLimit::MatchedUnlimited => {}
         }
-        self.get_batch_mut(batch_id).add(counterparty, 1, amount);
         Ok(())
+    }
+
+    #[inline]
+    pub fn add_trade(&mut self, batch_id: BatchId, counterparty: MemberId, amount: u64) {
+        self.get_batch_mut(batch_id).add(counterparty, 1, amount);
     }
 
     /// Replaces the trades of `batch_id` and all earlier batches with the submitter's `backlog`.

@@ -2,7 +2,10 @@
 
 mod commands;
 mod control;
+mod entry_index;
 mod exposure;
+mod nodes;
+mod order;
 mod signers;
 mod trades;
 
@@ -13,22 +16,25 @@ use std::{
 };
 
 use kairn_protocol::{
-    Agreement, CertificateChain, Genesis, IndexChecksum, MemberId, Outcome, PipelineState,
-    Principal, Rejection, TradeDate, TradeKey, TradeRecord,
+    Agreement, CertificateChain, Command, Genesis, HistoryEpoch, IndexChecksum, LogIndex, MemberId,
+    NetworkView, Outcome, PipelineState, Principal, RULES_4, Rejection, TradeDate, TradeKey,
+    TradeRecord,
 };
 
 use self::{
-    control::Pipeline,
+    control::{ClockState, History, Pipeline},
+    entry_index::EntryIndex,
     exposure::Exposure,
+    nodes::MemberNode,
+    order::CommandOrder,
     signers::{Signers, StoredResult},
-    trades::EntryIndex,
 };
 use crate::{
     Directory, InvalidGenesis,
     admitted::{Action, AdmittedBody, AdmittedCommand, AdmittedEntry, Effect, Reply},
     member_table::iter_member_ids,
     prepare::{Payload, PreparedBody, PreparedCommand, PreparedEntry},
-    snapshot::{SnapshotReader, SnapshotWriter},
+    snapshot::{Sections, SnapshotReader, SnapshotWriter},
 };
 
 const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNADM";
@@ -43,14 +49,20 @@ pub struct Admission {
     /// By submitter.
     exposures: Vec<Arc<Exposure>>,
     signers: Signers,
+    order: CommandOrder,
+    nodes: BTreeMap<MemberId, MemberNode>,
+    history: History,
+    clock: ClockState,
 }
 
 #[derive(Debug)]
 pub struct AdmissionOutput {
     /// The answers that do not depend on `Settlement`, in entry order.
     pub replies: Vec<Reply>,
-    /// The accepted trades, for the trade-id index.
+    /// The additions to the trade-id index.
     pub new_records: Vec<(TradeDate, TradeKey, TradeRecord)>,
+    /// The number of records at the end of `new_records` whose keys are not among the entry's lookups.
+    pub party_record_count: usize,
     pub admitted: AdmittedEntry,
 }
 
@@ -63,42 +75,87 @@ impl Admission {
             accepted_trade_count: 0,
             exposures: Vec::new(),
             signers: Signers::default(),
+            order: CommandOrder::default(),
+            nodes: BTreeMap::new(),
+            history: History::default(),
+            clock: ClockState::default(),
         })
     }
 
-    /// Applies the next log entry. `matches[i]` is the index's record for `prepared.lookups()[i]`.
+    /// Like [`Self::apply_entry`], for rules 1 to 3 only.
     pub fn apply(
         &mut self,
         prepared: PreparedEntry,
         matches: &[Option<TradeRecord>],
     ) -> AdmissionOutput {
-        assert_eq!(matches.len(), prepared.lookups.len(), "expected one match per lookup");
+        self.apply_entry(LogIndex::MAX, prepared, matches, |_| Err(()))
+            .expect("rules 4 need apply_entry")
+    }
+
+    /// Applies the log entry at `log_index`. `matches[i]` is the index's record for
+    /// `prepared.lookups()[i]`.
+    ///
+    /// `find_records` looks up further keys, and is called only if different pairs of members use one
+    /// trade id. If it fails, nothing has changed.
+    pub fn apply_entry<E>(
+        &mut self,
+        log_index: LogIndex,
+        prepared: PreparedEntry,
+        matches: &[Option<TradeRecord>],
+        find_records: impl FnOnce(&[(TradeDate, TradeKey)]) -> Result<Vec<Option<TradeRecord>>, E>,
+    ) -> Result<AdmissionOutput, E> {
         let mut replies = Vec::new();
-        let mut index = EntryIndex::new(&prepared.lookups, matches);
+        let mut index = EntryIndex::new(log_index, prepared.lookups, matches);
         let body = match prepared.body {
             PreparedBody::Commands(commands) => {
+                if self.get_active_rules() >= RULES_4
+                    && (prepared.has_repeated_lookups || matches.iter().any(Option::is_some))
+                {
+                    index.load_party_records(&commands, find_records)?;
+                }
                 let admitted = (0..).zip(commands).filter_map(|(index_in_entry, command)| {
                     self.apply_command(index_in_entry, command, &mut index, &mut replies)
                 });
                 Some(AdmittedBody::Commands(admitted.collect()))
             }
+            PreparedBody::Freeze { .. } | PreparedBody::CloseFunding { .. } if self.is_paused() => {
+                None
+            }
             PreparedBody::Freeze { batch_id, time_ms } => self.freeze_batch(batch_id, time_ms),
             PreparedBody::CloseFunding { batch_id } => self.close_funding(batch_id),
             PreparedBody::Settle(settle) => self.settle_batch(*settle),
+            PreparedBody::BeginEpoch { id, first_index } => {
+                self.begin_epoch(id, first_index.min(log_index))
+            }
         };
         let admitted = AdmittedEntry(body.unwrap_or(AdmittedBody::Commands(Vec::new())));
-        AdmissionOutput { replies, new_records: index.new_records, admitted }
+        let (mut new_records, party_record_count) =
+            (index.new_records, index.new_party_records.len());
+        new_records.extend(index.new_party_records);
+        for records in new_records.chunk_by(|left, right| left.0 == right.0) {
+            let checksum = self.index_checksums.entry(records[0].0).or_default();
+            records.iter().for_each(|(_, key, record)| checksum.add_record(*key, record));
+        }
+        Ok(AdmissionOutput { replies, new_records, party_record_count, admitted })
     }
 
     fn apply_command(
         &mut self,
         index_in_entry: u32,
-        command: PreparedCommand,
+        mut command: PreparedCommand,
         index: &mut EntryIndex,
         replies: &mut Vec<Reply>,
     ) -> Option<AdmittedCommand> {
         let (signer, sequence, digest) =
             (command.signed.signer, command.signed.sequence, command.digest);
+        let rules_version = self.get_active_rules();
+        if command.required_rules > rules_version {
+            // A restore pauses a network under any rules, and its replicas all know the command.
+            let is_pause = matches!(command.get_command(), Some(Command::SetPaused { .. }));
+            if !(is_pause && self.history_epochs().len() > 1) {
+                command.discard_payload();
+            }
+        }
         let mut reply = |outcome| {
             replies.push(Reply {
                 index_in_entry,
@@ -108,16 +165,20 @@ impl Admission {
                 outcome,
             });
         };
-        let admit =
-            |signed, action| Some(AdmittedCommand { index_in_entry, signed, digest, action });
-
-        let unrecorded_outcome = match self.signers.authenticate(&command, &self.directory) {
-            Err(rejection) => Some(Outcome::Rejected(rejection)),
-            Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
-            Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
-            Ok(Some(StoredResult::Trades(acks))) => Some(self.restore_acks(acks, &command, index)),
-            Ok(None) => self.find_refusal(&command).map(Outcome::Refused),
+        let admit = |signed, action| {
+            Some(AdmittedCommand { index_in_entry, signed, digest, rules_version, action })
         };
+
+        let unrecorded_outcome =
+            match self.signers.authenticate(&command, &self.directory, rules_version) {
+                Err(rejection) => Some(Outcome::Rejected(rejection)),
+                Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
+                Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
+                Ok(Some(StoredResult::Trades(acks))) => {
+                    Some(self.restore_acks(acks, &command, index))
+                }
+                Ok(None) => self.find_refusal(&command).map(Outcome::Refused),
+            };
         if let Some(outcome) = unrecorded_outcome {
             reply(outcome);
             return None;
@@ -128,7 +189,7 @@ impl Admission {
                 Ok(self.admit_group(submitter, group, index))
             }
             (Payload::Trades(_), _) => Err(Rejection::NotPermitted),
-            (Payload::Other(command), _) => self.execute_command(signer, sequence, command),
+            (Payload::Other(command), _) => self.admit_command(signer, sequence, *command, index),
         });
         let action = action.unwrap_or_else(|rejection| {
             Action::Decided(Outcome::Rejected(rejection), Effect::None)
@@ -153,6 +214,36 @@ impl Admission {
         self.pipeline.state
     }
 
+    /// Returns the rules that commands follow: those of the last frozen batch. An activation can
+    /// still change the rules of the collecting one.
+    pub fn get_active_rules(&self) -> u32 {
+        self.directory.get_rules_version(self.pipeline.state.last_frozen)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.history.is_paused
+    }
+
+    /// Returns the epochs from that of the genesis to the current one.
+    pub fn history_epochs(&self) -> &[HistoryEpoch] {
+        &self.history.epochs
+    }
+
+    pub fn history_epoch(&self) -> HistoryEpoch {
+        *self.history.epochs.last().expect("the genesis has an epoch")
+    }
+
+    pub fn to_network_view(&self) -> NetworkView {
+        NetworkView {
+            rules_version: self.get_active_rules(),
+            accepts_member_reports: self.accepts_member_reports(),
+            is_paused: self.is_paused(),
+            epochs: self.history.epochs.clone(),
+            time_ms: self.time_ms(),
+            retention_floor: self.retention_floor(),
+        }
+    }
+
     pub fn chain(&self) -> &CertificateChain {
         &self.pipeline.chain
     }
@@ -172,12 +263,17 @@ impl Admission {
         self.pipeline.max_collection_ms
     }
 
-    /// Returns the oldest accepted trade date. The index may drop older ones at any time.
+    /// Returns the oldest accepted trade date.
     pub fn retention_floor(&self) -> TradeDate {
         self.pipeline.retention_floor
     }
 
-    /// Returns what the trade-id index must hold for each date from the retention floor on.
+    /// Returns the oldest date that the trade-id index must keep. It may drop older ones at any time.
+    pub fn index_floor(&self) -> TradeDate {
+        self.clock.index_floor.unwrap_or(self.pipeline.retention_floor)
+    }
+
+    /// Returns what the trade-id index must hold for each date from [`Self::index_floor`] on.
     pub fn index_checksums(&self) -> &BTreeMap<TradeDate, IndexChecksum> {
         &self.index_checksums
     }
@@ -204,11 +300,17 @@ impl Admission {
 
     /// Writes bytes that depend only on the applied entries.
     pub fn write_snapshot(&self, writer: &mut dyn Write) -> io::Result<()> {
-        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC)?;
+        let mut sections = Sections::default();
+        sections.insert("order", &self.order);
+        sections.insert("nodes", &self.nodes);
+        sections.insert("history", &self.history);
+        sections.insert("clock", &self.clock);
+        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
         writer.write_value(&self.directory)?;
         writer.write_value(&(&self.pipeline, &self.index_checksums, self.accepted_trade_count))?;
         writer.write_items(&self.exposures)?;
-        writer.write_items(&self.signers.0)
+        writer.write_items(&self.signers.0)?;
+        writer.finish()
     }
 
     /// Reads exactly the bytes that [`Self::write_snapshot`] wrote.
@@ -218,6 +320,19 @@ impl Admission {
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
         let exposures = reader.collect_items::<Arc<Exposure>, _>()?;
         let signers = Signers(reader.collect_items::<(Principal, Arc<_>), _>()?);
-        Ok(Self { directory, pipeline, index_checksums, accepted_trade_count, exposures, signers })
+        let mut sections = reader.read_sections()?;
+        let admission = Self {
+            directory,
+            pipeline,
+            index_checksums,
+            accepted_trade_count,
+            exposures,
+            signers,
+            order: sections.take("order")?,
+            nodes: sections.take("nodes")?,
+            history: sections.take("history")?,
+            clock: sections.take("clock")?,
+        };
+        sections.finish().map(|()| admission)
     }
 }

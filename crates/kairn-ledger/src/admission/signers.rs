@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{Digest, Outcome, Principal, PublicKey, Receipt, Rejection};
+use kairn_protocol::{
+    Command, Digest, NodeEpoch, Outcome, Principal, PublicKey, RULES_4, Receipt, Rejection,
+};
 use serde::{Deserialize, Serialize};
 
 use super::trades::StoredAcks;
@@ -42,6 +44,7 @@ impl Signers {
         &self,
         command: &PreparedCommand,
         directory: &Directory,
+        rules_version: u32,
     ) -> Result<Option<&StoredResult>, Rejection> {
         let (principal, sequence) = (command.signed.signer, command.signed.sequence);
         let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
@@ -58,11 +61,24 @@ impl Signers {
         let empty_window = SequenceWindow::default();
         let results = signer.map_or(&empty_window, |signer| &signer.results);
         let next_sequence = results.get_next_sequence();
+        let active_epoch = NodeEpoch::from_sequence(next_sequence - 1);
+        let (mut is_stale, mut is_in_range) = (false, results.is_in_range(sequence));
+        if rules_version >= RULES_4 && matches!(principal, Principal::Member(_)) {
+            let epoch = NodeEpoch::from_sequence(sequence);
+            (is_stale, is_in_range) = match command.get_command() {
+                Some(Command::ClaimEpoch { .. }) => {
+                    (epoch <= active_epoch, sequence == active_epoch.next().claim_sequence())
+                }
+                _ => (epoch < active_epoch, is_in_range && epoch == active_epoch),
+            };
+        }
         if !is_authentic {
             Err(Rejection::InvalidSignature)
+        } else if is_stale {
+            Err(Rejection::StaleEpoch { active_epoch })
         } else if stored.is_some() {
             Err(Rejection::SequenceReused { next_sequence })
-        } else if !results.is_in_range(sequence) {
+        } else if !is_in_range {
             Err(Rejection::SequenceOutsideWindow { next_sequence })
         } else {
             Ok(None)

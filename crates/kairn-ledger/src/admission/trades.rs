@@ -3,31 +3,19 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    AssetId, BatchId, FIRST_RULES_VERSION, MemberId, Outcome, Principal, Receipt, Refusal, Trade,
-    TradeAck, TradeAcks, TradeDate, TradeKey, TradeNumber, TradeRecord, TradeRejection, TradeTerms,
-    limits::MAX_AMOUNT,
+    AgreementMode, AssetId, BatchId, FIRST_RULES_VERSION, MemberId, Outcome, Principal, RULES_4,
+    Receipt, Refusal, Trade, TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRecord,
+    TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Admission, exposure::Exposure};
+use super::{Admission, entry_index::EntryIndex, exposure::Exposure};
 use crate::{
     Directory,
-    admitted::{Action, Effect},
+    admitted::{Action, Effect, Request},
+    index_keys::is_party,
     prepare::{Payload, PreparedCommand, PreparedGroup, PreparedRow},
 };
-
-/// The part of the trade-id index that one entry reads and extends.
-pub(super) struct EntryIndex<'a> {
-    lookups: &'a [(TradeDate, TradeKey)],
-    records: Vec<Option<TradeRecord>>,
-    pub new_records: Vec<(TradeDate, TradeKey, TradeRecord)>,
-}
-
-impl<'a> EntryIndex<'a> {
-    pub fn new(lookups: &'a [(TradeDate, TradeKey)], matches: &[Option<TradeRecord>]) -> Self {
-        Self { lookups, records: matches.to_vec(), new_records: Vec::with_capacity(lookups.len()) }
-    }
-}
 
 /// [`TradeAcks`] in at most one byte a row. The numbers of duplicates are left out, because the
 /// index gives them again when the group is repeated.
@@ -90,7 +78,7 @@ impl Admission {
     pub(super) fn admit_group(
         &mut self,
         submitter: MemberId,
-        group: PreparedGroup,
+        mut group: PreparedGroup,
         index: &mut EntryIndex,
     ) -> Action {
         let batch_id = self.pipeline.state.collecting_batch();
@@ -98,35 +86,45 @@ impl Admission {
         let row_count = group.rows.len() as u32;
         let is_date_accepted = (self.retention_floor()..=compute_latest_date(self.time_ms()))
             .contains(&group.trade_date);
-        let first_record = index.new_records.len();
-        let mut exceptions = Vec::new();
+        let (mut exceptions, mut conflicts) = (Vec::new(), Vec::new());
         let mut submission = Submission {
             submitter,
+            has_rules_4: self.get_active_rules() >= RULES_4,
             directory: &self.directory,
             exposure: Arc::make_mut(&mut self.exposures[submitter.to_index()]),
             index,
             next_number: first_number,
         };
-        for (row_index, row) in (0..).zip(&group.rows) {
+        for (row_index, row) in (0..).zip(&mut group.rows) {
             let ack = match row {
                 _ if !is_date_accepted => Err(TradeRejection::DateOutsideWindow),
                 None => Err(TradeRejection::InvalidTradeId),
                 Some(row) => submission.admit_row(row),
             };
             if !matches!(ack, Ok(TradeAck::Accepted(_))) {
+                if group.holds_conflicts
+                    && let (Err(TradeRejection::ConflictingTerms), Some(row)) = (ack, row)
+                    && let Some(number) = submission.find_trade_of_same_parties(row)
+                {
+                    conflicts.push((exceptions.len(), number));
+                }
                 exceptions.push((row_index, ack.unwrap_or_else(TradeAck::Rejected)));
             }
         }
 
-        let accepted = &index.new_records[first_record..];
-        if !accepted.is_empty() {
-            let checksum = self.index_checksums.entry(group.trade_date).or_default();
-            accepted.iter().for_each(|(_, key, record)| checksum.add_record(*key, record));
-        }
-        self.pipeline.collecting_trade_count += accepted.len() as u32;
-        self.accepted_trade_count += accepted.len() as u64;
+        let accepted_count = submission.next_number.0 - first_number.0;
+        self.pipeline.collecting_trade_count += accepted_count as u32;
+        self.accepted_trade_count += accepted_count;
         let acks = TradeAcks { first_number, row_count, exceptions };
-        Action::Decided(Outcome::Applied(Receipt::Trades(acks)), Effect::Trades(submitter, group))
+        if conflicts.is_empty() {
+            Action::Decided(
+                Outcome::Applied(Receipt::Trades(acks)),
+                Effect::Trades(submitter, group),
+            )
+        } else {
+            // Only `Settlement` knows whether a trade can still be held.
+            Action::Deferred(Request::ConflictingTrades { submitter, group, acks, conflicts })
+        }
     }
 
     /// Returns the first outcome of a repeated group.
@@ -136,7 +134,9 @@ impl Admission {
         command: &PreparedCommand,
         index: &EntryIndex,
     ) -> Outcome {
-        let Ok(Payload::Trades(group)) = &command.payload else {
+        let (Ok(Payload::Trades(group)), Principal::Member(submitter)) =
+            (&command.payload, command.signed.signer)
+        else {
             unreachable!("a command with the digest of a trade group is that trade group");
         };
         // Replicas drop expired dates at different times, so none may use a match from one.
@@ -150,8 +150,9 @@ impl Admission {
                     TradeAck::Rejected(TradeRejection::DateOutsideWindow)
                 }
                 StoredRow::Duplicate => {
-                    let record =
-                        row.as_ref().and_then(|row| index.records[row.lookup_index as usize]);
+                    let record = row
+                        .as_ref()
+                        .and_then(|row| index.find_member_trade(row.lookup_index, submitter));
                     TradeAck::Duplicate(
                         record.expect("the index holds every retained trade").number,
                     )
@@ -173,50 +174,76 @@ fn compute_latest_date(time_ms: u64) -> TradeDate {
 }
 
 /// The state that the rows of one group read and change.
-struct Submission<'a, 'entry> {
+struct Submission<'a> {
+    has_rules_4: bool,
     submitter: MemberId,
     directory: &'a Directory,
     exposure: &'a mut Exposure,
-    index: &'a mut EntryIndex<'entry>,
+    index: &'a mut EntryIndex,
     next_number: TradeNumber,
 }
 
-impl Submission<'_, '_> {
+impl Submission<'_> {
     #[inline]
-    fn admit_row(&mut self, row: &PreparedRow) -> Result<TradeAck, TradeRejection> {
+    fn admit_row(&mut self, row: &mut PreparedRow) -> Result<TradeAck, TradeRejection> {
         let (terms, number) = (row.terms, self.next_number);
         self.check_terms(&terms)?;
-        let (trade_date, key) = self.index.lookups[row.lookup_index as usize];
-        let Trade { buyer, seller, .. } = terms.to_trade(self.submitter, number);
-        let create_record = |number: TradeNumber| {
-            // An activation can still change the rules of the collecting batch, so the hash follows
-            // those of the batch before it.
-            let previous_batch = BatchId(number.batch_id().0 - 1);
-            let terms_hash = match self.directory.get_rules_version(previous_batch) {
-                FIRST_RULES_VERSION => key.hash_terms_by_first_rules(&terms),
-                _ => row.terms_hash,
-            };
-            TradeRecord { number, terms_hash, buyer, seller }
+        let first = self.index.find_first_trade(row.lookup_index);
+        let own_trade = match first {
+            Some(_) if self.has_rules_4 => {
+                self.index.find_member_trade(row.lookup_index, self.submitter)
+            }
+            _ => first,
         };
-        let slot = &mut self.index.records[row.lookup_index as usize];
-        match *slot {
-            Some(first) if first == create_record(first.number) => {
-                return Ok(TradeAck::Duplicate(first.number));
+        match own_trade {
+            Some(own) if own == self.create_record(row, own.number) => {
+                return Ok(TradeAck::Duplicate(own.number));
             }
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
         }
-        let record = create_record(number);
+        if self.has_rules_4 && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
+            return Err(TradeRejection::PaddedTradeId);
+        }
         if self.directory.is_suspended(self.submitter)
             || self.directory.is_suspended(terms.counterparty)
         {
             return Err(TradeRejection::MemberSuspended);
         }
-        self.exposure.add_trade(number.batch_id(), terms.counterparty, terms.amount)?;
-        *slot = Some(record);
-        self.index.new_records.push((trade_date, key, record));
+        let mode = self
+            .exposure
+            .get_limit(terms.counterparty)
+            .get_mode()
+            .ok_or(TradeRejection::NoAgreement)?;
+        self.exposure.check_limit(terms.counterparty, terms.amount)?;
+        // This is the last rule, so a wrong guess of the counterparty's ids is a trade that it sees.
+        if first.is_some()
+            && self.index.find_member_trade(row.lookup_index, terms.counterparty).is_some()
+        {
+            return Err(TradeRejection::ConflictingTerms);
+        }
+        self.exposure.add_trade(number.batch_id(), terms.counterparty, terms.amount);
+        self.index.insert_trade(row.lookup_index, self.create_record(row, number));
+        row.is_unmatched = mode == AgreementMode::Matched;
         self.next_number.0 += 1;
         Ok(TradeAck::Accepted(number))
+    }
+
+    #[inline]
+    fn create_record(&self, row: &PreparedRow, number: TradeNumber) -> TradeRecord {
+        let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
+        // The hash follows the rules that were active when the trade was accepted.
+        let previous_batch = BatchId(number.batch_id().0 - 1);
+        let terms_hash = match self.directory.get_rules_version(previous_batch) {
+            FIRST_RULES_VERSION => row.trade_id.compute_key().hash_terms_by_first_rules(&row.terms),
+            _ => row.terms_hash,
+        };
+        TradeRecord { number, terms_hash, buyer, seller }
+    }
+
+    fn find_trade_of_same_parties(&self, row: &PreparedRow) -> Option<TradeNumber> {
+        let own_trade = self.index.find_member_trade(row.lookup_index, self.submitter)?;
+        is_party(&own_trade, row.terms.counterparty).then_some(own_trade.number)
     }
 
     #[inline]

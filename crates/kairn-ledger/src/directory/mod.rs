@@ -5,12 +5,13 @@ mod replicas;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use kairn_protocol::{
-    AssetId, BatchId, DirectoryView, FIRST_RULES_VERSION, Genesis, IssuerId, MemberId, NetworkId,
-    Parameters, Principal, PublicKey, Rejection, ReplicaId, limits::MAX_REPLICAS,
+    AssetId, BatchContext, BatchId, Digest, DirectoryView, FIRST_RULES_VERSION, Genesis,
+    HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal, PublicKey, Rejection,
+    ReplicaId, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct Directory {
     removed_replicas: BTreeSet<ReplicaId>,
     /// Each version of the rules, by the first batch to which it applies.
     rules_versions: BTreeMap<BatchId, u32>,
+    /// A cache of the digest of all names.
+    #[serde(skip)]
+    names_digest: OnceLock<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +94,7 @@ impl Directory {
                 .collect(),
             removed_replicas: BTreeSet::new(),
             rules_versions: BTreeMap::new(),
+            names_digest: OnceLock::new(),
         };
         match genesis.rules_version {
             0 => return Err(InvalidGenesis("rules_version must be at least 1".to_owned())),
@@ -151,7 +156,7 @@ impl Directory {
     }
 
     pub fn find_member(&self, bic: &str) -> Option<MemberId> {
-        self.member_ids.get(bic).copied()
+        find_by_bic(bic, |bic| self.member_ids.get(bic).copied())
     }
 
     /// Returns the currency code or the ISIN.
@@ -190,6 +195,24 @@ impl Directory {
             suspended_members: member_ids.filter(|member| self.is_suspended(*member)).collect(),
             replicas: self.list_replicas(),
             parameters: self.parameters.clone(),
+        }
+    }
+
+    pub(crate) fn build_context(&self, epoch: HistoryEpochId) -> BatchContext {
+        let listings = &self.instruments.listings;
+        let directory_digest = *self.names_digest.get_or_init(|| {
+            let bics = self.members.iter().map(|member| &*member.bic);
+            compute_directory_digest(
+                &self.currency,
+                bics,
+                listings.iter().map(|(isin, _)| format_isin(isin)),
+            )
+        });
+        BatchContext {
+            epoch,
+            member_count: self.members.len() as u32,
+            instrument_count: listings.len() as u32,
+            directory_digest,
         }
     }
 

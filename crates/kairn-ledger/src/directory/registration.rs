@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
     AssetId, AuditorId, IssuerId, MemberAdmission, MemberId, Parameters, Principal, PublicKey,
-    Rejection, is_valid_bic, is_valid_isin,
+    RULES_4, Rejection, is_valid_bic, is_valid_isin,
     limits::{MAX_INSTRUMENTS, MAX_MEMBERS},
+    normalize_bic,
 };
 
 use super::{Directory, Isin, Member};
@@ -28,6 +29,7 @@ impl Directory {
     pub(crate) fn admit_members(
         &mut self,
         admissions: &[MemberAdmission],
+        rules_version: u32,
     ) -> Result<u32, Rejection> {
         let first_id = self.members.len();
         check_capacity("members", first_id + admissions.len(), MAX_MEMBERS)?;
@@ -36,7 +38,12 @@ impl Directory {
             if !is_valid_bic(bic) {
                 return Err(Rejection::Invalid(format!("the BIC at index {index} is malformed")));
             }
-            if self.member_ids.contains_key(bic) || !new_bics.insert(bic) {
+            let is_registered = if rules_version >= RULES_4 {
+                self.find_member(bic).is_some() || !new_bics.insert(normalize_bic(bic))
+            } else {
+                self.member_ids.contains_key(bic) || !new_bics.insert(bic)
+            };
+            if is_registered {
                 return Err(Rejection::AlreadyRegistered(format!("BIC {bic}")));
             }
             for key in [key, recovery_key] {
@@ -46,6 +53,7 @@ impl Directory {
                 }
             }
         }
+        self.names_digest.take();
         for admission in admissions {
             let member = MemberId(self.members.len() as u16);
             self.members.push(Member { bic: admission.bic.as_str().into(), is_suspended: false });
@@ -106,6 +114,7 @@ impl Directory {
                 return Err(Rejection::AlreadyRegistered(format!("ISIN {isin}")));
             }
         }
+        self.names_digest.take();
         let instruments = Arc::make_mut(&mut self.instruments);
         for (asset, isin) in (first_id..).zip(isins) {
             let isin = Isin::try_from(isin.as_bytes()).expect("a valid ISIN has 12 bytes");

@@ -1,8 +1,8 @@
 //! The replica set, and the version of the rules that it applies.
 
 use kairn_protocol::{
-    BatchId, FIRST_RULES_VERSION, Principal, Rejection, ReplicaId, ReplicaInfo, ReplicaKey,
-    limits::MAX_REPLICAS,
+    BatchId, FIRST_RULES_VERSION, MemberId, Principal, Rejection, ReplicaId, ReplicaInfo,
+    ReplicaKey, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,12 +129,14 @@ impl Directory {
         Ok(())
     }
 
-    /// Replaces any activation at or after `first_batch`.
+    /// Replaces any activation at or after `first_batch`. `outdated_member` is one that lacks
+    /// `version`, and must have it.
     pub(crate) fn activate_rules(
         &mut self,
         version: u32,
         first_batch: BatchId,
         last_frozen: BatchId,
+        outdated_member: Option<MemberId>,
     ) -> Result<(), Rejection> {
         let outdated = self.replicas.iter().find(|(_, replica)| replica.reported_rules < version);
         let cause = if first_batch <= last_frozen {
@@ -143,6 +145,8 @@ impl Directory {
             format!("version {version} is older than the rules before batch {first_batch}")
         } else if let Some((id, _)) = outdated {
             format!("replica {id} has not reported support for version {version}")
+        } else if let Some(bic) = outdated_member.and_then(|member| self.get_bic(member)) {
+            format!("member {bic} has not reported support for version {version}")
         } else {
             self.rules_versions.retain(|batch_id, _| *batch_id < first_batch);
             self.rules_versions.insert(first_batch, version);

@@ -105,11 +105,13 @@ impl Settlement {
             &mut resolution,
             prepared_results,
             &cancelled,
+            close.rules_version,
             parallelism,
         );
         let Resolution { rolled, exclusions, mut counts, .. } = resolution;
 
         self.draw_standing_caps(&members);
+        self.authorisation_origins.retain(|(open_batch, _), _| *open_batch > batch_id);
         // If everything settles, funding may have closed before a prompt member could answer.
         if !exclusions.is_empty() || !rolled.is_empty() {
             self.mark_absent_members(&batch);
@@ -132,7 +134,7 @@ impl Settlement {
             statements_root: tree.root(),
             backlog_digest: compute_backlog_digest(frozen.batch_salt, &backlog),
             next_signers: close.next_signers,
-            context: None,
+            context: close.context,
         };
         if self.options.has_wrong_result_fault {
             result.statements_root = Digest::hash_value("kairn injected fault", &tree.root());
@@ -182,13 +184,10 @@ impl Settlement {
                     MemberStatus::Active
                 }
             });
-        let withheld =
-            self.instructions.iter().filter(|(_, instructions)| instructions.is_withheld());
-        let withheld = withheld.filter_map(|(number, _)| netted.find_trade_index(number));
         let funding = Funding {
             cover: &BatchCover { accounts, caps: &batch.caps },
             statuses: &statuses.collect::<Vec<_>>(),
-            withheld: &withheld.collect::<Vec<_>>(),
+            withheld: &batch.list_withheld_indexes(&self.instructions),
             readmission: if is_readmission_enabled {
                 Readmission::default()
             } else {

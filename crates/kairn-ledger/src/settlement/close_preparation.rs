@@ -56,7 +56,7 @@ impl Settlement {
         }
         let Some(batch) = self.open_batches.front_mut() else { return false };
         // The trades that are not withheld will be netted again.
-        if batch.has_withheld_trades {
+        if batch.may_withhold_trades(&self.instructions) {
             return false;
         }
         let (frozen, trade_count) = (&*batch.frozen, batch.frozen.netted.trades().len());
@@ -113,7 +113,7 @@ impl Settlement {
         let PreparedClose { resolution, mut members, .. } = batch.prepared.0.take()?;
         let (resolution, frozen) = (resolution?, &batch.frozen);
         let mut states = iter_member_ids().zip(&self.members[..batch.caps.len()]);
-        if batch.has_withheld_trades
+        if batch.may_withhold_trades(&self.instructions)
             || states.any(|(member, state)| state.is_suspended && frozen.has_trades(member))
         {
             return None;

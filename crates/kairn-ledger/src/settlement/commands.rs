@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, MemberId, Outcome, Receipt, RecordedCommand, Rejection, Signature,
-    SignedCommand, TradeAck, TradeAcks,
+    Event, EventBuffer, Instruction, MemberId, Outcome, Receipt, RecordedCommand, Rejection,
+    Signature, SignedCommand, TradeAck, TradeAcks, TradeNumber, TradeRejection,
 };
 
 use super::{MemberState, Settlement, register::Account};
@@ -14,7 +14,16 @@ use crate::{
 };
 
 /// Events for other members, which follow the record of the command that caused them.
-type Notices = Vec<(MemberId, Event)>;
+pub(super) type Notices = Vec<(MemberId, Event)>;
+
+/// Rejects a command if the last one with its subject had a higher sequence. `sequence` is `None`
+/// under rules that do not order commands.
+pub(super) fn check_order(
+    sequence: Option<u64>,
+    last_sequence: Option<u64>,
+) -> Result<(), Rejection> {
+    if sequence < last_sequence { Err(Rejection::Superseded) } else { Ok(()) }
+}
 
 impl Settlement {
     pub(super) fn apply_command(
@@ -38,12 +47,16 @@ impl Settlement {
             }
             Action::Deferred(request) => {
                 let mut notices = Notices::new();
-                let result = self.apply_request(request, &mut notices);
+                let result =
+                    self.apply_request(&request, command.get_ordered_sequence(), &mut notices);
                 let outcome = result.map_or_else(Outcome::Rejected, Outcome::Applied);
                 Arc::make_mut(self.outcomes.entry(signer).or_default())
                     .insert(sequence, outcome.clone());
                 let reply = command.build_reply(outcome.clone());
                 record_command(command.index_in_entry, command.signed, outcome, events);
+                if let Request::ConflictingTrades { submitter, group, acks, .. } = &request {
+                    self.collect_trades(*submitter, group, acks, events);
+                }
                 for (member, event) in notices {
                     events.push(member.into(), &event);
                 }
@@ -85,6 +98,12 @@ impl Settlement {
                 events.push(member.into(), &Event::SuspensionChanged { is_suspended });
             }
             Effect::ReportReady(member) => self.members[member.to_index()].is_absent = false,
+            Effect::SetFundingEnabled(member, is_enabled) => {
+                self.set_funding_switch(member, is_enabled)
+            }
+            Effect::AnnouncePause { is_paused } => {
+                self.notify_members(&Event::PauseChanged { is_paused }, events)
+            }
             Effect::RevokeAuthorisations(member) => {
                 self.register.accounts[member.to_index()].standing_caps = Arc::default();
                 for batch in &mut self.open_batches {
@@ -98,36 +117,68 @@ impl Settlement {
 
     fn apply_request(
         &mut self,
-        request: Request,
+        request: &Request,
+        sequence: Option<u64>,
         notices: &mut Notices,
     ) -> Result<Receipt, Rejection> {
-        match request {
-            Request::Deposit(deposits) => {
-                let credits = self.register.deposit_assets(&deposits)?.into_iter();
-                notices
-                    .extend(credits.map(|(member, amounts)| (member, Event::Deposited(amounts))));
-            }
+        match *request {
+            Request::Deposit(ref deposits) => self.credit_deposits(deposits, notices)?,
+            Request::DepositOnce(ref rows) => return self.credit_references(rows, notices),
             Request::Withdraw(member, withdrawal) => {
                 let reserved = self.get_reserved(member, withdrawal.asset);
                 self.register.withdraw_asset(member, withdrawal, reserved)?;
             }
-            Request::Authorise(member, increments) => {
-                self.register.accounts[member.to_index()].raise_standing_caps(&increments)?;
+            Request::Authorise(member, ref increments) => {
+                self.register.accounts[member.to_index()].raise_standing_caps(increments)?;
             }
             Request::Revoke(member, asset) => {
                 let amount = self.register.accounts[member.to_index()].revoke_standing_cap(asset);
                 return Ok(Receipt::Revoked { amount });
             }
-            Request::AuthoriseBatch(member, authorisation) => {
-                self.authorise_batch(member, authorisation)?
+            Request::AuthoriseBatch { member, ref authorisation, is_automatic } => {
+                self.authorise_batch(member, sequence, authorisation, is_automatic)?
             }
             Request::Instruct(member, trade, instruction) => {
-                let (receipt, counterparty) = self.apply_instruction(member, trade, instruction)?;
+                let (receipt, counterparty) =
+                    self.apply_instruction(member, sequence, trade, instruction)?;
                 notices.push((counterparty, Event::CounterpartyInstruction { trade, instruction }));
                 return Ok(receipt);
             }
+            Request::RequireMatch(member, ref numbers) => {
+                notices.extend(self.require_match(member, numbers).into_notices(false));
+            }
+            Request::ConflictingTrades { submitter, ref acks, ref conflicts, .. } => {
+                let mut acks = acks.clone();
+                for &(exception_index, trade) in conflicts {
+                    if self.hold_conflict(submitter, sequence, trade, notices) {
+                        acks.exceptions[exception_index].1 =
+                            TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+                    }
+                }
+                return Ok(Receipt::Trades(acks));
+            }
         }
         Ok(Receipt::Done)
+    }
+
+    /// Returns whether `member`, which submitted other terms for `trade`, now holds it.
+    fn hold_conflict(
+        &mut self,
+        member: MemberId,
+        sequence: Option<u64>,
+        trade: TradeNumber,
+        notices: &mut Notices,
+    ) -> bool {
+        let instruction = Instruction::Hold;
+        if self.find_pending_trade(trade).is_some_and(|(_, submitter)| submitter != member)
+            && let Ok((_, counterparty)) =
+                self.apply_instruction(member, sequence, trade, instruction)
+        {
+            notices.push((member, Event::ConflictHeld { trade }));
+            notices.push((counterparty, Event::CounterpartyInstruction { trade, instruction }));
+            return true;
+        }
+        false
     }
 
     fn collect_trades(
@@ -138,11 +189,14 @@ impl Settlement {
         events: &mut EventBuffer,
     ) {
         let collecting = Arc::make_mut(&mut self.collecting);
+        let mut changes_matches =
+            !acks.exceptions.is_empty() && !self.instructions.unmatched.is_empty();
         for (row, ack) in group.rows.iter().zip(acks.iter()) {
             let (Some(row), TradeAck::Accepted(number)) = (row, ack) else { continue };
             let trade = row.terms.to_trade(submitter, number);
             collecting.push(trade, submitter);
             self.accepted_trade_count += 1;
+            changes_matches |= row.is_unmatched;
             if !self.options.skips_trade_events {
                 let receiver = row.terms.counterparty;
                 let event = Event::TradeReceived {
@@ -153,6 +207,9 @@ impl Settlement {
                 };
                 events.push(receiver.into(), &event);
             }
+        }
+        if changes_matches {
+            self.update_matches(submitter, group, acks, events);
         }
     }
 }

@@ -88,7 +88,7 @@ pub(super) struct OpenBatch {
     pub frozen: Arc<Frozen>,
     /// The batch authorisation of each member that got the funding call.
     pub caps: Vec<Option<Arc<BatchCaps>>>,
-    /// Whether a trade was ever held or cancelled, so that the debits may differ from the frozen ones.
+    /// Whether a trade was ever held, cancelled, or named by a `RequireMatch`.
     pub has_withheld_trades: bool,
     pub search: ShortfallSearch,
     pub prepared: Cache<PreparedClose>,
@@ -100,7 +100,8 @@ impl Settlement {
         freeze: &AdmittedFreeze,
         events: &mut EventBuffer,
     ) -> Progress {
-        let AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules } = *freeze;
+        let AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules, activated_rules } =
+            *freeze;
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         let new_count = new_trades.trades.len();
@@ -125,6 +126,9 @@ impl Settlement {
         );
 
         events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
+        if let Some(version) = activated_rules {
+            self.notify_members(&Event::RulesActivated { version }, events);
+        }
         for (member, positions) in iter_member_ids().zip(positions) {
             let call = self.build_funding_call(&frozen, member, positions);
             events.push_funding_call(member.into(), &call);

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use kairn_netting::Cover;
-use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection};
+use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection, RollReason};
 use serde::{Deserialize, Serialize};
 
-use super::{Settlement, freeze::Frozen, register::Account, statements::get_debit};
+use super::{
+    Settlement, commands::check_order, freeze::Frozen, register::Account, statements::get_debit,
+};
 use crate::member_table::iter_member_ids;
 
 /// The caps of one member's batch authorisation.
@@ -14,6 +16,13 @@ use crate::member_table::iter_member_ids;
 pub(super) struct BatchCaps {
     pub cash_cap: u64,
     delivery_caps: Vec<AssetAmount>,
+}
+
+/// The command that last set a member's [`BatchCaps`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct AuthorisationOrigin {
+    sequence: u64,
+    is_automatic: bool,
 }
 
 /// What one batch may debit. It is exact only once the previous batch has settled.
@@ -116,7 +125,7 @@ impl Settlement {
             return true;
         }
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
-        !batch.has_withheld_trades
+        !batch.may_withhold_trades(&self.instructions)
             && !batch.search.is_anybody_short(&batch.frozen, &cover)
             && !members().any(|((_, state), _)| state.is_suspended)
     }
@@ -126,9 +135,13 @@ impl Settlement {
     pub(super) fn authorise_batch(
         &mut self,
         member: MemberId,
-        authorisation: BatchAuthorisation,
+        sequence: Option<u64>,
+        authorisation: &BatchAuthorisation,
+        is_automatic: bool,
     ) -> Result<(), Rejection> {
-        let BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps } = authorisation;
+        let BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps } =
+            authorisation.clone();
+        let is_stopped = self.is_funding_stopped(member);
         let batch = self
             .open_batches
             .iter_mut()
@@ -137,8 +150,61 @@ impl Settlement {
         if batch.frozen.call_digests[member.to_index()] != call_digest {
             return Err(Rejection::CallDigestMismatch(batch_id));
         }
+        if is_automatic && is_stopped {
+            return Err(Rejection::FundingStopped);
+        }
+        let (origins, key) = (&mut self.authorisation_origins, (batch_id, member));
+        check_order(sequence, origins.get(&key).map(|origin| origin.sequence))?;
+        origins
+            .extend(sequence.map(|sequence| (key, AuthorisationOrigin { sequence, is_automatic })));
         batch.caps[member.to_index()] = Some(Arc::new(BatchCaps { cash_cap, delivery_caps }));
         self.members[member.to_index()].is_absent = false;
         Ok(())
+    }
+
+    pub(super) fn set_funding_switch(&mut self, member: MemberId, is_enabled: bool) {
+        self.funding_switches.insert(member, is_enabled);
+        for batch in self.open_batches.iter_mut().filter(|_| !is_enabled) {
+            let origin = self.authorisation_origins.get(&(batch.frozen.batch_id, member));
+            // An authorisation from before rules 4 has no origin, and counts as automatic.
+            if origin.is_none_or(|origin| origin.is_automatic)
+                && let Some(caps) = batch.caps.get_mut(member.to_index())
+            {
+                *caps = None;
+            }
+        }
+    }
+
+    fn is_funding_stopped(&self, member: MemberId) -> bool {
+        self.get_funding_switch(member) == Some(false)
+    }
+
+    /// Returns what `member`, which has `shortfalls`, is told in place of `reason`.
+    pub(super) fn refine_roll_reason(
+        &self,
+        cover: &BatchCover,
+        member: MemberId,
+        shortfalls: &[(AssetId, u128)],
+        reason: RollReason,
+    ) -> RollReason {
+        let (cash, instruments) =
+            shortfalls.split_at(shortfalls.partition_point(|(asset, _)| *asset == AssetId::CASH));
+        let of_same_kind = match reason {
+            RollReason::OwnCash => cash,
+            RollReason::OwnSecurities => instruments,
+            _ => return reason,
+        };
+        let relevant = if of_same_kind.is_empty() { shortfalls } else { of_same_kind };
+        let exceeds_balance = |&(asset, shortfall): &(AssetId, u128)| {
+            let balance = cover.accounts[member.to_index()].balances.get(asset);
+            shortfall > u128::from(balance - cover.get_cover(member, asset))
+        };
+        if relevant.is_empty() || relevant.iter().any(exceeds_balance) {
+            reason
+        } else if cover.caps[member.to_index()].is_none() && !self.is_funding_stopped(member) {
+            RollReason::OwnNoAnswer
+        } else {
+            RollReason::OwnNotAuthorised
+        }
     }
 }

@@ -7,7 +7,10 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{MemberState, Settlement, trade_list::get_counterparty};
+use super::{
+    MemberState, Settlement, commands::check_order, freeze::OpenBatch, matching::UnmatchedTrades,
+    trade_list::get_counterparty,
+};
 
 /// What the two parties have asked for one trade, each indexed by [`Side`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,27 +40,51 @@ impl TradeInstructions {
     }
 }
 
-/// The unsettled trades that have a hold or a cancellation.
+/// The unsettled trades that have a hold or a cancellation, or are unmatched. The skipped fields are
+/// sections of a snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Instructions(Arc<BTreeMap<TradeNumber, TradeInstructions>>);
+pub(super) struct Instructions {
+    by_trade: Arc<BTreeMap<TradeNumber, TradeInstructions>>,
+    #[serde(skip)]
+    pub unmatched: UnmatchedTrades,
+    /// The sequence of each party's last hold or release.
+    #[serde(skip)]
+    pub hold_sequences: Arc<BTreeMap<(TradeNumber, MemberId), u64>>,
+}
 
 impl Instructions {
     #[inline]
     pub fn get(&self, number: TradeNumber) -> TradeInstructions {
-        self.0.get(&number).copied().unwrap_or_default()
+        self.by_trade.get(&number).copied().unwrap_or_default()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_trade.is_empty() && self.unmatched.is_empty()
+    }
+
+    /// Returns why the trade may not settle, as the buyer and the seller see it.
+    pub fn get_roll_reasons(&self, number: TradeNumber) -> [Option<RollReason>; 2] {
+        let (instructions, awaited_side) =
+            (self.get(number), self.unmatched.get_awaited_side(number));
+        [Side::Buy, Side::Sell].map(|side| {
+            let unmatched = awaited_side.map(|awaited| {
+                if awaited == side {
+                    RollReason::OwnUnmatched
+                } else {
+                    RollReason::CounterpartyUnmatched
+                }
+            });
+            instructions.get_roll_reason(side).or(unmatched)
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
-        self.0.iter().map(|(number, instructions)| (*number, *instructions))
+        self.by_trade.iter().map(|(number, instructions)| (*number, *instructions))
     }
 
-    /// Returns whether a trade that `batch_id`, or a later batch, acknowledged is withheld.
+    /// Returns whether a trade that `batch_id`, or a later batch, acknowledged is held or cancelled.
     pub fn has_withheld_since(&self, batch_id: BatchId) -> bool {
-        self.0
+        self.by_trade
             .range(TradeNumber::new(batch_id, 0)..)
             .any(|(_, instructions)| instructions.is_withheld())
     }
@@ -68,14 +95,16 @@ impl Instructions {
         members[trade.buyer.to_index()].is_suspended
             || members[trade.seller.to_index()].is_suspended
             || self.get(trade.number).is_withheld()
+            || self.unmatched.get_awaited_side(trade.number).is_some()
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(TradeNumber) -> bool) {
-        Arc::make_mut(&mut self.0).retain(|number, _| is_kept(*number));
+        Arc::make_mut(&mut self.by_trade).retain(|number, _| is_kept(*number));
+        Arc::make_mut(&mut self.hold_sequences).retain(|(number, _), _| is_kept(*number));
     }
 
     fn set(&mut self, number: TradeNumber, instructions: TradeInstructions) {
-        let map = Arc::make_mut(&mut self.0);
+        let map = Arc::make_mut(&mut self.by_trade);
         if instructions == TradeInstructions::default() {
             map.remove(&number);
         } else {
@@ -85,20 +114,36 @@ impl Instructions {
 }
 
 impl Settlement {
-    /// Returns the receipt, and the counterparty that must be told.
+    /// Returns a trade that `member` can still keep from settling, and its submitter.
+    pub(super) fn find_instructable_trade(
+        &self,
+        member: MemberId,
+        number: TradeNumber,
+    ) -> Result<(Trade, MemberId), Rejection> {
+        // Another member's trade gets the same answer as one that does not exist.
+        let found = self
+            .find_pending_trade(number)
+            .filter(|(trade, _)| trade.buyer == member || trade.seller == member);
+        let found = found.ok_or(Rejection::TradeNotPending(number))?;
+        if self.closed_batch.as_ref().is_some_and(|batch| batch.is_settling(number)) {
+            return Err(Rejection::TradeReserved(number));
+        }
+        Ok(found)
+    }
+
+    /// Returns the receipt, and the counterparty that must be told. See [`check_order`] for `sequence`.
     pub(super) fn apply_instruction(
         &mut self,
         member: MemberId,
+        sequence: Option<u64>,
         number: TradeNumber,
         instruction: Instruction,
     ) -> Result<(Receipt, MemberId), Rejection> {
-        // Another member's trade gets the same answer as one that does not exist.
-        let trade = self
-            .find_pending_trade(number)
-            .filter(|trade| trade.buyer == member || trade.seller == member);
-        let trade = trade.ok_or(Rejection::TradeNotPending(number))?;
-        if self.closed_batch.as_ref().is_some_and(|batch| batch.is_settling(number)) {
-            return Err(Rejection::TradeReserved(number));
+        let (trade, submitter) = self.find_instructable_trade(member, number)?;
+        if instruction != Instruction::Cancel {
+            let sequences = Arc::make_mut(&mut self.instructions.hold_sequences);
+            check_order(sequence, sequences.get(&(number, member)).copied())?;
+            sequences.extend(sequence.map(|sequence| ((number, member), sequence)));
         }
 
         let mut instructions = self.instructions.get(number);
@@ -109,17 +154,67 @@ impl Settlement {
             Instruction::Release => instructions.is_held_by[side] = false,
             Instruction::Cancel => {
                 instructions.is_cancelled_by[side] = true;
+                if member == submitter
+                    && self.instructions.unmatched.get_awaited_side(number).is_some()
+                {
+                    instructions.is_cancelled_by = [true; 2];
+                }
                 receipt = Receipt::Cancellation { is_complete: instructions.is_cancelled() };
             }
         }
         self.instructions.set(number, instructions);
-        if self.backlog.set_blocked(number, self.instructions.is_blocked(&trade, &self.members)) {
-            self.prepared_freeze.0 = None;
-        }
-        for batch in &mut self.open_batches {
-            batch.has_withheld_trades |= instructions.is_withheld()
-                && batch.frozen.netted.find_trade_index(number).is_some();
+        self.update_backlog_tag(&trade);
+        if instructions.is_withheld() {
+            self.note_withheld_trade(number);
         }
         Ok((receipt, get_counterparty(&trade, member)))
+    }
+
+    pub(super) fn update_backlog_tag(&mut self, trade: &Trade) {
+        // The backlog has only trades of settled batches.
+        if trade.number.batch_id() <= self.chain.batch_id
+            && self
+                .backlog
+                .set_blocked(trade.number, self.instructions.is_blocked(trade, &self.members))
+        {
+            self.prepared_freeze.0 = None;
+        }
+    }
+
+    pub(super) fn note_withheld_trade(&mut self, number: TradeNumber) {
+        for batch in &mut self.open_batches {
+            batch.has_withheld_trades |= batch.frozen.netted.find_trade_index(number).is_some();
+        }
+    }
+}
+
+impl OpenBatch {
+    /// Returns whether the debits may differ from the frozen ones because a trade is withheld.
+    pub fn may_withhold_trades(&self, instructions: &Instructions) -> bool {
+        self.has_withheld_trades || instructions.unmatched.has_new_trades(self.frozen.batch_id)
+    }
+
+    /// Returns the ascending indexes of the trades that are held, cancelled or unmatched.
+    pub fn list_withheld_indexes(&self, instructions: &Instructions) -> Vec<u32> {
+        let (frozen, unmatched) = (&self.frozen, &instructions.unmatched);
+        let instructed = instructions.iter().filter(|(_, instructions)| instructions.is_withheld());
+        let mut indexes: Vec<_> =
+            instructed.filter_map(|(number, _)| frozen.netted.find_trade_index(number)).collect();
+        // Only a `RequireMatch` after the `Freeze` makes a retried trade unmatched.
+        if self.has_withheld_trades && !unmatched.is_empty() {
+            let retried = (0..).zip(&frozen.netted.trades()[..frozen.retried_count]);
+            indexes.extend(retried.filter_map(|(index, trade)| {
+                unmatched.get_awaited_side(trade.number).map(|_| index)
+            }));
+        }
+        let first_new_index = frozen.retried_count as u32;
+        indexes.extend(
+            unmatched
+                .iter_new_trades(frozen.batch_id)
+                .map(|number| first_new_index + number.index_in_batch()),
+        );
+        indexes.sort();
+        indexes.dedup();
+        indexes
     }
 }

@@ -7,10 +7,12 @@ mod cache;
 mod close;
 mod close_preparation;
 mod commands;
+mod deposits;
 mod freeze;
 mod freeze_preparation;
 mod funding;
 mod instructions;
+mod matching;
 mod register;
 mod retry_slice;
 mod settle;
@@ -19,22 +21,22 @@ mod statements;
 mod trade_list;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use kairn_netting::Parallelism;
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
-    CertificateChain, Digest, EventBuffer, Genesis, MemberId, Outcome, Principal, Trade,
-    TradeNumber,
+    CertificateChain, Digest, Event, EventBuffer, Genesis, MemberId, Outcome, Principal, StreamId,
+    Trade, TradeKey, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
 use self::{
     backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, close::ClosedBatch,
-    freeze::OpenBatch, freeze_preparation::PreparedFreeze, instructions::Instructions,
-    register::Register, trade_list::TradeList,
+    freeze::OpenBatch, freeze_preparation::PreparedFreeze, funding::AuthorisationOrigin,
+    instructions::Instructions, register::Register, trade_list::TradeList,
 };
 pub use self::{settle::DeferredWork, snapshot::SettlementSnapshot};
 use crate::{
@@ -121,6 +123,12 @@ pub struct Settlement {
     /// What `backlog` will hold once `closed_batch` has settled.
     backlog_totals: BacklogTotals,
     instructions: Instructions,
+    /// The members that have set their funding switch under rules 4.
+    funding_switches: BTreeMap<MemberId, bool>,
+    /// Each member's last authorisation of each of `open_batches`, under rules 4.
+    authorisation_origins: BTreeMap<(BatchId, MemberId), AuthorisationOrigin>,
+    /// The deposit references that `Admission` has bound, and whose command exceeded a supply.
+    uncredited_references: Arc<BTreeSet<TradeKey>>,
     accepted_trade_count: u64,
     settled_trade_count: u64,
 }
@@ -140,6 +148,9 @@ impl Settlement {
             backlog: Backlog::default(),
             backlog_totals: BacklogTotals::default(),
             instructions: Instructions::default(),
+            funding_switches: BTreeMap::new(),
+            authorisation_origins: BTreeMap::new(),
+            uncredited_references: Arc::default(),
             accepted_trade_count: 0,
             settled_trade_count: 0,
         }
@@ -185,6 +196,12 @@ impl Settlement {
                 output.progress = Some(self.announce_settlement(*settle, events)?);
                 settled_batch = self.closed_batch.take();
             }
+            AdmittedBody::BeginEpoch { epoch, notifies_members } => {
+                events.push(StreamId::NETWORK, &Event::EpochBegan(epoch));
+                if notifies_members {
+                    self.notify_members(&Event::EpochBegan(epoch), events);
+                }
+            }
         }
         Ok((output, DeferredWork { settlement: self, settled_batch }))
     }
@@ -228,6 +245,11 @@ impl Settlement {
         AccountView { last_settled: self.chain.batch_id, holdings, agreements }
     }
 
+    /// See [`kairn_protocol::NodeView::is_funding_enabled`].
+    pub fn get_funding_switch(&self, member: MemberId) -> Option<bool> {
+        self.funding_switches.get(&member).copied()
+    }
+
     /// Visits the non-zero balances, by member and then by asset.
     pub fn for_each_balance(&self, mut visit: impl FnMut(MemberId, AssetId, u64)) {
         for (member, account) in iter_member_ids().zip(&self.register.accounts) {
@@ -248,14 +270,22 @@ impl Settlement {
         self.accepted_trade_count - self.settled_trade_count
     }
 
-    fn find_pending_trade(&self, number: TradeNumber) -> Option<Trade> {
+    /// Returns the trade and its submitter.
+    fn find_pending_trade(&self, number: TradeNumber) -> Option<(Trade, MemberId)> {
         let mut lists = self
             .iter_frozen()
-            .map(|batch| batch.netted.trades())
-            .chain([&self.collecting.trades[..]]);
-        let trade = lists
-            .find_map(|trades| trade_list::find_index(trades, number).map(|index| trades[index]));
-        trade.or_else(|| self.backlog.find_trade(number).map(|(trade, _)| trade))
+            .map(|batch| (batch.netted.trades(), &batch.submitters))
+            .chain([(&self.collecting.trades[..], &self.collecting.submitters)]);
+        let found = lists.find_map(|(trades, submitters)| {
+            trade_list::find_index(trades, number).map(|index| (trades[index], submitters[index]))
+        });
+        found.or_else(|| self.backlog.find_trade(number))
+    }
+
+    fn notify_members(&self, event: &Event, events: &mut EventBuffer) {
+        iter_member_ids()
+            .take(self.members.len())
+            .for_each(|member| events.push(member.into(), event));
     }
 
     /// Returns the frozen batches that have not settled, oldest first.

@@ -89,6 +89,7 @@ impl Settlement {
         self.backlog.end_retry(frozen.batch_id, iter_retry_results(frozen, &batch.rolled));
         for number in &batch.cancelled {
             self.backlog.remove_trade(*number);
+            self.instructions.unmatched.remove(*number);
         }
         self.backlog.compact_segments();
         self.backlog.extend(iter_newly_rolled(frozen, &batch.rolled).map(|index| {

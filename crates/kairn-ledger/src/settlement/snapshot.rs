@@ -15,10 +15,11 @@ use super::{
     backlog_totals::BacklogTotals,
     freeze::{Frozen, OpenBatch},
     freeze_preparation::NettedPrefix,
+    instructions::Instructions,
     register::{Account, Register},
     trade_list::TradeList,
 };
-use crate::snapshot::{SnapshotReader, SnapshotWriter};
+use crate::snapshot::{Sections, SnapshotReader, SnapshotWriter};
 
 const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNSET";
 
@@ -31,7 +32,13 @@ impl SettlementSnapshot {
     /// written, so that the next settlement need not copy it.
     pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
         let state = self.0;
-        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC)?;
+        let mut sections = Sections::default();
+        sections.insert("unmatched", &state.instructions.unmatched);
+        sections.insert("hold_sequences", &state.instructions.hold_sequences);
+        sections.insert("funding_switches", &state.funding_switches);
+        sections.insert("authorisation_origins", &state.authorisation_origins);
+        sections.insert("uncredited_references", &state.uncredited_references);
+        let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
         let counts =
             (state.accepted_trade_count, state.settled_trade_count, state.open_batches.len());
         writer.write_value(&(&state.chain, &state.members, &state.instructions, counts))?;
@@ -50,7 +57,8 @@ impl SettlementSnapshot {
             writer.write_items(caps)?;
             writer.write_items(frozen.netted.trades().iter().zip(&frozen.submitters))?;
         }
-        writer.write_items(state.collecting.iter())
+        writer.write_items(state.collecting.iter())?;
+        writer.finish()
     }
 }
 
@@ -63,7 +71,7 @@ impl Settlement {
     /// Reads exactly the bytes that [`SettlementSnapshot::write`] wrote.
     pub fn read_snapshot(reader: &mut dyn Read, options: SettlementOptions) -> io::Result<Self> {
         let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
-        let (chain, members, instructions, counts): (_, Vec<MemberState>, _, _) =
+        let (chain, members, mut instructions, counts): (_, Vec<MemberState>, Instructions, _) =
             reader.read_value()?;
         let (accepted_trade_count, settled_trade_count, open_batch_count): (_, _, usize) = counts;
         let supplies = read_amounts(&mut reader)?;
@@ -89,13 +97,17 @@ impl Settlement {
         let open_batches = (0..open_batch_count)
             .map(|_| read_open_batch(&mut reader, &register.accounts, options));
         let open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
-        Ok(Self {
+        let collecting = Arc::new(reader.collect_items()?);
+        let mut sections = reader.read_sections()?;
+        instructions.unmatched = sections.take("unmatched")?;
+        instructions.hold_sequences = sections.take("hold_sequences")?;
+        let settlement = Self {
             options,
             chain,
             members,
             register,
             outcomes,
-            collecting: Arc::new(reader.collect_items()?),
+            collecting,
             prepared_freeze: Default::default(),
             open_batches,
             closed_batch: None,
@@ -104,7 +116,11 @@ impl Settlement {
             instructions,
             accepted_trade_count,
             settled_trade_count,
-        })
+            funding_switches: sections.take("funding_switches")?,
+            authorisation_origins: sections.take("authorisation_origins")?,
+            uncredited_references: sections.take("uncredited_references")?,
+        };
+        sections.finish().map(|()| settlement)
     }
 }
 

@@ -5,8 +5,8 @@ use std::hint::select_unpredictable;
 use bytes::Bytes;
 use kairn_netting::{Parallelism, Resolution, RollCause};
 use kairn_protocol::{
-    AssetAmount, AssetId, Digest, MemberId, RollReason, Side, Statement, StatementTransfer,
-    TradeNumber, TradeNumberSet, compute_statement_digest,
+    AssetAmount, AssetId, Digest, MemberId, RULES_4, RollReason, Side, Statement,
+    StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,
 };
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     funding::BatchCover,
     register::Account,
 };
-use crate::member_table::map_members;
+use crate::member_table::{iter_member_ids, map_members};
 
 /// One member's part of a closed batch.
 #[derive(Clone, Debug)]
@@ -52,10 +52,17 @@ impl Settlement {
         resolution: &mut Resolution,
         mut prepared_results: Vec<Option<MemberResult>>,
         cancelled: &[TradeNumber],
+        rules_version: u32,
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
-        let outcomes = self.list_outcomes(&batch.frozen, resolution, cancelled);
+        let stated_reasons =
+            iter_member_ids().zip(&resolution.shortfalls).map(|(member, shortfalls)| {
+                let refine = |reason| self.refine_roll_reason(&cover, member, shortfalls, reason);
+                if rules_version >= RULES_4 { RollReason::ALL.map(refine) } else { RollReason::ALL }
+            });
+        let stated_reasons: Vec<_> = stated_reasons.collect();
+        let outcomes = self.list_outcomes(&batch.frozen, resolution, cancelled, &stated_reasons);
         prepared_results.resize(outcomes.len(), None);
         let inputs = outcomes.into_iter().zip(prepared_results);
         let results = map_members(parallelism, inputs, |member, (outcome, prepared)| {
@@ -72,11 +79,13 @@ impl Settlement {
         results
     }
 
+    /// `stated_reasons` has, by member and by reason, the reason that the statement gives.
     fn list_outcomes(
         &self,
         frozen: &Frozen,
         resolution: &mut Resolution,
         cancelled: &[TradeNumber],
+        stated_reasons: &[[RollReason; RollReason::ALL.len()]],
     ) -> Vec<MemberOutcome> {
         let members = resolution.transfers.drain(..).zip(resolution.shortfalls.drain(..));
         let mut outcomes: Vec<_> = members
@@ -93,13 +102,14 @@ impl Settlement {
             let trade = &frozen.netted.trades()[rolled.trade_index as usize];
             let mut reasons = reasons_by_cause[rolled.cause as usize];
             if !self.instructions.is_empty() {
-                let instructions = self.instructions.get(trade.number);
-                for (reason, side) in reasons.iter_mut().zip(SIDES) {
-                    *reason = instructions.get_roll_reason(side).or(*reason);
+                let instructed_reasons = self.instructions.get_roll_reasons(trade.number);
+                for (reason, instructed) in reasons.iter_mut().zip(instructed_reasons) {
+                    *reason = instructed.or(*reason);
                 }
             }
             for (party, reason) in [(trade.buyer, reasons[0]), (trade.seller, reasons[1])] {
                 let reason = reason.expect("a withheld trade has an instruction");
+                let reason = stated_reasons[party.to_index()][reason as usize];
                 outcomes[party.to_index()].rolled[reason as usize].push(trade.number);
             }
         }

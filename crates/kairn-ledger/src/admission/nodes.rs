@@ -1,0 +1,65 @@
+//! Each member's active node, and the rules that it implements.
+
+use kairn_protocol::{
+    FIRST_RULES_VERSION, MemberId, NodeEpoch, NodeId, NodeView, Principal, RULES_4, Rejection,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Admission;
+use crate::member_table::iter_member_ids;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MemberNode {
+    id: Option<NodeId>,
+    is_promoted: bool,
+    reported_rules: u32,
+}
+
+impl Admission {
+    /// `is_funding_enabled` comes from [`crate::Settlement::get_funding_switch`].
+    pub fn get_node(&self, member: MemberId, is_funding_enabled: Option<bool>) -> NodeView {
+        let MemberNode { id, is_promoted, reported_rules } =
+            self.nodes.get(&member).copied().unwrap_or_default();
+        let epoch = NodeEpoch::from_sequence(self.get_next_sequence(Principal::Member(member)) - 1);
+        NodeView { epoch, node: id, is_promoted, is_funding_enabled, reported_rules }
+    }
+
+    /// A replica without rules 4 rejects a member's report, so all others must do the same.
+    pub(super) fn accepts_member_reports(&self) -> bool {
+        let replicas = self.directory.list_replica_keys();
+        self.get_active_rules() >= RULES_4
+            || replicas.iter().all(|it| self.directory.get_reported_rules(it.id) >= Some(RULES_4))
+    }
+
+    pub(super) fn report_member_rules(
+        &mut self,
+        member: MemberId,
+        version: u32,
+    ) -> Result<(), Rejection> {
+        if !self.accepts_member_reports() {
+            return Err(Rejection::NotPermitted);
+        }
+        if version < FIRST_RULES_VERSION {
+            return Err(Rejection::Invalid("rules versions start at 1".to_owned()));
+        }
+        self.nodes.entry(member).or_default().reported_rules = version;
+        Ok(())
+    }
+
+    /// The epoch itself begins when the claim's sequence is stored.
+    pub(super) fn set_active_node(&mut self, member: MemberId, id: NodeId, is_promoted: bool) {
+        let node = self.nodes.entry(member).or_default();
+        (node.id, node.is_promoted) = (Some(id), is_promoted);
+    }
+
+    /// Returns a member for which the activation of `version` must wait.
+    pub(super) fn find_outdated_member(&self, version: u32) -> Option<MemberId> {
+        if version < RULES_4 || version <= self.get_active_rules() {
+            return None;
+        }
+        iter_member_ids().take(self.directory.member_count()).find(|member| {
+            !self.directory.is_suspended(*member)
+                && self.nodes.get(member).is_none_or(|node| node.reported_rules < version)
+        })
+    }
+}
