@@ -128,7 +128,7 @@ impl Auditor {
                     self.pending.frozen.iter_mut().find(|it| it.batch_id == answer.batch_id);
                 let call = &mut batch.expect("the command is valid").calls[member.to_index()];
                 call.authorisation = Some(answer.clone());
-                call.is_automatic = decoded.request_key.is_none();
+                call.is_automatic = !has_rules_4 || decoded.request_key.is_none();
                 call.answer_sequence = remembered_sequence;
                 account.is_absent = false;
             }

@@ -75,7 +75,7 @@ pub(crate) struct MemberCall {
     pub(crate) positions: Vec<Position>,
     pub(crate) digest: Digest,
     pub(crate) authorisation: Option<BatchAuthorisation>,
-    /// Whether `authorisation` came without a request key, so that a stop of funding removes it.
+    /// Whether a stop of funding removes `authorisation`.
     pub(crate) is_automatic: bool,
     /// The sequence of the last authorisation, even if it was removed since.
     pub(crate) answer_sequence: u64,

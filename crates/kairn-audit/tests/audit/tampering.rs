@@ -278,7 +278,7 @@ fn detects_a_close_time_or_rules_that_the_operator_did_not_set() {
         chunk.certify_edit(|_, result| result.close_time_ms += 1);
     });
     assert_detects!(WrongReport("rules_version"), |chunk, _| {
-        chunk.certify_edit(|_, result| result.rules_version += 1);
+        chunk.certify_edit(|_, result| (result.rules_version, result.context) = (2, None));
     });
 }
 
