@@ -84,7 +84,10 @@ impl Stages {
         });
         // A workload has no repeated trade ids.
         let matches = vec![None; prepared.lookups().len()];
-        let output = measure(&mut times.admission, || admission.apply(prepared, &matches));
+        let find_records = |_: &_| Err("a trade id is repeated");
+        let output = measure(&mut times.admission, || {
+            admission.apply(0, prepared, &matches, find_records).unwrap()
+        });
         events.clear();
         let (applied, deferred_work) = measure(&mut times.settlement, || {
             settlement.begin_apply(output.admitted, events, &mut |_| {}).unwrap()

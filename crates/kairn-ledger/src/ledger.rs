@@ -72,7 +72,7 @@ impl Ledger {
         self.log_index += 1;
         let find_records = |keys: &_| Ok::<_, Infallible>(self.index.find_records(keys));
         let Ok(mut admission_output) =
-            self.admission.apply_entry(self.log_index, prepared, matches, find_records);
+            self.admission.apply(self.log_index, prepared, matches, find_records);
         let lookup_record_count =
             admission_output.new_records.len() - admission_output.party_record_count;
         self.index.insert_records(&admission_output.new_records[lookup_record_count..]);

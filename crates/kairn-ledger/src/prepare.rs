@@ -221,9 +221,11 @@ fn decode_payload(
             Err(format!("the payload exceeds {MAX_COMMAND_BYTES} bytes")),
         );
     }
-    let Ok(PayloadParts { command, request_key, holds_conflicts }) = signed.decode_parts() else {
+    let Ok(parts) = signed.decode_parts() else {
         return (FIRST_RULES_VERSION, Err(UNDECODABLE_PAYLOAD.to_owned()));
     };
+    let request_key = parts.get_effective_key();
+    let PayloadParts { command, holds_conflicts, .. } = parts;
     let required_rules = if holds_conflicts { RULES_4 } else { command.get_required_rules() };
     let deposits = match &command {
         Command::SubmitTrades(group) => {
@@ -239,9 +241,7 @@ fn decode_payload(
         lookup_index: table.insert(PERMANENT_DATE, key),
         content_hash,
     };
-    // A claim that consumes its sequence has begun its epoch, so no key may reject it.
-    let is_claim = matches!(command, Command::ClaimEpoch { .. });
-    let request_key = request_key.filter(|it| it.key != Digest::ZERO && !is_claim).map(|it| {
+    let request_key = request_key.map(|it| {
         add_lookup(
             compute_request_key(signed.signer, it.key),
             ContentHash::from_request(it.request),

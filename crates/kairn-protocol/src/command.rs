@@ -253,6 +253,16 @@ pub struct PayloadParts {
     pub holds_conflicts: bool,
 }
 
+impl PayloadParts {
+    /// Returns the request key, unless rules 4 ignore it. Trade ids make a group idempotent, and a
+    /// claim that consumes its sequence has begun its epoch, so no key may reject it.
+    pub fn get_effective_key(&self) -> Option<RequestKey> {
+        let is_exempt =
+            matches!(self.command, Command::SubmitTrades(_) | Command::ClaimEpoch { .. });
+        self.request_key.filter(|it| it.key != Digest::ZERO && !is_exempt)
+    }
+}
+
 impl SignedCommand {
     pub fn sign(
         network_id: NetworkId,

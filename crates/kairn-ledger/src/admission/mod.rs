@@ -82,22 +82,12 @@ impl Admission {
         })
     }
 
-    /// Like [`Self::apply_entry`], for rules 1 to 3 only.
-    pub fn apply(
-        &mut self,
-        prepared: PreparedEntry,
-        matches: &[Option<TradeRecord>],
-    ) -> AdmissionOutput {
-        self.apply_entry(LogIndex::MAX, prepared, matches, |_| Err(()))
-            .expect("rules 4 need apply_entry")
-    }
-
     /// Applies the log entry at `log_index`. `matches[i]` is the index's record for
     /// `prepared.lookups()[i]`.
     ///
     /// `find_records` looks up further keys, and is called only if different pairs of members use one
     /// trade id. If it fails, nothing has changed.
-    pub fn apply_entry<E>(
+    pub fn apply<E>(
         &mut self,
         log_index: LogIndex,
         prepared: PreparedEntry,

@@ -139,17 +139,22 @@ impl<'a> CopyPlan<'a> {
         let mut events = EventBuffer::default();
         let mut indexes = self.offer.get_log_range();
         for digest in self.log_pages {
-            let mut entries = Vec::new();
+            let (mut entry_indexes, mut entries) = (Vec::new(), Vec::new());
             for record in self.backup.read_log_page(*digest)? {
                 let (index, payload) = record.decode_entry()?;
                 ensure!(indexes.next() == Some(index), "log entry {index} is out of order");
-                entries.extend(payload.map(|payload| decode::<Entry>(&payload)).transpose()?);
+                if let Some(payload) = payload {
+                    entry_indexes.push(index);
+                    entries.push(decode::<Entry>(&payload)?);
+                }
             }
-            for entry in prepare_entries(entries, admission.directory(), SignatureCheck::Verify) {
+            let entries = prepare_entries(entries, admission.directory(), SignatureCheck::Verify);
+            for (index, entry) in entry_indexes.into_iter().zip(entries) {
                 let matches = trade_index.lookup(entry.lookups())?;
-                let output = admission.apply(entry, &matches);
+                let output =
+                    admission.apply(index, entry, &matches, |keys| trade_index.lookup(keys))?;
                 trade_index.insert(&output.new_records)?;
-                trade_index.drop_dates_before(admission.retention_floor());
+                trade_index.drop_dates_before(admission.index_floor());
                 events.clear();
                 settlement.apply(output.admitted, &mut events, &mut |_| {})?;
                 self.check_previous(admission.chain())?;

@@ -63,7 +63,12 @@ fn count_repeated_trades(outcome: &Outcome, min_age_batches: u64) -> usize {
         TradeAck::Duplicate(number) => {
             number.batch_id().0 + min_age_batches <= acks.first_number.batch_id().0
         }
-        _ => *ack == TradeAck::Rejected(TradeRejection::ConflictingTerms),
+        _ => matches!(
+            ack,
+            TradeAck::Rejected(
+                TradeRejection::ConflictingTerms | TradeRejection::ConflictingTermsHeld
+            )
+        ),
     };
     acks.exceptions.iter().filter(|(_, ack)| is_repeated(ack)).count()
 }

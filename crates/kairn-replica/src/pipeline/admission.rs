@@ -96,13 +96,14 @@ impl AdmissionStage {
         let old_count =
             batches.filter(|it| it.0 + OLD_TRADE_AGE_BATCHES <= collecting_batch.0).count();
         node.snapshots.add_log_bytes((old_count * REPEATED_TRADE_COST_BYTES) as u64);
-        let output = admission.apply(entry, &matches);
+        let output =
+            admission.apply(index, entry, &matches, |keys| self.trade_index.lookup(keys))?;
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
         node.intake.deliver_replies(output.replies);
         self.trade_index.insert(&output.new_records)?;
-        self.trade_index.drop_dates_before(admission.retention_floor());
+        self.trade_index.drop_dates_before(admission.index_floor());
         let snapshot = output.admitted.is_snapshot_due().then(|| {
             Box::new(AdmissionSnapshot {
                 point,

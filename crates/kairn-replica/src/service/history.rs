@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use futures::StreamExt;
 use kairn_api::proto::HistoryPage;
 use kairn_protocol::{
-    BatchId, BatchReport, CertifiedStatement, Event, FundingCall, LogIndex, MemberId, StreamId,
-    decode_events,
+    BatchId, BatchReport, CertifiedStatement, Digest, Event, FundingCall, LogIndex, MemberId,
+    Principal, RecordedCommand, RequestView, StreamId, decode_events,
 };
 use tonic::Status;
 
@@ -127,6 +127,28 @@ pub(super) fn find_statement(
         return Ok(None);
     };
     Ok(Some(*statement))
+}
+
+/// Returns the first command of the entry at `log_index` in which `signer` used the request key `key`.
+pub(super) fn read_request(
+    node: &Node,
+    signer: Principal,
+    key: Digest,
+    log_index: LogIndex,
+) -> Result<RequestView, Status> {
+    let view = find_event(node, signer.stream_id(), log_index - 1, log_index, |_, event| {
+        let Event::CommandRecorded(recorded) = event else { return None };
+        let RecordedCommand { command, outcome, .. } = *recorded;
+        let request_key = command.decode_parts().ok()?.get_effective_key()?;
+        (command.signer == signer && request_key.key == key).then_some(RequestView {
+            request: request_key.request,
+            log_index,
+            outcome,
+        })
+    })?;
+    view.ok_or_else(|| {
+        to_unavailable(format!("this replica's history lacks log index {log_index}"))
+    })
 }
 
 pub(super) fn find_funding_call(

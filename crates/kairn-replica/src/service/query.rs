@@ -1,8 +1,9 @@
 //! Answers each [`Query`].
 
+use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Identity, MemberId, Principal, Query, StatementView, TradeDate,
-    TradeId, TradeNumber, TradeStatus, TradeView,
+    Answer, BatchId, BatchView, Digest, Identity, MemberId, Principal, Query, RequestView,
+    StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
 };
 use tonic::Status;
 
@@ -24,11 +25,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             )
         }
         Query::Account { member } => {
-            access.check_readable(member.into())?;
-            access.synchronize_settlement().await?;
-            if member.to_index() >= access.node.get_directory().member_count() {
-                return Err(to_invalid_argument(format!("member {member} does not exist")));
-            }
+            synchronize_member(access, member).await?;
             let read_account = move |node: &Node| {
                 let agreements = node.admission.lock().list_agreements(member);
                 node.settlement.lock().get_account(member, agreements)
@@ -36,15 +33,32 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             Answer::Account(access.run_read(read_account).await)
         }
         Query::Trade { trade_date, trade_id } => {
-            Answer::Trade(find_trade(access, trade_date, trade_id).await?)
+            let member = match access.principal {
+                Principal::Member(member) | Principal::Recovery(member) => Some(member),
+                _ => None,
+            };
+            Answer::Trade(find_trade(access, member, trade_date, trade_id).await?)
         }
         Query::Storage => Answer::Storage(durability::get_storage_status(&access.node)),
-        Query::Network { .. }
-        | Query::Node { .. }
-        | Query::Request { .. }
-        | Query::MemberTrade { .. } => {
-            return Err(to_invalid_argument("the query is not implemented"));
+        Query::MemberTrade { member, trade_date, trade_id } => {
+            access.check_readable(member.into())?;
+            Answer::Trade(find_trade(access, Some(member), trade_date, trade_id).await?)
         }
+        Query::Network { is_linearizable } => {
+            if is_linearizable {
+                access.synchronize_admission().await?;
+            }
+            Answer::Network(access.run_read(|node| node.admission.lock().to_network_view()).await)
+        }
+        Query::Node { member } => {
+            synchronize_member(access, member).await?;
+            let read_node = move |node: &Node| {
+                let is_funding_enabled = node.settlement.lock().get_funding_switch(member);
+                node.admission.lock().get_node(member, is_funding_enabled)
+            };
+            Answer::Node(access.run_read(read_node).await)
+        }
+        Query::Request { key } => Answer::Request(find_request(access, key).await?),
         Query::Batch { batch_id } => {
             Answer::Batch(find_batch(access, batch_id).await?.map(Box::new))
         }
@@ -71,6 +85,16 @@ async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Resul
     } else {
         access.synchronize_settlement().await
     }
+}
+
+/// Prepares a linearizable read of the state of `member`.
+async fn synchronize_member(access: &Access, member: MemberId) -> Result<(), Status> {
+    access.check_readable(member.into())?;
+    access.synchronize_settlement().await?;
+    if member.to_index() >= access.node.get_directory().member_count() {
+        return Err(to_invalid_argument(format!("member {member} does not exist")));
+    }
+    Ok(())
 }
 
 async fn get_identity(access: &Access) -> Result<Identity, Status> {
@@ -113,15 +137,38 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
     Ok(view.map(|view| BatchView { report: view.report.filter(|_| may_read_report), ..view }))
 }
 
+async fn find_request(access: &Access, key: Digest) -> Result<Option<RequestView>, Status> {
+    access.synchronize_admission().await?;
+    let (reader, signer) = (access.node.trade_index.read().clone(), access.principal);
+    let find_index =
+        move |_: &Node| find_request_index(signer, key, |date, key| reader.get(date, key));
+    let Some(log_index) = access.run_read(find_index).await.map_err(to_unavailable)? else {
+        return Ok(None);
+    };
+    // After the lookup, so that the history has the command that it found.
+    access.synchronize_settlement().await?;
+    access
+        .run_history_read(move |node| history::read_request(node, signer, key, log_index))
+        .await
+        .map(Some)
+}
+
+/// Without a `member`, it finds the first trade with this date and id.
 async fn find_trade(
     access: &Access,
+    member: Option<MemberId>,
     trade_date: TradeDate,
     trade_id: TradeId,
 ) -> Result<Option<TradeView>, Status> {
     access.synchronize_admission().await?;
     let reader = access.node.trade_index.read().clone();
     let record = access
-        .run_read(move |_| reader.get(trade_date, trade_id.compute_key()))
+        .run_read(move |_| match (member, trade_id.compute_key()) {
+            (Some(member), key) => {
+                find_member_trade(member, trade_date, key, |date, key| reader.get(date, key))
+            }
+            (None, key) => reader.get(trade_date, key),
+        })
         .await
         .map_err(to_unavailable)?;
     let Some(record) = record else { return Ok(None) };

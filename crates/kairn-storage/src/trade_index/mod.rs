@@ -24,7 +24,7 @@ use date::{DateCheckpoint, DateIndex};
 use entry::Layout;
 use file::Header;
 use kairn_platform::{Environment, Threading};
-use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{IndexChecksum, PERMANENT_DATE, TradeDate, TradeKey, TradeRecord};
 use parking_lot::{Mutex, RwLock};
 use spare::SpareBuffers;
 
@@ -77,8 +77,14 @@ impl Shared {
     fn run_background_step(&self) -> Result<bool> {
         let dropped_dates = std::mem::take(&mut *self.dropped_dates.lock());
         drop(dropped_dates);
-        let old_dates: Vec<_> =
-            self.dates.read().values().rev().skip(ACTIVE_DATE_COUNT).cloned().collect();
+        let old_dates: Vec<_> = self
+            .dates
+            .read()
+            .range(..PERMANENT_DATE)
+            .rev()
+            .skip(ACTIVE_DATE_COUNT)
+            .map(|(_, index)| Arc::clone(index))
+            .collect();
         old_dates.iter().for_each(|index| index.release_spare_capacity());
         self.spare.refill_slots();
         let index =
