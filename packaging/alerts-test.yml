@@ -1,0 +1,39 @@
+# Run with `promtool test rules packaging/alerts-test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: a learner is no spare replica
+    interval: 1m
+    input_series:
+      - { series: 'kairn_replica_voters{instance="1"}', values: 3x10 }
+      - { series: 'kairn_replica_serving{instance="1"}', values: 1x10 }
+      - { series: 'kairn_replica_serving{instance="2"}', values: 1x10 }
+      - { series: 'kairn_replica_serving{instance="4"}', values: 1x10 }
+      - { series: 'kairn_replica_role{instance="4",role="learner"}', values: 1x4 0x5 }
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="KairnNoSpareReplica"}', value: 1 }]
+      - { expr: *firing, eval_time: 8m, exp_samples: [] }
+
+  - name: each fault of storage has an alert
+    interval: 1m
+    input_series:
+      - { series: 'kairn_replica_voters{instance="1"}', values: 3x10 }
+      - { series: 'kairn_replica_serving{instance="1"}', values: 1x10 }
+      - { series: 'kairn_replica_serving{instance="2"}', values: 1x10 }
+      - { series: 'kairn_replica_serving{instance="3"}', values: 1x10 }
+      - { series: 'kairn_replica_min_history_copies{instance="1"}', values: 2x4 1x5 }
+      - { series: 'kairn_replica_lost_history_chunks{instance="1"}', values: 0x4 1x5 }
+      - { series: 'kairn_replica_copied_history_chunks_total{instance="1"}', values: 0x4 1x5 }
+      - { series: 'kairn_replica_archive_failing{instance="1"}', values: 0x4 1x5 }
+      - { series: 'kairn_replica_snapshot_damaged{instance="1"}', values: 0x4 1x5 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="KairnHistoryOnMinority"}', value: 1 }
+          - { labels: '{alertname="KairnHistoryLost"}', value: 1 }
+          - { labels: '{alertname="KairnHistoryCopied"}', value: 1 }
+          - { labels: '{alertname="KairnArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="KairnSnapshotDamaged"}', value: 1 }
