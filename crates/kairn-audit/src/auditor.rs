@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use kairn_protocol::{
     AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, HistoryEpochId, LogIndex,
-    MemberId, RULES_VERSION, StreamId, TradeId,
+    MemberId, RULES_4, StreamId, TradeId,
 };
 use serde::Serialize;
 
@@ -27,6 +27,9 @@ use crate::{
     violation::{Check, require},
     workers::Workers,
 };
+
+/// The ledger may implement newer rules than the auditor does.
+const NEWEST_AUDITED_RULES: u32 = RULES_4;
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -194,7 +197,7 @@ impl Auditor {
     ) -> Result<BatchSummary, AuditError> {
         let (batch_id, network_id) = (self.get_next_batch(), self.chain.network_id);
         let version = self.schedule.get_rules_version(batch_id);
-        if version > RULES_VERSION {
+        if version > NEWEST_AUDITED_RULES {
             return Err(AuditError::UnknownRules { batch_id, version });
         }
         let pages = pages.iter().map(|(stream, frames)| (*stream, frames.as_ref()));

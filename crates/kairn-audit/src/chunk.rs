@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Event, EventFrame, HistoryEpoch, LogIndex, MemberId, Outcome,
-    Principal, Receipt, RecordedCommand, RequestKey, StreamId, TradeAcks, TradeGroup, decode,
-    decode_sequence, encode_into,
+    BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, LogIndex, MemberId,
+    Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId, TradeAcks, TradeGroup,
+    decode, decode_sequence, encode_into,
 };
 
 use crate::{
@@ -139,6 +139,7 @@ fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
         Ok(parts) => (Some(parts.command), parts.request_key, parts.holds_conflicts),
         Err(_) => (None, None, false),
     };
+    let request_key = request_key.filter(|it| it.key != Digest::ZERO);
     let row_count = match &command {
         Some(Command::SubmitTrades(group)) => count_rows(group),
         _ => None,

@@ -169,13 +169,12 @@ impl Auditor {
         }
         let is_anybody_short = outcomes.iter().any(|outcome| !outcome.was_covered);
         let mut roll_reasons = Vec::with_capacity(stated.len());
-        for (pending @ PendingTrade { trade, .. }, [for_buyer, for_seller]) in
-            batch.trades.iter().zip(stated)
+        for (PendingTrade { trade, .. }, [for_buyer, for_seller]) in batch.trades.iter().zip(stated)
         {
             let is_agreed = for_buyer.is_some() == for_seller.is_some();
             require(is_agreed, ViolationKind::PartiesDisagree(trade.number))?;
             let reasons = for_buyer.zip(for_seller).map(<[RollReason; 2]>::from);
-            let withholding = self.pending.find_withholding(pending, &self.directory);
+            let withholding = self.pending.find_withholding(trade, &self.directory);
             let is_allowed = match withholding {
                 Some(_) => reasons == withholding,
                 None => reasons.iter().flatten().all(|reason| is_shortage(*reason)),

@@ -145,6 +145,9 @@ impl Auditor {
                     extend_movements_digest(account.movements_digest, false, &[*withdrawal]);
                 *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
             }
+            Command::RequireMatch { trades } => {
+                self.replay_require_match(member, trades, streams)?
+            }
             Command::Hold { trade } => {
                 return self.replay_instruction(origin, *trade, Instruction::Hold, streams);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{Event, Instruction, MemberId, RULES_4, Receipt, TradeNumber};
+use kairn_protocol::{Event, Instruction, MemberId, RULES_4, Receipt, Trade, TradeNumber};
 
 use crate::{
     Auditor, TradeStep,
@@ -68,7 +68,7 @@ impl Auditor {
         if instruction == Instruction::Cancel {
             instructions.has_cancel[party_index] = true;
             instructions.has_cancel[1 - party_index] |=
-                member == pending.submitter && self.pending.unmatched.contains(&number);
+                member == pending.submitter && self.pending.unmatched.contains_key(&number);
             return Ok(Receipt::Cancellation { is_complete: instructions.is_cancelled() });
         }
         instructions.has_hold[party_index] = instruction == Instruction::Hold;
@@ -76,35 +76,33 @@ impl Auditor {
         Ok(Receipt::Done)
     }
 
-    /// Matches or unmatches a trade that was submitted against `member`. Returns it if that is a change.
-    pub(crate) fn set_matched(
+    pub(crate) fn replay_require_match(
         &mut self,
         member: MemberId,
-        number: TradeNumber,
-        is_matched: bool,
-    ) -> Option<PendingTrade> {
-        if self.pending.unmatched.contains(&number) != is_matched {
-            return None;
+        numbers: &[TradeNumber],
+        streams: &mut Streams,
+    ) -> Check {
+        let mut changed = Vec::new();
+        for number in numbers {
+            if let Some(pending) = self.find_unreserved_trade(member, *number)
+                && pending.submitter != member
+                && self.pending.unmatched.insert(*number, member).is_none()
+            {
+                changed.push(pending.trade);
+            }
         }
-        let pending =
-            self.find_unreserved_trade(member, number).filter(|it| it.submitter != member)?;
-        if is_matched {
-            self.pending.unmatched.remove(&number);
-        } else {
-            self.pending.unmatched.insert(number);
-        }
-        Some(pending)
+        self.expect_match_events(&changed, false, streams)
     }
 
     /// Expects one `MatchChanged` for each party of `changed`.
     pub(crate) fn expect_match_events(
         &mut self,
-        changed: &[PendingTrade],
+        changed: &[Trade],
         is_matched: bool,
         streams: &mut Streams,
     ) -> Check {
         let mut numbers_by_party = BTreeMap::<MemberId, Vec<TradeNumber>>::new();
-        for PendingTrade { trade, .. } in changed {
+        for trade in changed {
             self.trace.record_trade(self.log_position.0, trade.number, || {
                 TradeStep::MatchChanged { is_matched }
             });

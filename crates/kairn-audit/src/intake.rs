@@ -1,7 +1,7 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_4, TradeAck,
+    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_4, Trade, TradeAck,
     TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
@@ -32,8 +32,8 @@ pub(crate) struct Intake {
 /// The changes of a trade group whose events follow its last `TradeReceived`, in row order.
 #[derive(Default)]
 struct GroupEffects {
-    unmatched: Vec<PendingTrade>,
-    matched: Vec<PendingTrade>,
+    unmatched: Vec<Trade>,
+    matched: Vec<Trade>,
     held: Vec<TradeNumber>,
 }
 
@@ -109,10 +109,13 @@ impl Auditor {
                     let stream = row.terms.counterparty.into();
                     deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
                 }
-                TradeAck::Duplicate(first) => {
-                    effects.matched.extend(self.set_matched(submitter, first, true))
+                TradeAck::Duplicate(number)
+                    if self.pending.unmatched.get(&number) == Some(&submitter) =>
+                {
+                    self.pending.unmatched.remove(&number);
+                    effects.matched.push(Trade { number, ..pending.trade });
                 }
-                TradeAck::Rejected(_) => {}
+                _ => {}
             }
         }
         if self.pending.collecting.len() > first_index {
@@ -137,8 +140,8 @@ impl Auditor {
         let agreement = self.intake.get_agreement_mut(pending.get_agreement());
         agreement.used_value += u128::from(pending.trade.amount);
         if agreement.limit.get_mode() == Some(AgreementMode::Matched) {
-            self.pending.unmatched.insert(pending.trade.number);
-            effects.unmatched.push(pending);
+            self.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
+            effects.unmatched.push(pending.trade);
         }
         self.pending.collecting.push(pending);
         self.summary.accepted += 1;

@@ -6,7 +6,7 @@ use std::{
     hash::BuildHasher,
 };
 
-use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
+use hashbrown::{DefaultHashBuilder, HashMap};
 use kairn_protocol::{
     BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeDate, TradeId,
     TradeNumber, TradeNumberSet,
@@ -94,7 +94,8 @@ pub(crate) struct PendingTrades {
     pub(crate) frozen: VecDeque<FrozenBatch>,
     pub(crate) rolled: RolledTrades,
     pub(crate) instructions: BTreeMap<TradeNumber, Instructions>,
-    pub(crate) unmatched: HashSet<TradeNumber>,
+    /// The party that has yet to submit each unmatched trade.
+    pub(crate) unmatched: HashMap<TradeNumber, MemberId>,
     id_hasher: DefaultHashBuilder,
     /// Built at the first conflict while a batch collects. Most batches have none.
     id_index: Option<IdIndex>,
@@ -115,7 +116,7 @@ impl PendingTrades {
             frozen: VecDeque::new(),
             rolled: RolledTrades::default(),
             instructions: BTreeMap::new(),
-            unmatched: HashSet::new(),
+            unmatched: HashMap::new(),
             id_hasher: DefaultHashBuilder::default(),
             id_index: None,
         }
@@ -174,7 +175,7 @@ impl PendingTrades {
     #[inline]
     pub(crate) fn find_withholding(
         &self,
-        PendingTrade { trade, submitter, .. }: &PendingTrade,
+        trade: &Trade,
         directory: &Directory,
     ) -> Option<[RollReason; 2]> {
         let instructions = self.instructions.get(&trade.number).copied().unwrap_or_default();
@@ -184,8 +185,8 @@ impl PendingTrades {
             let to_reason =
                 |is_own| if is_own { RollReason::OwnHold } else { RollReason::CounterpartyHold };
             Some(instructions.has_hold.map(to_reason))
-        } else if self.unmatched.contains(&trade.number) {
-            Some(get_parties(trade).map(|party| match party == *submitter {
+        } else if let Some(awaited) = self.unmatched.get(&trade.number) {
+            Some(get_parties(trade).map(|party| match party != *awaited {
                 true => RollReason::CounterpartyUnmatched,
                 false => RollReason::OwnUnmatched,
             }))

@@ -16,7 +16,7 @@ impl RequestKeys {
         decoded: &DecodedCommand,
         log_index: LogIndex,
     ) -> Option<Rejection> {
-        let request_key = decoded.request_key.filter(|it| it.key != Digest::ZERO)?;
+        let request_key = decoded.request_key?;
         if let Command::SubmitTrades(_) | Command::ClaimEpoch { .. } = decoded.command.as_ref()? {
             return None;
         }

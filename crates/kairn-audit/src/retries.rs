@@ -87,6 +87,6 @@ impl Auditor {
     }
 
     fn is_withheld(&self, pending: &PendingTrade) -> bool {
-        self.pending.find_withholding(pending, &self.directory).is_some()
+        self.pending.find_withholding(&pending.trade, &self.directory).is_some()
     }
 }

@@ -162,7 +162,10 @@ impl Auditor {
             Command::SetParameters(parameters) => {
                 require_rule(parameters.batch_interval_ms > 0, "batch_interval_ms is 0")
             }
-            Command::RemoveReplica { .. } | Command::SetSchedule { .. } => Ok(()),
+            Command::RemoveReplica { .. }
+            | Command::SetSchedule { .. }
+            | Command::SetPaused { .. }
+            | Command::RewindClock => Ok(()),
             _ => Err(WRONG_ROLE),
         }
     }

@@ -5,8 +5,8 @@ use kairn_protocol::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedMutRandom};
 
 use crate::{
+    generator::generate_history,
     history::{audit_chunks, replay_chunks},
-    random_history::generate_history,
 };
 
 const MUTATION_COUNT: u64 = 400;

@@ -1,9 +1,9 @@
 //! A decoded chunk of history, which tests can edit and certify again.
 
-use kairn_audit::{AuditError, AuditReport, Auditor, Violation};
+use kairn_audit::{AuditError, AuditReport, Auditor, Violation, ViolationKind};
 use kairn_protocol::*;
 
-use crate::network::list_replica_keys;
+use crate::network::{Network, list_replica_keys};
 
 #[derive(Clone)]
 pub struct Record {
@@ -36,17 +36,80 @@ pub fn replay_chunks(mut auditor: Auditor, chunks: &[Chunk]) -> Result<Auditor, 
     Ok(auditor)
 }
 
+/// Settles one more batch, checks that the history passes, and returns the violation after `edit`
+/// has changed that batch's chunk.
+#[track_caller]
+pub fn audit_last_edit(
+    mut network: Network,
+    edit: impl FnOnce(&mut Chunk, &Network),
+) -> ViolationKind {
+    network.run_batch();
+    let mut chunks = network.get_settled_chunks().to_vec();
+    audit_chunks(Auditor::new(&network.genesis), &chunks).expect("the unedited history passes");
+    edit(chunks.last_mut().unwrap(), &network);
+    audit_chunks(Auditor::new(&network.genesis), &chunks).expect_err("the edit is detected").kind
+}
+
+/// Returns the violation if the last command had been signed with `payload`, and got the same outcome.
+#[track_caller]
+pub fn audit_last_payload(network: Network, payload: Vec<u8>) -> ViolationKind {
+    audit_last_edit(network, |chunk, network| {
+        let command = &mut chunk.get_last_command_mut().command;
+        *command = network.sign_payload(command.signer, command.sequence, payload);
+    })
+}
+
+/// Returns the violation if the last command had got `outcome`.
+#[track_caller]
+pub fn audit_last_outcome(network: Network, outcome: Outcome) -> ViolationKind {
+    audit_last_edit(network, |chunk, _| chunk.get_last_command_mut().outcome = outcome)
+}
+
+/// Returns the violation if the only row of the last command had got `ack`.
+#[track_caller]
+pub fn audit_last_ack(network: Network, ack: TradeAck) -> ViolationKind {
+    let acks = TradeAcks { first_number: TradeNumber(0), row_count: 1, exceptions: vec![(0, ack)] };
+    audit_last_outcome(network, Outcome::Applied(Receipt::Trades(acks)))
+}
+
+/// Asserts that the only row of the last command must get `expected_ack`, and not `wrong_ack`.
+#[track_caller]
+pub fn assert_last_ack(network: Network, expected_ack: TradeAck, wrong_ack: TradeAck) {
+    let kind = audit_last_ack(network, wrong_ack);
+    assert!(
+        matches!(kind, ViolationKind::WrongAck { expected, .. } if expected == expected_ack),
+        "{kind:?}"
+    );
+}
+
+/// Asserts that applying the last command, which the ledger rejected, is a violation with `expected_cause`.
+#[track_caller]
+pub fn assert_last_invalid(network: Network, expected_cause: &str) {
+    let kind = audit_last_outcome(network, Outcome::Applied(Receipt::Done));
+    assert!(
+        matches!(kind, ViolationKind::InvalidCommand { cause, .. } if cause.contains(expected_cause)),
+        "{kind:?}"
+    );
+}
+
 impl Chunk {
+    pub fn get_last_command_mut(&mut self) -> &mut RecordedCommand {
+        self.iter_commands_mut().last().unwrap()
+    }
+
     pub fn find_record(&self, is_match: impl Fn(&Event) -> bool) -> usize {
         self.records.iter().position(|record| is_match(&record.event)).unwrap()
     }
 
     pub fn get_command_mut(&mut self, is_match: impl Fn(&Command) -> bool) -> &mut RecordedCommand {
-        let commands = self.records.iter_mut().filter_map(|record| match &mut record.event {
-            Event::CommandRecorded(recorded) => Some(recorded),
+        self.iter_commands_mut().find(|it| is_match(&it.command.decode_command().unwrap())).unwrap()
+    }
+
+    fn iter_commands_mut(&mut self) -> impl Iterator<Item = &mut RecordedCommand> {
+        self.records.iter_mut().filter_map(|record| match &mut record.event {
+            Event::CommandRecorded(recorded) => Some(&mut **recorded),
             _ => None,
-        });
-        commands.into_iter().find(|it| is_match(&it.command.decode_command().unwrap())).unwrap()
+        })
     }
 
     pub fn get_call_mut(&mut self, member: u16) -> &mut FundingCall {

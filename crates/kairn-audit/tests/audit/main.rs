@@ -1,9 +1,13 @@
 //! Audits histories that the real ledger wrote: unchanged, and with one defect each.
 
 mod fuzz;
+mod generator;
 mod history;
 mod network;
 mod random_history;
 mod retries;
 mod sources;
+mod tampered_commands;
+mod tampered_control;
+mod tampered_matching;
 mod tampering;

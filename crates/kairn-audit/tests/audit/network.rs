@@ -10,6 +10,9 @@ use crate::history::{Chunk, Record};
 pub const TRADE_DATE: TradeDate = TradeDate(20_000);
 pub const BOND: AssetId = AssetId(1);
 pub const EQUITY: AssetId = AssetId(2);
+pub const BUYER: Principal = Principal::Member(MemberId(0));
+pub const SELLER: Principal = Principal::Member(MemberId(1));
+pub const FIRST_TRADE: TradeNumber = TradeNumber::new(BatchId(1), 0);
 pub const BANK: Principal = Principal::Issuer(IssuerId::CENTRAL_BANK);
 pub const DEPOSITORY: Principal = Principal::Issuer(IssuerId(1));
 
@@ -32,13 +35,20 @@ pub struct Network {
     pub member_count: u16,
 }
 
+impl Default for Network {
+    fn default() -> Self {
+        Self::new(4, 100, Parameters::default())
+    }
+}
+
 impl Network {
     /// Each member opens with `balance` of every asset, and takes trades from every other.
     pub fn new(member_count: u16, balance: u64, parameters: Parameters) -> Self {
-        Self::with_replicas(3, member_count, balance, parameters)
+        Self::with_genesis(RULES_4, 3, member_count, balance, parameters)
     }
 
-    pub fn with_replicas(
+    pub fn with_genesis(
+        rules_version: u32,
         replica_count: usize,
         member_count: u16,
         balance: u64,
@@ -47,7 +57,7 @@ impl Network {
         let to_replica_key = |(id, key): (_, SecretKey)| ReplicaKey { id, key: key.public_key() };
         let genesis = Genesis {
             currency: "EUR".to_owned(),
-            rules_version: RULES_VERSION,
+            rules_version,
             time_ms: TRADE_DATE.to_time_ms(),
             operator_key: derive_key(Principal::Operator).public_key(),
             central_bank_key: derive_key(BANK).public_key(),
@@ -78,7 +88,7 @@ impl Network {
         ] {
             network.execute(Principal::Operator, &command);
         }
-        (0..member_count).for_each(|_| network.admit_member());
+        (0..member_count).for_each(|index| network.admit_member(format!("B{index:03}DEFF")));
         for member in (0..member_count).map(MemberId) {
             let others = (0..member_count).map(MemberId).filter(|other| *other != member);
             let limit = AgreementLimit::Unlimited;
@@ -91,15 +101,15 @@ impl Network {
         network
     }
 
-    pub fn admit_member(&mut self) {
+    pub fn admit_member(&mut self, bic: String) {
         let member = MemberId(self.member_count);
-        self.member_count += 1;
         let admission = MemberAdmission {
-            bic: format!("B{:03}DEFF", member.0),
+            bic,
             key: derive_key(Principal::Member(member)).public_key(),
             recovery_key: derive_key(Principal::Recovery(member)).public_key(),
         };
-        self.execute(Principal::Operator, &Command::AdmitMembers(vec![admission]));
+        let outcome = self.execute(Principal::Operator, &Command::AdmitMembers(vec![admission]));
+        self.member_count += u16::from(matches!(outcome, Outcome::Applied(_)));
     }
 
     pub fn deposit_asset(&mut self, member: MemberId, asset: AssetId, amount: u64) {
@@ -113,14 +123,41 @@ impl Network {
         sequence: u64,
         command: &Command,
     ) -> SignedCommand {
+        self.sign_payload(signer, sequence, encode(command))
+    }
+
+    pub fn sign_payload(
+        &self,
+        signer: Principal,
+        sequence: u64,
+        payload: Vec<u8>,
+    ) -> SignedCommand {
         let key = self.rotated_keys.get(&signer).cloned().unwrap_or_else(|| derive_key(signer));
-        SignedCommand::sign(self.genesis.compute_network_id(), signer, sequence, command, &key)
+        SignedCommand::sign_payload(
+            self.genesis.compute_network_id(),
+            signer,
+            sequence,
+            payload.into(),
+            &key,
+        )
     }
 
     pub fn execute(&mut self, signer: Principal, command: &Command) -> Outcome {
-        let sequence = self.ledger.admission().get_next_sequence(signer);
-        let entry = Entry::Commands(vec![self.sign_command(signer, sequence, command)]);
+        self.execute_payload(signer, self.get_next_sequence(signer), encode(command))
+    }
+
+    pub fn execute_payload(
+        &mut self,
+        signer: Principal,
+        sequence: u64,
+        payload: Vec<u8>,
+    ) -> Outcome {
+        let entry = Entry::Commands(vec![self.sign_payload(signer, sequence, payload)]);
         self.apply_entry(entry).remove(0)
+    }
+
+    pub fn get_next_sequence(&self, signer: Principal) -> u64 {
+        self.ledger.admission().get_next_sequence(signer)
     }
 
     pub fn submit_trades(&mut self, member: MemberId, trades: &[(&str, TradeTerms)]) -> Outcome {
@@ -184,7 +221,7 @@ impl Network {
         &self.chunks[..self.chunks.len() - 1]
     }
 
-    fn apply_entry(&mut self, entry: Entry) -> Vec<Outcome> {
+    pub fn apply_entry(&mut self, entry: Entry) -> Vec<Outcome> {
         let replies = self.ledger.apply(entry).unwrap().replies;
         for (stream, event) in self.ledger.events().iter() {
             let event = decode(event).unwrap();

@@ -1,152 +1,44 @@
 //! The ledger and the auditor are two implementations of one set of rules. They must agree on any
 //! order of any commands.
 
+use std::collections::BTreeSet;
+
 use kairn_audit::Auditor;
 use kairn_protocol::*;
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
+    generator::generate_history,
     history::audit_chunks,
     network::{Network, derive_key},
 };
 
-const MAX_MEMBER_COUNT: u16 = 7;
+/// The variants of events, outcomes and roll reasons that the histories must include.
+const EXPECTED_VARIANTS: &str = "RulesActivated MatchChanged ConflictHeld PauseChanged EpochBegan \
+    RequestRepeated RequestKeyReused Superseded FundingStopped ReferenceReused SupplyExceeded \
+    ClaimEpoch RequireMatch DepositOnce RewindClock PaddedTradeId DateOutsideWindow ConflictingTerms \
+    AgreementLimitExceeded TradeReserved OwnUnmatched OwnNotAuthorised OwnNoAnswer OwnCash OwnSecurities";
 
-struct Generator {
-    network: Network,
-    rng: Xoshiro256PlusPlus,
-    accepted_trades: Vec<Trade>,
-}
-
-impl Generator {
-    fn draw_member(&mut self) -> MemberId {
-        MemberId(self.rng.random_range(0..self.network.member_count))
-    }
-
-    fn draw_asset_amount(&mut self) -> AssetAmount {
-        let asset = AssetId(self.rng.random_range(0..3));
-        AssetAmount { asset, amount: self.rng.random_range(0..60) }
-    }
-
-    /// Small ranges make duplicates, conflicts and invalid rows common.
-    fn submit_trades(&mut self, member: MemberId) {
-        let mut rows = Vec::new();
-        for _ in 0..self.rng.random_range(0..5) {
-            let terms = TradeTerms {
-                side: if self.rng.random() { Side::Buy } else { Side::Sell },
-                counterparty: MemberId(self.rng.random_range(0..=self.network.member_count)),
-                instrument: AssetId([1, 2, 1, 2, 1, 2, 0, 3][self.rng.random_range(0..8)]),
-                quantity: self.rng.random_range(0..30),
-                amount: self.rng.random_range(0..30),
-            };
-            let row = (self.rng.random_range(0..2000).to_string(), terms);
-            rows.extend(std::iter::repeat_n(row, self.rng.random_range(1..=2)));
+/// Returns text with the variant names of `event`, and of what it holds.
+fn describe_event(event: &Event) -> String {
+    match event {
+        Event::CommandRecorded(recorded) => match &recorded.outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => format!("{acks:?}"),
+            Outcome::Applied(_) => format!("{:?}", recorded.command.decode_command()),
+            outcome => format!("{outcome:?}"),
+        },
+        Event::Settled(certified) => {
+            format!("{:?}", decode::<Statement>(&certified.statement).unwrap().rolled)
         }
-        let rows: Vec<_> =
-            rows.iter().map(|(trade_id, terms)| (trade_id.as_str(), *terms)).collect();
-        if let Outcome::Applied(Receipt::Trades(acks)) = self.network.submit_trades(member, &rows) {
-            for (ack, (_, terms)) in acks.iter().zip(rows) {
-                if let TradeAck::Accepted(number) = ack {
-                    self.accepted_trades.push(terms.to_trade(member, number));
-                }
-            }
-        }
+        Event::FundingCalled(_) | Event::BatchSettled(_) => String::new(),
+        event => format!("{event:?}"),
     }
-
-    fn instruct_recent_trade(&mut self) {
-        let age = self.rng.random_range(0..12);
-        let Some(&Trade { number: trade, buyer, seller, .. }) =
-            self.accepted_trades.iter().nth_back(age)
-        else {
-            return;
-        };
-        let commands =
-            [Command::Hold { trade }, Command::Release { trade }, Command::Cancel { trade }];
-        let command = &commands[self.rng.random_range(0..commands.len())];
-        for party in [buyer, seller] {
-            if self.rng.random_bool(0.7) {
-                self.network.execute(Principal::Member(party), command);
-            }
-        }
-    }
-
-    fn replace_key(&mut self, member: MemberId) {
-        let key = derive_key(self.rng.random::<u64>());
-        let (signer, command) = match self.rng.random() {
-            true => (Principal::Member(member), Command::RotateKey { new_key: key.public_key() }),
-            false => {
-                (Principal::Recovery(member), Command::RecoverKey { new_key: key.public_key() })
-            }
-        };
-        assert_eq!(self.network.execute(signer, &command), Outcome::Applied(Receipt::Done));
-        self.network.rotated_keys.insert(Principal::Member(member), key);
-    }
-
-    fn draw_account_command(&mut self) -> Command {
-        let item = self.draw_asset_amount();
-        let limits =
-            [AgreementLimit::Revoked, AgreementLimit::Value(80), AgreementLimit::Unlimited];
-        let limit = limits[self.rng.random_range(0..limits.len())];
-        match self.rng.random_range(0..7) {
-            0..3 => Command::Authorise(vec![item]),
-            3 => Command::Revoke { asset: item.asset },
-            4 => Command::Withdraw(item),
-            5 => Command::SetAgreements(vec![Agreement { submitter: self.draw_member(), limit }]),
-            _ if self.rng.random() => Command::Fence,
-            _ => Command::ReportReady,
-        }
-    }
-
-    fn apply_step(&mut self) {
-        let (member, item) = (self.draw_member(), self.draw_asset_amount());
-        match self.rng.random_range(0..100) {
-            0..20 => self.submit_trades(member),
-            20..50 => {
-                let batch_id =
-                    self.network.get_pipeline().last_closed.0 + self.rng.random_range(1..=2);
-                let delivery_caps = Vec::from_iter(self.rng.random_bool(0.2).then_some(item));
-                let cash_cap = self.rng.random_range(0..120);
-                self.network.authorise_batch(member, BatchId(batch_id), cash_cap, delivery_caps);
-            }
-            50..70 => {
-                let command = self.draw_account_command();
-                self.network.execute(Principal::Member(member), &command);
-            }
-            70..75 => self.network.deposit_asset(member, item.asset, item.amount),
-            75..82 => self.instruct_recent_trade(),
-            82..85 => {
-                let is_suspended = self.rng.random_bool(0.15);
-                self.network
-                    .execute(Principal::Operator, &Command::SetSuspended { member, is_suspended });
-            }
-            85 => self.replace_key(member),
-            86 if self.network.member_count < MAX_MEMBER_COUNT => self.network.admit_member(),
-            86..91 => {
-                let offsets_ms = [0, 3, -3, 10_000, 25_000, -3_600_000, -3_600_001, -3_610_000];
-                self.network.freeze_batch_at_offset(offsets_ms[self.rng.random_range(0..8)]);
-            }
-            91..95 => self.network.close_funding(),
-            _ => self.network.settle_batch(),
-        }
-    }
-}
-
-/// Returns a network whose last entry is a `Settle`.
-pub fn generate_history(seed: u64) -> Network {
-    let max_retry_trades = if seed.is_multiple_of(2) { 1000 } else { 8 };
-    let network = Network::new(4, 80, Parameters { max_retry_trades, ..Parameters::default() });
-    let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let mut generator = Generator { network, rng, accepted_trades: Vec::new() };
-    (0..600).for_each(|_| generator.apply_step());
-    let mut network = generator.network;
-    network.run_batch();
-    network
 }
 
 #[test]
 fn every_history_of_the_ledger_passes() {
     let (mut settled, mut cancelled, mut pending) = (0, 0, 0);
-    for seed in 0..100 {
+    let mut missing_variants: BTreeSet<_> = EXPECTED_VARIANTS.split_whitespace().collect();
+    for seed in 0..120 {
         let network = generate_history(seed);
         let auditor = Auditor::new(&network.genesis).with_threads(seed as usize % 3);
         let auditor = auditor.with_trade_id_limit([1 << 20, 16, 1, 100][seed as usize % 4]);
@@ -159,13 +51,19 @@ fn every_history_of_the_ledger_passes() {
         settled += summary.settled;
         cancelled += summary.cancelled;
         pending += summary.pending;
+        for record in network.chunks.iter().flat_map(|chunk| &chunk.records) {
+            for word in describe_event(&record.event).split(|it: char| !it.is_alphabetic()) {
+                missing_variants.remove(word);
+            }
+        }
     }
+    assert_eq!(missing_variants, BTreeSet::new());
     assert!(settled > 1000 && cancelled > 50 && pending > 1000, "{settled} {cancelled} {pending}");
 }
 
 #[test]
 fn growth_from_a_single_replica_passes() {
-    let mut network = Network::with_replicas(1, 2, 80, Parameters::default());
+    let mut network = Network::with_genesis(RULES_4, 1, 2, 80, Parameters::default());
     let signer = Principal::Replica(ReplicaId(2));
     let (key, address) = (derive_key(signer).public_key(), "replica-2:7400".to_owned());
     for (signer, command, expected_count) in [

@@ -7,7 +7,7 @@ use kairn_platform::Environment;
 use kairn_protocol::{BatchId, EventBuffer};
 use kairn_storage::{History, HistoryOptions};
 
-use crate::random_history::generate_history;
+use crate::generator::generate_history;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn audits_a_history_directory_together_with_its_archive() {

@@ -1,0 +1,378 @@
+//! Drives a ledger with random commands and control entries. Small ranges make repeats, conflicts
+//! and invalid input common.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{limits::MAX_AMOUNT, *};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+
+use crate::network::{BANK, DEPOSITORY, Network, derive_key};
+
+const MAX_MEMBER_COUNT: u16 = 7;
+const STEP_COUNT: usize = 900;
+
+/// A trade's date, its id, and its terms from the submitter's side.
+type Row = (TradeDate, String, TradeTerms);
+
+struct Generator {
+    network: Network,
+    rng: Xoshiro256PlusPlus,
+    /// The newest rules that the replicas and member nodes implement.
+    installed_rules: u32,
+    /// Each row with its submitter.
+    submitted_rows: Vec<(MemberId, Row)>,
+    accepted_trades: Vec<Trade>,
+    /// Signed commands that enter the log later, with others and in any order.
+    delayed_commands: Vec<SignedCommand>,
+    last_sequences: BTreeMap<Principal, u64>,
+}
+
+/// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
+/// rules 4, or is upgraded.
+pub fn generate_history(seed: u64) -> Network {
+    let parameters = Parameters {
+        max_retry_trades: if seed.is_multiple_of(2) { 1000 } else { 8 },
+        max_pending_trades: if seed.is_multiple_of(7) { 10 } else { 1000 },
+        max_clock_step_ms: if seed % 5 < 2 { 7 * DAY_MS } else { 3_600_000 },
+        ..Parameters::default()
+    };
+    let installed_rules = if seed % 3 == 1 { RULES_4 } else { 3 };
+    let mut generator = Generator {
+        network: Network::with_genesis(installed_rules, 3, 4, 80, parameters),
+        rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+        installed_rules,
+        submitted_rows: Vec::new(),
+        accepted_trades: Vec::new(),
+        delayed_commands: Vec::new(),
+        last_sequences: BTreeMap::new(),
+    };
+    for step in 0..STEP_COUNT {
+        if seed % 3 == 2 && step == STEP_COUNT / 4 {
+            generator.installed_rules = RULES_4;
+        }
+        generator.apply_step();
+        while generator.rng.random_bool(0.5) && generator.network.ledger.prepare_step() {}
+    }
+    generator.execute_now(Principal::Operator, &Command::SetPaused { is_paused: false });
+    generator.network.run_batch();
+    generator.network
+}
+
+impl Generator {
+    fn apply_step(&mut self) {
+        let member = self.draw_member();
+        match self.rng.random_range(0..140) {
+            0..20 => self.submit_new_trades(member),
+            20..34 => self.reuse_trade_id(),
+            34..62 => self.answer_call(member),
+            62..90 => {
+                let command = self.draw_account_command();
+                self.send_command(Principal::Member(member), &command);
+            }
+            90..97 => self.send_deposits(),
+            97..109 => self.instruct_recent_trade(),
+            109..116 => {
+                let command = self.draw_operator_command();
+                self.send_command(Principal::Operator, &command);
+            }
+            116..118 => self.report_and_activate_rules(),
+            118 => self.replace_key(member),
+            119 => self.claim_epoch(member),
+            120 if self.rng.random_bool(0.2) => self.begin_epoch(),
+            121 if self.network.member_count < MAX_MEMBER_COUNT => self.admit_member(),
+            120..127 => self.freeze_batch(),
+            127..133 => self.network.close_funding(),
+            _ => self.network.settle_batch(),
+        }
+    }
+
+    fn draw_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).unwrap().clone()
+    }
+
+    fn draw_member(&mut self) -> MemberId {
+        MemberId(self.rng.random_range(0..self.network.member_count))
+    }
+
+    fn draw_asset_amount(&mut self) -> AssetAmount {
+        let asset = AssetId(self.rng.random_range(0..3));
+        AssetAmount { asset, amount: self.rng.random_range(0..60) }
+    }
+
+    fn draw_list<T>(&mut self, mut draw_element: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.draw_item(&[0, 1, 1, 1, 2, 2, 3, 4])).map(|_| draw_element(self)).collect()
+    }
+
+    fn take_sequence(&mut self, signer: Principal) -> u64 {
+        let last = self.last_sequences.entry(signer).or_default();
+        *last = self.network.get_next_sequence(signer).max(*last + 1);
+        *last
+    }
+
+    fn execute_now(&mut self, signer: Principal, command: &Command) -> Outcome {
+        let sequence = self.take_sequence(signer);
+        self.network.execute_payload(signer, sequence, encode(command))
+    }
+
+    /// The command may get a request key, and may be sent twice under two sequences.
+    fn send_command(&mut self, signer: Principal, command: &Command) {
+        let key = Digest([self.rng.random_range(0..60); 32]);
+        let request = Digest::hash_value("test request", command);
+        let request_key = self.rng.random_bool(0.2).then_some(RequestKey { key, request });
+        for _ in 0..=u8::from(self.rng.random_bool(0.15)) {
+            self.send_payload(signer, SignedCommand::encode_payload(command, request_key).into());
+        }
+    }
+
+    fn send_payload(&mut self, signer: Principal, payload: Vec<u8>) {
+        let sequence = self.take_sequence(signer);
+        self.delayed_commands.push(self.network.sign_payload(signer, sequence, payload));
+        let mut commands = Vec::new();
+        while !self.delayed_commands.is_empty() && self.rng.random_bool(0.7) {
+            let index = self.rng.random_range(0..self.delayed_commands.len());
+            commands.push(self.delayed_commands[index].clone());
+            if self.rng.random_bool(0.95) {
+                self.delayed_commands.swap_remove(index);
+            }
+        }
+        self.network.apply_entry(Entry::Commands(commands));
+        for (stream, event) in self.network.ledger.events().iter() {
+            if let Event::TradeReceived { number, terms, .. } = decode(event).unwrap() {
+                self.accepted_trades.push(terms.to_trade(MemberId(stream.0 as u16 - 1), number));
+            }
+        }
+    }
+
+    fn draw_terms(&mut self) -> TradeTerms {
+        TradeTerms {
+            side: self.draw_item(&[Side::Buy, Side::Sell]),
+            counterparty: MemberId(self.rng.random_range(0..=self.network.member_count)),
+            instrument: AssetId(self.draw_item(&[1, 2, 1, 2, 1, 2, 1, 2, 0, 3])),
+            quantity: self.rng.random_range(0..30),
+            amount: self.rng.random_range(0..30),
+        }
+    }
+
+    fn submit_new_trades(&mut self, member: MemberId) {
+        let today = TradeDate::from_time_ms(self.network.ledger.admission().time_ms());
+        let offset_days = if self.rng.random() { 0 } else { self.rng.random_range(-7..=2) };
+        let trade_date = TradeDate(today.0.saturating_add_signed(offset_days));
+        let rows = self.draw_list(|generator| {
+            let padding = if generator.rng.random_bool(0.05) { " " } else { "" };
+            (format!("{}{padding}", generator.rng.random_range(0..500)), generator.draw_terms())
+        });
+        self.submit_rows(member, trade_date, rows);
+    }
+
+    /// Submits a recent row's id again: from either party or another member, with equal or other terms.
+    fn reuse_trade_id(&mut self) {
+        let max_age = self.draw_item(&[3, 10, 100]);
+        let row = self.submitted_rows.iter().nth_back(self.rng.random_range(0..max_age));
+        let Some((submitter, (trade_date, trade_id, terms))) = row.cloned() else { return };
+        let party = self.draw_item(&[
+            submitter,
+            terms.counterparty,
+            terms.counterparty,
+            terms.counterparty,
+        ]);
+        let equal_terms = terms.to_trade(submitter, TradeNumber(0)).to_terms(party);
+        let (member, terms) = match self.rng.random_range(0..4) {
+            0 => (self.draw_member(), self.draw_terms()),
+            1 => (party, TradeTerms { amount: terms.amount + 1, ..equal_terms }),
+            _ => (party, equal_terms),
+        };
+        self.submit_rows(member, trade_date, vec![(trade_id, terms)]);
+    }
+
+    fn submit_rows(
+        &mut self,
+        member: MemberId,
+        trade_date: TradeDate,
+        mut rows: Vec<(String, TradeTerms)>,
+    ) {
+        self.submitted_rows
+            .extend(rows.iter().map(|(id, terms)| (member, (trade_date, id.clone(), *terms))));
+        if self.rng.random_bool(0.3) {
+            rows.extend_from_within(..);
+        }
+        let group =
+            TradeGroup::pack(trade_date, rows.iter().map(|(id, terms)| (id.as_bytes(), *terms)));
+        let holds_conflicts =
+            self.rng.random_bool(if self.installed_rules >= RULES_4 { 0.6 } else { 0.1 });
+        let payload = SignedCommand::encode_trade_payload(group, holds_conflicts);
+        self.send_payload(Principal::Member(member), payload.into());
+    }
+
+    fn answer_call(&mut self, member: MemberId) {
+        let batch_id =
+            BatchId(self.network.get_pipeline().last_closed.0 + self.rng.random_range(1..=2));
+        let call_digest =
+            self.network.call_digests.get(&(batch_id, member)).copied().unwrap_or(Digest::ZERO);
+        let delivery_caps =
+            Vec::from_iter(self.rng.random_bool(0.2).then(|| self.draw_asset_amount()));
+        let cash_cap = self.rng.random_range(0..120);
+        let answer = BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
+        self.send_command(Principal::Member(member), &Command::AuthoriseBatch(answer));
+    }
+
+    fn instruct_recent_trade(&mut self) {
+        let recent = self.accepted_trades[self.accepted_trades.len().saturating_sub(8)..].to_vec();
+        let Some(&Trade { number: trade, buyer, seller, .. }) = recent.choose(&mut self.rng) else {
+            return;
+        };
+        let command = match self.rng.random_range(0..5) {
+            0 => Command::Hold { trade },
+            1 => Command::Cancel { trade },
+            2 => {
+                Command::RequireMatch { trades: self.draw_list(|it| it.draw_item(&recent).number) }
+            }
+            _ => Command::Release { trade },
+        };
+        for party in [buyer, seller] {
+            if self.rng.random_bool(0.7) {
+                self.send_command(Principal::Member(party), &command);
+            }
+        }
+    }
+
+    fn draw_account_command(&mut self) -> Command {
+        use AgreementLimit::*;
+        match self.rng.random_range(0..12) {
+            0..4 => Command::Authorise(self.draw_list(Self::draw_asset_amount)),
+            4 | 5 => Command::Revoke { asset: self.draw_asset_amount().asset },
+            6 => Command::Withdraw(self.draw_asset_amount()),
+            7 | 8 => Command::SetAgreements(self.draw_list(|generator| Agreement {
+                submitter: generator.draw_member(),
+                limit: generator.draw_item(&[
+                    Revoked,
+                    Value(60),
+                    Unlimited,
+                    Unlimited,
+                    MatchedValue(60),
+                    MatchedUnlimited,
+                ]),
+            })),
+            9 => Command::ReportFundingEnabled { is_enabled: self.rng.random_bool(0.7) },
+            10 => Command::Fence,
+            _ => Command::ReportReady,
+        }
+    }
+
+    fn send_deposits(&mut self) {
+        let asset = self.draw_asset_amount().asset;
+        let is_bank = (asset == AssetId::CASH) == self.rng.random_bool(0.95);
+        let rows = self.draw_list(|generator| {
+            let index = generator.rng.random_range(0..12);
+            let amount = if generator.rng.random_bool(0.9) {
+                3 * index
+            } else {
+                generator.draw_item(&[1, MAX_AMOUNT])
+            };
+            let suffix = if generator.rng.random_bool(0.97) {
+                ""
+            } else {
+                generator.draw_item(&[" ", "\0"])
+            };
+            let deposit = Deposit { member: MemberId(index as u16 % 4), asset, amount };
+            ReferencedDeposit { reference: format!("{index}{suffix}"), deposit }
+        });
+        let command = match self.rng.random_bool(0.6) {
+            true => Command::DepositOnce(rows),
+            false => Command::Deposit(
+                rows.iter()
+                    .map(|row| Deposit { member: self.draw_member(), ..row.deposit })
+                    .collect(),
+            ),
+        };
+        self.send_command(if is_bank { BANK } else { DEPOSITORY }, &command);
+    }
+
+    fn draw_operator_command(&mut self) -> Command {
+        match self.rng.random_range(0..14) {
+            0..5 => Command::SetSuspended {
+                member: self.draw_member(),
+                is_suspended: self.rng.random_bool(0.15),
+            },
+            5..10 => Command::SetPaused { is_paused: self.rng.random_bool(0.1) },
+            10 => Command::RewindClock,
+            11 => Command::SetSchedule {
+                first_close_ms: self.network.ledger.admission().time_ms() + 10_000,
+            },
+            12 => {
+                let retention_days = self.rng.random_range(5..8);
+                Command::SetParameters(Parameters {
+                    retention_days,
+                    ..self.network.genesis.parameters
+                })
+            }
+            _ => {
+                let ReplicaKey { id, key } = self.network.genesis.replicas[0];
+                Command::AddReplica(ReplicaInfo { id, key, address: "replica-1:7400".to_owned() })
+            }
+        }
+    }
+
+    fn report_and_activate_rules(&mut self) {
+        let replicas = (1..=3).map(|id| Principal::Replica(ReplicaId(id)));
+        let members = (0..self.network.member_count).map(|id| Principal::Member(MemberId(id)));
+        for signer in replicas.chain(members) {
+            let version = if self.rng.random_bool(0.95) {
+                self.installed_rules
+            } else {
+                self.draw_item(&[0, 3])
+            };
+            self.send_command(signer, &Command::ReportRules { version });
+        }
+        let first_batch = BatchId(
+            self.network.get_pipeline().last_frozen.0 + self.draw_item(&[0, 1, 1, 1, 2, 3]),
+        );
+        let version = self.draw_item(&[3, RULES_4, RULES_4, RULES_4, RULES_4]);
+        self.send_command(Principal::Operator, &Command::ActivateRules { version, first_batch });
+    }
+
+    fn replace_key(&mut self, member: MemberId) {
+        let key = derive_key(self.rng.random::<u64>());
+        let new_key = key.public_key();
+        let (signer, command) = match self.rng.random() {
+            true => (Principal::Member(member), Command::RotateKey { new_key }),
+            false => (Principal::Recovery(member), Command::RecoverKey { new_key }),
+        };
+        assert_eq!(self.execute_now(signer, &command), Outcome::Applied(Receipt::Done));
+        self.network.rotated_keys.insert(Principal::Member(member), key);
+    }
+
+    fn claim_epoch(&mut self, member: MemberId) {
+        let signer = Principal::Member(member);
+        let active = NodeEpoch::from_sequence(self.network.get_next_sequence(signer));
+        let epoch = NodeEpoch(active.0 + self.draw_item(&[0, 1, 1, 1, 2]));
+        let sequence = epoch.claim_sequence() + self.draw_item(&[0, 0, 0, 500]);
+        let claim =
+            Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: self.rng.random() };
+        self.network.execute_payload(signer, sequence, encode(&claim));
+    }
+
+    /// The BIC may be the first member's, with a branch code.
+    fn admit_member(&mut self) {
+        let bic = self.draw_item(&[
+            format!("B{:03}DEFF", self.network.member_count),
+            "B000DEFFXXX".to_owned(),
+        ]);
+        self.network.admit_member(bic);
+    }
+
+    fn begin_epoch(&mut self) {
+        let id = HistoryEpochId(self.rng.random_range(0..5));
+        let first_index = self.network.ledger.log_index() + self.rng.random_range(0..3);
+        self.network.apply_entry(Entry::BeginEpoch { id, first_index });
+    }
+
+    fn freeze_batch(&mut self) {
+        let day_ms = DAY_MS as i64;
+        let offset_ms = match self.rng.random_bool(0.6) {
+            true => self
+                .draw_item(&[0, 3, -3, 10_000, 25_000, -60_000, -60_001, -3_600_000, -3_600_001]),
+            false => self.draw_item(&[1, 1, 1, 2, 7, -2, -7]) * day_ms,
+        };
+        self.network.freeze_batch_at_offset(offset_ms);
+    }
+}
