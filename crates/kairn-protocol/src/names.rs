@@ -10,7 +10,7 @@ use jiff::{Timestamp, civil::Date, tz::Offset};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    TradeId,
+    TradeId, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_TRADE_ID_BYTES},
 };
 
@@ -38,24 +38,30 @@ impl ParseError {
 /// Parses the id of a new trade. To name an existing trade, use [`TradeId::new`]: the ledger
 /// accepts any printable id, and a member must be able to hold or cancel such a trade.
 pub fn parse_trade_id(text: &str) -> Result<TradeId, ParseError> {
-    let predicate = match TradeId::new(text.as_bytes()) {
-        None => "is not 1 to 52 printable ASCII characters",
-        Some(_) if text != text.trim_ascii() => {
-            "starts or ends with a space, so it would differ from the same text without one; \
-             remove the spaces"
-        }
-        Some(_) if is_scientific_notation(text) || SPREADSHEET_ERRORS.contains(&text) => {
-            "is a number in scientific notation or an error value, which a spreadsheet writes in \
-             place of the original; export the column as text"
-        }
-        Some(trade_id) => return Ok(trade_id),
-    };
-    Err(ParseError::new(text, predicate))
+    check_spelling(text)?;
+    let predicate = "is not 1 to 52 printable ASCII characters";
+    TradeId::new(text.as_bytes()).ok_or_else(|| ParseError::new(text, predicate))
 }
 
-/// Parses the reference under which a deposit applies once. It has the syntax of a trade id.
+/// Parses the reference under which a deposit applies once.
 pub fn parse_deposit_reference(text: &str) -> Result<&str, ParseError> {
-    parse_trade_id(text).map(|_| text)
+    check_spelling(text)?;
+    let predicate = "is not 1 to 128 bytes without control characters";
+    is_valid_deposit_reference(text).then_some(text).ok_or_else(|| ParseError::new(text, predicate))
+}
+
+/// Refuses an identifier that was padded or rewritten on its way here.
+fn check_spelling(text: &str) -> Result<(), ParseError> {
+    let predicate = if text != text.trim() {
+        "starts or ends with a space, so it would differ from the same text without one; \
+         remove the spaces"
+    } else if is_scientific_notation(text) || SPREADSHEET_ERRORS.contains(&text) {
+        "is a number in scientific notation or an error value, which a spreadsheet writes \
+         instead of the original; export the column as text"
+    } else {
+        return Ok(());
+    };
+    Err(ParseError::new(text, predicate))
 }
 
 const SPREADSHEET_ERRORS: [&str; 7] =

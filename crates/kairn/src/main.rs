@@ -4,6 +4,7 @@ mod allocator;
 mod cli;
 mod commands;
 mod exit;
+mod input;
 mod logging;
 mod names;
 mod output;

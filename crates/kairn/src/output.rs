@@ -67,6 +67,15 @@ pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }
 
+/// Formats the first 20 of `items`, separated by commas, and the number of the others.
+pub fn format_list(items: &[impl ToString]) -> String {
+    let listed: Vec<_> = items.iter().take(20).map(ToString::to_string).collect();
+    match items.len() - listed.len() {
+        0 => listed.join(", "),
+        omitted_count => format!("{} and {omitted_count} more", listed.join(", ")),
+    }
+}
+
 pub fn format_flag(is_set: bool) -> String {
     if is_set { "yes" } else { "no" }.to_owned()
 }

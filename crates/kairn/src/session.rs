@@ -7,7 +7,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, load_key};
-use kairn_client::Client;
+use kairn_client::{Client, ClientError};
+use kairn_protocol::{Answer, NetworkView, Query, find_by_bic};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NetworkArgs {
@@ -83,10 +84,10 @@ impl SessionArgs {
         }
         let role = self.role.as_deref().unwrap_or(default_role);
         let directory = self.network.get_directory();
-        [directory.join(role), directory.join("members").join(role)]
-            .map(|directory| directory.join("key.pem"))
-            .into_iter()
-            .find(|path| path.exists())
+        let find_key =
+            |directory: PathBuf| Some(directory.join("key.pem")).filter(|it| it.exists());
+        find_key(directory.join(role))
+            .or_else(|| find_by_bic(role, |bic| find_key(directory.join("members").join(bic))))
             .with_context(|| {
                 format!("{} has no key.pem for {role}: pass --key FILE", directory.display())
             })
@@ -102,5 +103,15 @@ impl SessionArgs {
     pub fn create_client_for_key(&self, key_file: &Path) -> anyhow::Result<Client> {
         let (network, key) = (self.network.load_network()?, load_key(key_file)?);
         Ok(Client::new_tls(&network, key).with_timeout(Duration::from_millis(self.timeout_ms)))
+    }
+}
+
+/// Returns `None` if the answering replica does not know the query, so that rules 4 are not active.
+pub async fn find_network_view(client: &Client) -> Result<Option<NetworkView>, ClientError> {
+    match client.query(&Query::Network { is_linearizable: true }).await {
+        Ok(Answer::Network(network)) => Ok(Some(network)),
+        Ok(_) => Err(ClientError::InvalidResponse("the answer is for another query".to_owned())),
+        Err(ClientError::InvalidRequest(_)) => Ok(None),
+        Err(error) => Err(error),
     }
 }

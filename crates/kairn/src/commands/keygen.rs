@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use kairn_api::{Validate, generate_key_file, save_toml};
 use kairn_member::{ApiConfig, MemberConfig};
-use kairn_protocol::{MemberAdmission, is_valid_bic};
+use kairn_protocol::{MemberAdmission, parse_bic};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -27,13 +27,8 @@ pub struct AdmissionRequest(pub MemberAdmission);
 
 impl Validate for AdmissionRequest {
     fn validate(&self) -> Result<(), String> {
-        check_bic(&self.0.bic)
+        parse_bic(&self.0.bic).map(drop).map_err(|error| error.to_string())
     }
-}
-
-fn check_bic(bic: &str) -> Result<(), String> {
-    let error = || format!("{bic:?} is not a BIC of 8 or 11 upper-case characters (ISO 9362)");
-    is_valid_bic(bic).then_some(()).ok_or_else(error)
 }
 
 /// The node authorises nothing until its owner sets `funding.batch_cash_limit`.
@@ -61,7 +56,7 @@ pub fn run(args: KeygenArgs, output: Output) -> anyhow::Result<()> {
         });
     };
 
-    check_bic(&bic).map_err(anyhow::Error::msg)?;
+    parse_bic(&bic)?;
     for path in [&key_file, &recovery_key_file, &admission_file, &config_file] {
         ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
     }

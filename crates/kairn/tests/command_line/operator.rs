@@ -1,5 +1,9 @@
 //! The commands of the operator and the issuers.
 
+mod deposits;
+mod input_files;
+mod settlement_control;
+
 use std::fmt::Write;
 
 use kairn_protocol::limits::MAX_COMMAND_ITEMS;

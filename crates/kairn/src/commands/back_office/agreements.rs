@@ -1,15 +1,17 @@
 //! `kairn agreements`: who may submit trades that bind the member.
 
-use std::path::PathBuf;
+use std::{hash::Hash, path::PathBuf};
 
 use kairn_member::api::{
     ApiClient,
     types::{AgreementLimitView, AgreementView, CommandRequest, U64},
 };
-use kairn_table::Table;
+use kairn_protocol::{normalize_bic, parse_bic};
+use kairn_table::{InputError, Row};
 
 use super::instructions::IdempotencyArgs;
 use crate::{
+    input::{FileArgs, InputFile, Record, Terms},
     names::parse_amount,
     output::{Output, format_table},
 };
@@ -26,6 +28,8 @@ pub struct AgreementsArgs {
     #[arg(long)]
     file: Option<PathBuf>,
     #[command(flatten)]
+    file_args: FileArgs,
+    #[command(flatten)]
     idempotency: IdempotencyArgs,
 }
 
@@ -40,6 +44,29 @@ fn parse_limit(text: &str) -> Result<AgreementLimitView, String> {
     }
 }
 
+impl Record for AgreementView {
+    const REQUIRED_COLUMNS: &[&str] = &["submitter", "limit"];
+    const KEY_NAME: &str = "submitter";
+
+    fn get_key(&self) -> Option<impl Eq + Hash> {
+        Some(normalize_bic(&self.submitter))
+    }
+
+    fn get_terms(&self) -> Terms<'_> {
+        let amount = match self.limit {
+            AgreementLimitView::Value(value) => Some(value.0),
+            AgreementLimitView::Unlimited | AgreementLimitView::Revoked => None,
+        };
+        Terms { counterparty: Some(&self.submitter), amount, ..Terms::default() }
+    }
+}
+
+fn parse_agreement(row: Row) -> Result<AgreementView, InputError> {
+    row.parse_field(0, parse_bic)?;
+    let limit = parse_limit(row.get_text(1)?).map_err(|cause| row.build_error(cause))?;
+    Ok(AgreementView { submitter: row.get_text(0)?.to_owned(), limit })
+}
+
 pub async fn update_agreements(
     client: &ApiClient,
     args: AgreementsArgs,
@@ -47,11 +74,8 @@ pub async fn update_agreements(
 ) -> anyhow::Result<()> {
     let mut agreements = Vec::new();
     if let Some(path) = &args.file {
-        let mut table = Table::open(path, &["submitter", "limit"], &[])?;
-        while let Some(row) = table.read_row()? {
-            let limit = parse_limit(row.get_text(1)?).map_err(|cause| row.build_error(cause))?;
-            agreements.push(AgreementView { submitter: row.get_text(0)?.to_owned(), limit });
-        }
+        let (file, currency) = (InputFile::load(path)?, client.get_status().await?.currency);
+        agreements = file.read_records(&args.file_args, &currency, parse_agreement)?.rows;
     }
     let single = args.submitter.zip(args.limit);
     agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit }));

@@ -1,19 +1,19 @@
 //! `kairn submit`: the trades of a CSV file.
 
-use std::path::{Path, PathBuf};
+use std::{hash::Hash, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use kairn_member::api::{
     ApiClient,
     types::{SubmissionStatus, TradeRequest, TradeResult, U64},
 };
-use kairn_protocol::TradeDate;
-use kairn_table::{InputError, Row, Table};
+use kairn_protocol::{TradeDate, find_by_bic, parse_trade_date, parse_trade_id};
+use kairn_table::{InputError, Row};
 use serde::Serialize;
 
-use super::instructions::check_node_is_reachable;
 use crate::{
     exit::OutcomeUnknown,
+    input::{Direction, FileArgs, InputFile, Record, Records, Terms, Totals},
     output::{Output, format_optional, format_table},
 };
 
@@ -30,10 +30,14 @@ pub struct SubmitArgs {
     /// its date and id, so a file that is submitted again on another day must keep its date
     #[arg(long, value_name = "YYYY-MM-DD")]
     trade_date: Option<TradeDate>,
+    #[command(flatten)]
+    file_args: FileArgs,
 }
 
 #[derive(Default, Serialize)]
 struct SubmissionReport {
+    #[serde(flatten)]
+    totals: Totals,
     accepted: usize,
     duplicate: usize,
     rejected: usize,
@@ -51,11 +55,14 @@ pub async fn submit_trades(
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
-    let (lines, trades) = read_trades(&args.file, args.trade_date)?;
-    check_node_is_reachable(client).await?;
+    let (file, node) = (InputFile::load(&args.file)?, client.get_status().await?);
+    let parse_row = move |row: Row| parse_trade(row, &node.bic, args.trade_date);
+    let Records { rows, lines, totals } =
+        file.read_records(&args.file_args, &node.currency, parse_row)?;
+    let trades: Vec<_> = rows.into_iter().map(|row| row.request).collect();
     let results = client.submit_trades(&trades).await.context(unknown.clone())?;
 
-    let mut report = SubmissionReport::default();
+    let mut report = SubmissionReport { totals, ..SubmissionReport::default() };
     for result in &results {
         *match result.status {
             SubmissionStatus::Accepted => &mut report.accepted,
@@ -73,51 +80,69 @@ pub async fn submit_trades(
     Ok(())
 }
 
-/// Returns each row's line and trade. A malformed file is refused before anything is submitted.
-fn read_trades(
-    path: &Path,
-    default_date: Option<TradeDate>,
-) -> Result<(Vec<u64>, Vec<TradeRequest>), InputError> {
-    let columns = ["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
-    let table = Table::open(path, &columns, &["trade_date"])?;
-    let (mut lines, mut trades) = (Vec::new(), Vec::new());
-    for block in
-        table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_trade(row, default_date)?)))
-    {
-        for (line, trade) in block.error.map_or(Ok(block.values), Err)? {
-            lines.push(line);
-            trades.push(trade);
-        }
-    }
-    Ok((lines, trades))
+struct TradeRow {
+    request: TradeRequest,
+    trade_date: TradeDate,
+    /// `None` if the member is no party, for which the node rejects the row.
+    direction: Option<Direction>,
 }
 
-fn parse_trade(row: Row, default_date: Option<TradeDate>) -> Result<TradeRequest, InputError> {
+impl Record for TradeRow {
+    const REQUIRED_COLUMNS: &[&str] =
+        &["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
+    const OPTIONAL_COLUMNS: &[&str] = &["trade_date"];
+    const KEY_NAME: &str = "trade_id and trade_date";
+
+    fn get_key(&self) -> Option<impl Eq + Hash> {
+        Some((self.trade_date, &self.request.trade_id))
+    }
+
+    fn get_terms(&self) -> Terms<'_> {
+        let TradeRequest { buyer, seller, isin, quantity, amount, .. } = &self.request;
+        let counterparty = if self.direction == Some(Direction::Buy) { seller } else { buyer };
+        Terms {
+            direction: self.direction,
+            trade_date: Some(self.trade_date),
+            counterparty: self.direction.map(|_| counterparty.as_str()),
+            asset: Some(isin),
+            quantity: Some(quantity.0),
+            amount: Some(amount.0),
+            ..Terms::default()
+        }
+    }
+}
+
+fn parse_trade(
+    row: Row,
+    own_bic: &str,
+    default_date: Option<TradeDate>,
+) -> Result<TradeRow, InputError> {
     let trade_date = match row.get_text(6)? {
         "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
-        text => text.parse::<TradeDate>().map_err(|error| row.build_error(error))?,
+        _ => row.parse_field(6, parse_trade_date)?,
     };
+    // Unlike the other fields, the id is not trimmed: that could merge two ids.
     let trade_id = String::from_utf8_lossy(row.get_bytes(0)).into_owned();
-    if trade_id != trade_id.trim() {
-        return Err(row.build_error(format!(
-            "trade_id {trade_id:?} starts or ends with a space, so it would settle beside the same \
-             id without one; remove the spaces"
-        )));
-    }
-    Ok(TradeRequest {
+    parse_trade_id(&trade_id).map_err(|error| row.build_error(format!("trade_id {error}")))?;
+    let (buyer, seller) = (row.get_text(1)?, row.get_text(2)?);
+    let direction = find_by_bic(own_bic, |bic| {
+        (bic == buyer).then_some(Direction::Buy).or((bic == seller).then_some(Direction::Sell))
+    });
+    let request = TradeRequest {
         trade_id,
         trade_date: trade_date.to_string(),
-        buyer: row.get_text(1)?.to_owned(),
-        seller: row.get_text(2)?.to_owned(),
+        buyer: buyer.to_owned(),
+        seller: seller.to_owned(),
         isin: row.get_text(3)?.to_owned(),
         quantity: U64(row.parse_amount(4)?),
         amount: U64(row.parse_amount(5)?),
-    })
+    };
+    Ok(TradeRow { request, trade_date, direction })
 }
 
 /// Lists every row of a short file, and of a long one only the rows that need attention.
 fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
-    let SubmissionReport { accepted, duplicate, rejected, unknown, results } = report;
+    let SubmissionReport { totals, accepted, duplicate, rejected, unknown, results } = report;
     let listed = (lines.iter().zip(results))
         .filter(|(_, result)| results.len() <= MAX_LISTED_ROWS || result.batch_id.is_none());
     let rows = listed.take(MAX_LISTED_ROWS).map(|(line, result)| {
@@ -131,6 +156,6 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
     });
     let table = format_table([">line", "trade", "status", ">batch", "reason"], rows);
     let note = if rejected + unknown > MAX_LISTED_ROWS { " (--json lists every row)" } else { "" };
-    let totals = format!("{accepted} accepted, {duplicate} duplicate, {rejected} rejected");
-    format!("{table}\n{totals}, {unknown} unknown{note}")
+    let counts = format!("{accepted} accepted, {duplicate} duplicate, {rejected} rejected");
+    format!("{table}\n{totals}\n{counts}, {unknown} unknown{note}")
 }

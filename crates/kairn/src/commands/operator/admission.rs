@@ -1,19 +1,20 @@
 //! Who and what is in the directory.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, hash::Hash, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use kairn_api::load_toml;
 use kairn_client::{Client, Directory, DirectoryCache};
 use kairn_protocol::{
-    AuditorId, Command, IssuerId, Receipt, is_valid_isin, limits::MAX_COMMAND_ITEMS,
+    AuditorId, Command, IssuerId, Receipt, limits::MAX_COMMAND_ITEMS, normalize_bic, parse_isin,
 };
-use kairn_table::Table;
+use kairn_table::Row;
 use serde_json::json;
 
 use crate::{
     commands::keygen::AdmissionRequest,
-    names::resolve_member,
+    input::{FileArgs, InputFile, Record, Terms},
+    names::{get_currency, resolve_member},
     output::{Output, format_table},
 };
 
@@ -24,6 +25,8 @@ pub struct ListInstrumentsArgs {
     /// A CSV file with the column isin
     #[arg(long)]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    file_args: FileArgs,
     /// The id that `admit-issuer` printed. A test network's depository is 1
     #[arg(long, value_name = "ID")]
     issuer: u16,
@@ -44,6 +47,12 @@ pub async fn admit_members(
 ) -> anyhow::Result<()> {
     let requests = files.iter().map(|file| Ok(load_toml::<AdmissionRequest>(file)?.0));
     let admissions = requests.collect::<anyhow::Result<Vec<_>>>()?;
+    // Rules 1 to 3 would admit a BIC twice, with and without the branch code XXX.
+    let (directory, mut seen) = (DirectoryCache::default().refresh(client).await?, BTreeSet::new());
+    for bic in admissions.iter().map(|admission| &admission.bic) {
+        let is_new = directory.find_member(bic).is_none() && seen.insert(normalize_bic(bic));
+        ensure!(is_new, "BIC {bic} is already registered");
+    }
     let first_id = execute_admission(client, &Command::AdmitMembers(admissions.clone())).await?;
     let members = (first_id..).zip(admissions.iter().map(|admission| &admission.bic));
     let result: Vec<_> = members.clone().map(|(id, bic)| json!({ "id": id, "bic": bic })).collect();
@@ -74,43 +83,60 @@ pub async fn list_instruments(
 ) -> anyhow::Result<()> {
     let issuer = IssuerId(args.issuer);
     let directory = DirectoryCache::default().refresh(client).await?;
-    let mut listing = Listing { issuer, directory: &directory, seen: BTreeSet::new(), new: vec![] };
-    args.isins.iter().try_for_each(|isin| listing.add_isin(isin))?;
+    let resolve_argument = |isin: &String| Listing::resolve(&directory, issuer, isin);
+    let mut listings = args.isins.iter().map(resolve_argument).collect::<Result<Vec<_>, _>>()?;
     if let Some(path) = &args.file {
-        let mut table = Table::open(path, &["isin"], &[])?;
-        while let Some(row) = table.read_row()? {
-            listing.add_isin(row.get_text(0)?).map_err(|error| row.build_error(error))?;
-        }
+        let names = directory.clone();
+        let parse_row = move |row: Row| {
+            Listing::resolve(&names, issuer, row.get_text(0)?).map_err(|it| row.build_error(it))
+        };
+        let file = InputFile::load(path)?;
+        listings
+            .extend(file.read_records(&args.file_args, get_currency(&directory), parse_row)?.rows);
     }
-    for (index, isins) in listing.new.chunks(MAX_COMMAND_ITEMS).enumerate() {
+    let mut seen = BTreeSet::new();
+    let new_isins: Vec<_> = (listings.iter().map(|listing| &listing.isin))
+        .filter(|isin| seen.insert(*isin) && directory.find_instrument(isin).is_none())
+        .cloned()
+        .collect();
+    for (index, isins) in new_isins.chunks(MAX_COMMAND_ITEMS).enumerate() {
         let result =
             client.execute(&Command::ListInstruments { issuer, isins: isins.to_vec() }).await;
         result
             .with_context(|| format!("stopped after {} instruments", index * MAX_COMMAND_ITEMS))?;
     }
-    let (listed_count, skipped_count) = (listing.new.len(), listing.seen.len() - listing.new.len());
+    let (listed_count, skipped_count) = (new_isins.len(), seen.len() - new_isins.len());
     output.print(&json!({ "listed_count": listed_count, "skipped_count": skipped_count }), || {
         format!("instruments listed: {listed_count}; listed before: {skipped_count}")
     })
 }
 
-struct Listing<'a> {
+/// A valid ISIN that no other issuer has.
+struct Listing {
+    isin: String,
     issuer: IssuerId,
-    directory: &'a Directory,
-    seen: BTreeSet<String>,
-    /// The ISINs to list, in the order given.
-    new: Vec<String>,
 }
 
-impl Listing<'_> {
-    fn add_isin(&mut self, isin: &str) -> anyhow::Result<()> {
-        ensure!(is_valid_isin(isin), "{isin:?} is not an ISIN with a correct check digit");
-        let is_first = self.seen.insert(isin.to_owned());
-        match self.directory.find_instrument(isin).and_then(|it| self.directory.get_issuer(it)) {
-            Some(issuer) => ensure!(issuer == self.issuer, "{isin} is listed for issuer {issuer}"),
-            None => self.new.extend(is_first.then(|| isin.to_owned())),
-        }
-        Ok(())
+impl Listing {
+    fn resolve(directory: &Directory, issuer: IssuerId, isin: &str) -> anyhow::Result<Self> {
+        let instrument = directory.find_instrument(parse_isin(isin)?);
+        let listed_issuer = instrument.and_then(|it| directory.get_issuer(it)).unwrap_or(issuer);
+        ensure!(listed_issuer == issuer, "{isin} is listed for issuer {listed_issuer}");
+        Ok(Self { isin: isin.to_owned(), issuer })
+    }
+}
+
+impl Record for Listing {
+    const REQUIRED_COLUMNS: &[&str] = &["isin"];
+    const KEY_NAME: &str = "isin";
+
+    /// A repeated ISIN is unambiguous: it is listed once.
+    fn get_key(&self) -> Option<impl Eq + Hash> {
+        None::<()>
+    }
+
+    fn get_terms(&self) -> Terms<'_> {
+        Terms { asset: Some(&self.isin), issuer: Some(self.issuer), ..Terms::default() }
     }
 }
 

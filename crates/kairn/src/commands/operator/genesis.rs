@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use kairn_api::NetworkConfig;
 use kairn_platform::Environment;
-use kairn_protocol::{Genesis, Parameters, PublicKey, ReplicaId, ReplicaInfo, ReplicaKey};
+use kairn_protocol::{
+    Genesis, Parameters, PublicKey, ReplicaId, ReplicaInfo, ReplicaKey, parse_currency,
+};
 use serde_json::json;
 
 use crate::output::Output;
@@ -36,6 +38,7 @@ fn parse_replica(text: &str) -> Result<(PublicKey, String), String> {
 
 pub fn create_network(args: CreateNetworkArgs, output: Output) -> anyhow::Result<()> {
     let CreateNetworkArgs { file, currency, operator_key, central_bank_key, replicas } = args;
+    parse_currency(&currency).context("--currency")?;
     ensure!(!file.exists(), "{} exists, and is never overwritten", file.display());
     let replicas: Vec<_> = ((1..).map(ReplicaId).zip(replicas))
         .map(|(id, (key, address))| ReplicaInfo { id, key, address })

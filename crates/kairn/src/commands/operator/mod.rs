@@ -53,7 +53,13 @@ enum OnlineCommand {
     Parameters(rules::ParametersArgs),
     /// Start or move the batch schedule. No batch closes before the first such command
     Schedule(rules::ScheduleArgs),
-    /// Apply newer settlement rules from a future batch, once every replica supports them
+    /// Stop closing and settling batches. Members can still submit, hold and cancel
+    Pause,
+    /// End a pause, such as the one with which a restored network starts
+    Resume,
+    /// Let the next batch move the ledger's clock back, if it is ahead of the replicas' clocks
+    RewindClock,
+    /// Apply newer settlement rules from a future batch, once every node supports them
     ActivateRules(rules::ActivateRulesArgs),
     /// Add a replica, or change the address of one with the same id and key
     AddReplica(replicas::AddReplicaArgs),
@@ -101,6 +107,9 @@ async fn run_online(
         Reinstate { bic } => admission::set_suspended(client, &bic, false, output).await,
         Parameters(args) => rules::update_parameters(client, args, output).await,
         Schedule(args) => rules::set_schedule(client, args, output).await,
+        Pause => rules::set_paused(client, true, output).await,
+        Resume => rules::set_paused(client, false, output).await,
+        RewindClock => rules::rewind_clock(client, output).await,
         ActivateRules(args) => rules::activate_rules(client, args, output).await,
         AddReplica(args) => replicas::add_replica(client, args, output).await,
         RemoveReplica(args) => replicas::remove_replica(client, args, output).await,

@@ -1,12 +1,18 @@
-//! The parameters, the schedule and the version of the settlement rules.
+//! The parameters, the schedule, the pause, the clock and the version of the settlement rules.
 
-use anyhow::ensure;
-use kairn_client::Client;
+use anyhow::{bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Command, Parameters};
+use kairn_protocol::{Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4};
 use serde_json::json;
 
-use crate::output::{Output, format_fields, format_time};
+use crate::{
+    output::{Output, format_fields, format_time},
+    session::find_network_view,
+};
+
+const MAX_CONCURRENT_QUERIES: usize = 32;
 
 #[derive(Debug, clap::Args)]
 pub struct ParametersArgs {
@@ -104,6 +110,55 @@ pub async fn set_schedule(
     })
 }
 
+/// Fails unless rules 4 are active, or `is_exempt`. The ledger would only say "malformed".
+async fn require_rules_4(
+    client: &Client,
+    is_exempt: impl FnOnce(&NetworkView) -> bool,
+) -> anyhow::Result<NetworkView> {
+    match find_network_view(client).await? {
+        Some(network) if network.rules_version >= RULES_4 || is_exempt(&network) => Ok(network),
+        _ => bail!("this command needs rules 4; see `kairn operator activate-rules`"),
+    }
+}
+
+pub async fn set_paused(client: &Client, is_paused: bool, output: Output) -> anyhow::Result<()> {
+    let is_restored = |network: &NetworkView| network.epochs.len() > 1;
+    require_rules_4(client, is_restored).await?;
+    client.execute(&Command::SetPaused { is_paused }).await?;
+    let text = match is_paused {
+        true => "settlement is paused; a batch whose funding has closed still settles",
+        false => "settlement is resumed",
+    };
+    output.print(&json!({ "is_paused": is_paused }), || text.to_owned())
+}
+
+pub async fn rewind_clock(client: &Client, output: Output) -> anyhow::Result<()> {
+    let NetworkView { time_ms, .. } = require_rules_4(client, |_| false).await?;
+    client.execute(&Command::RewindClock).await?;
+    output.print(&json!({ "ledger_time_ms": time_ms }), || {
+        format!(
+            "the ledger's clock is at {}; if that is ahead of the replicas' clocks, the next \
+             batch moves it back",
+            format_time(time_ms)
+        )
+    })
+}
+
+/// Returns the BICs of the members that are not suspended and have not reported `version`.
+async fn list_outdated_members(client: &Client, version: u32) -> Result<Vec<String>, ClientError> {
+    let directory = client.get_directory(0, u32::MAX).await?;
+    let members = (0..).map(MemberId).zip(directory.bics);
+    stream::iter(members.filter(|(member, _)| !directory.suspended_members.contains(member)))
+        .map(async |(member, bic)| {
+            let answer = client.query(&Query::Node { member }).await?;
+            Ok(matches!(answer, Answer::Node(node) if node.reported_rules < version).then_some(bic))
+        })
+        .buffered(MAX_CONCURRENT_QUERIES)
+        .try_filter_map(async |bic| Ok(bic))
+        .try_collect()
+        .await
+}
+
 pub async fn activate_rules(
     client: &Client,
     ActivateRulesArgs { version, first_batch }: ActivateRulesArgs,
@@ -113,7 +168,19 @@ pub async fn activate_rules(
         Some(batch_id) => BatchId(batch_id),
         None => client.get_status().await?.pipeline.collecting_batch().next(),
     };
-    client.execute(&Command::ActivateRules { version, first_batch }).await?;
+    let result = client.execute(&Command::ActivateRules { version, first_batch }).await;
+    if let Err(rejection @ ClientError::Rejected(_)) = &result
+        && version >= RULES_4
+        && let Ok(bics) = list_outdated_members(client, version).await
+        && !bics.is_empty()
+    {
+        bail!(
+            "{rejection}\nmembers that have not reported rules {version}: {}\nupgrade every \
+             replica first; then upgrade and start these members' nodes, or suspend the members",
+            bics.join(", ")
+        );
+    }
+    result?;
     output.print(&json!({ "version": version, "first_batch": first_batch }), || {
         format!("rules version {version} applies from batch {first_batch}")
     })

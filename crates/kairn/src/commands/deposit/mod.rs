@@ -1,0 +1,157 @@
+//! `kairn deposit`: an issuer credits its own assets to members.
+
+mod journal;
+mod rows;
+mod sender;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use kairn_client::{ClientError, DirectoryCache};
+use kairn_protocol::{Principal, Rejection, is_valid_isin, parse_deposit_reference};
+use serde_json::json;
+
+use crate::{
+    exit::OutcomeUnknown,
+    input::{FileArgs, InputFile, Record, Records, Totals},
+    names::{get_currency, parse_amount},
+    output::{Output, format_list},
+    session::SessionArgs,
+};
+use rows::{DepositRow, assign_references};
+use sender::Sender;
+
+#[derive(Debug, clap::Args)]
+pub struct DepositArgs {
+    /// The member's BIC
+    #[arg(required_unless_present = "file", requires = "amount")]
+    member: Option<String>,
+    /// The currency code or an ISIN
+    asset: Option<String>,
+    /// In minor units
+    #[arg(value_parser = parse_amount)]
+    amount: Option<u64>,
+    /// A unique text, under which the deposit is credited once. The rows of a file get TEXT/1,
+    /// TEXT/2 and so on. Without a reference, a deposit that equals an earlier one is refused
+    #[arg(long, value_name = "TEXT")]
+    #[arg(value_parser = |text: &str| parse_deposit_reference(text).map(str::to_owned))]
+    reference: Option<String>,
+    /// A CSV file with the columns member, asset, amount and optionally reference, all of one
+    /// issuer's assets
+    #[arg(long, conflicts_with = "member")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    file_args: FileArgs,
+    /// Repeat an earlier deposit whose outcome was unknown, and report that outcome
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 63))]
+    sequence: Option<u64>,
+    /// The file that stores the references until rules 4 are active [default: beside the key]
+    #[arg(long, env = "KAIRN_DEPOSIT_JOURNAL", value_name = "FILE")]
+    journal: Option<PathBuf>,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn run(args: DepositArgs, output: Output) -> anyhow::Result<()> {
+    crate::block_on(apply_deposits(args, output))
+}
+
+/// In a test network, the central bank issues cash and the depository issues all instruments.
+fn choose_default_role(
+    args: &DepositArgs,
+    file: Option<&InputFile>,
+) -> anyhow::Result<&'static str> {
+    let is_instrument = match file {
+        Some(file) => {
+            let mut table = file.open_table::<DepositRow>()?;
+            table.read_row()?.is_some_and(|row| row.get_text(1).is_ok_and(is_valid_isin))
+        }
+        None => args.asset.as_deref().is_some_and(is_valid_isin),
+    };
+    Ok(if is_instrument { "depository" } else { "central-bank" })
+}
+
+async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()> {
+    let file = args.file.as_deref().map(InputFile::load).transpose()?;
+    let role = choose_default_role(&args, file.as_ref())?;
+    let client = args.session.create_client(role)?;
+    let principal = client.get_principal().await?;
+    let Principal::Issuer(issuer) = principal else {
+        bail!("only an issuer can deposit, and the key is that of {principal}");
+    };
+
+    // Every row is resolved first, so that a bad one stops the command before any is applied.
+    let directory = DirectoryCache::default().refresh(&client).await?;
+    let Records { rows, lines, totals } = match (&args.member, &args.asset, args.amount) {
+        (Some(bic), Some(asset), Some(amount)) => {
+            let rows = vec![DepositRow::resolve(&directory, issuer, bic, asset, amount)?];
+            let totals = Totals::compute(rows.iter().map(Record::get_terms));
+            Records { rows, lines: Vec::new(), totals }
+        }
+        _ => {
+            let (file, names) =
+                (file.context("name a deposit, or pass --file")?, directory.clone());
+            let parse_row = move |row: kairn_table::Row| DepositRow::parse(&names, issuer, row);
+            file.read_records(&args.file_args, get_currency(&directory), parse_row)?
+        }
+    };
+    let has_references = args.reference.is_some() || rows.iter().all(|it| it.reference.is_some());
+    let deposits = assign_references(rows, args.reference.as_deref(), args.file.is_some())?;
+
+    let journal_name = format!("deposit-journal-{}-{issuer}.jsonl", client.network_id());
+    let default_journal = args.session.find_key_file(role)?.with_file_name(journal_name);
+    let mut sender = Sender::new(&client, &args.journal.unwrap_or(default_journal)).await?;
+    let command_count = deposits.len().div_ceil(sender.get_rows_per_command());
+    let sequence = match args.sequence {
+        Some(sequence) => sequence,
+        None => client.reserve_sequences(command_count as u64).await?,
+    };
+    let unknown = OutcomeUnknown(format!("--sequence {sequence}"));
+    if let Err(error) = unknown.run_request(sender.send_rows(&deposits, sequence)).await? {
+        let cause = match error.downcast_ref() {
+            Some(ClientError::Rejected(Rejection::ReferenceReused { row })) => format!(
+                "reference {:?} was already used with another member, asset or amount",
+                deposits[sender.finished_count + *row as usize].reference
+            ),
+            Some(ClientError::Rejected(rejection)) => {
+                rejection.describe(|asset| directory.get_asset_name(asset), None)
+            }
+            _ => return Err(error.context(unknown)),
+        };
+        return Err(match sender.finished_count {
+            0 => anyhow!("no deposit was applied: {cause}"),
+            count => anyhow!("only the first {count} rows were applied: {cause}"),
+        });
+    }
+
+    let duplicate_count = sender.duplicate_indexes.len();
+    let deposit_count = deposits.len() - duplicate_count;
+    let duplicate_lines: Vec<_> =
+        sender.duplicate_indexes.iter().filter_map(|index| lines.get(*index)).collect();
+    let result = json!({
+        "row_count": totals.row_count,
+        "total_amount": totals.total_amount.to_string(),
+        "deposit_count": deposit_count,
+        "duplicate_count": duplicate_count,
+        "duplicate_lines": duplicate_lines,
+        "sequence": sequence.to_string(),
+    });
+    output.print(&result, || {
+        format!("{totals}\ndeposits applied: {deposit_count}; applied before: {duplicate_count}")
+    })?;
+    // Without a reference, a repeat and a new deposit of the same amount look alike.
+    if !has_references && duplicate_count > 0 {
+        ensure!(
+            deposit_count > 0,
+            "nothing was credited, because the same deposit was applied before without a \
+             reference; if this is a new one, pass --reference TEXT"
+        );
+        bail!(
+            "lines {} were skipped, because the same deposits were applied before without a \
+             reference; the other lines were credited. If the skipped deposits are new, repeat \
+             only those, with --reference TEXT",
+            format_list(&duplicate_lines)
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,346 @@
+//! Checks the columns and title rows that a command does not read against what it would do.
+
+use kairn_platform::Environment;
+use kairn_protocol::{
+    IssuerId, TradeDate, is_valid_bic, is_valid_isin, normalize_bic, parse_amount, parse_trade_date,
+};
+use kairn_table::{InputError, Row, Table, normalize_name};
+
+use super::price::is_price_consistent;
+
+/// What a command would do with one row. A column is not checked against a term that is `None`.
+#[derive(Default)]
+pub struct Terms<'a> {
+    /// Whether `amount` counts units of an instrument, so that a currency can only be its denomination.
+    pub is_securities_only: bool,
+    pub direction: Option<Direction>,
+    pub trade_date: Option<TradeDate>,
+    pub counterparty: Option<&'a str>,
+    /// An ISIN or the currency code.
+    pub asset: Option<&'a str>,
+    pub issuer: Option<IssuerId>,
+    pub quantity: Option<u64>,
+    pub amount: Option<u64>,
+}
+
+/// The submitting member's side of a trade, or the sign of a deposit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Buy,
+    Sell,
+    Credit,
+    Debit,
+}
+
+/// What a column states, judged by its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ColumnKind {
+    Currency,
+    EffectiveDate,
+    EndDate,
+    TradeDate,
+    Direction,
+    /// A name such as `type`, whose value may be a direction or something unrelated.
+    Type,
+    Status,
+    /// A flag that must be false, such as `cancelled`.
+    BlockingFlag,
+    /// A flag that must be true, such as `matched`.
+    RequiredFlag,
+    PaymentType,
+    Price,
+    Amount,
+    Quantity,
+    Counterparty,
+    Instrument,
+    Issuer,
+    Other,
+}
+
+/// The codes that are recognised outside a currency column.
+const COMMON_CURRENCIES: [&str; 24] = [
+    "AUD", "BRL", "CAD", "CHF", "CNH", "CNY", "CZK", "DKK", "EUR", "GBP", "GBX", "HKD", "HUF",
+    "INR", "JPY", "KRW", "MXN", "NOK", "NZD", "PLN", "SEK", "SGD", "USD", "ZAR",
+];
+
+/// Knows the usual English names, and those of FIX and ISO 20022.
+fn classify_column(name: &str) -> ColumnKind {
+    let mut name = normalize_name(name);
+    for spelling in ["settlement", "sttlm", "settl"] {
+        name = name.replace(spelling, "settle").replace("settlee", "settle");
+    }
+    let mut suffixes = ["indicator", "flag", "code"].iter();
+    match suffixes.find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name) {
+        name if name.contains("currency") || name.contains("ccy") => ColumnKind::Currency,
+        "cur" | "curr" | "crncy" | "settlecur" | "settlecurr" => ColumnKind::Currency,
+        name if name.ends_with("settledate") => ColumnKind::EffectiveDate,
+        "settledt" | "settleday" | "settdate" | "setdate" | "settleon" | "settlecycle" | "isd"
+        | "sd" | "valuedate" | "valuedt" | "valdate" | "valdt" | "paymentdate" | "paydate"
+        | "deliverydate" | "duedate" | "effectivedate" | "effectivefrom" | "startdate"
+        | "validfrom" | "listingdate" => ColumnKind::EffectiveDate,
+        "enddate" | "validto" | "validuntil" | "expiry" | "expires" | "expirydate"
+        | "expirationdate" | "repurchasedate" => ColumnKind::EndDate,
+        "date" | "tradedate" | "td" | "tradedt" | "traddt" | "trddate" | "tradeday"
+        | "tradingdate" | "dealdate" | "executiondate" | "transactiondate" => ColumnKind::TradeDate,
+        "side" | "ourside" | "tradeside" | "direction" | "buysell" | "buyorsell" | "bs"
+        | "movementtype" | "sctiesmvmnttp" | "creditdebit" | "debitcredit" | "cdtdbtind"
+        | "drcr" | "crdr" | "dc" | "sign" => ColumnKind::Direction,
+        "type" | "tradetype" | "transactiontype" | "txntype" | "instructiontype" | "entrytype"
+        | "kind" | "action" | "operation" | "movement" => ColumnKind::Type,
+        name if name.ends_with("status") => ColumnKind::Status,
+        "state" | "tradestate" => ColumnKind::Status,
+        "payment" | "pmt" | "paymenttype" | "paytype" | "settletype" | "settlemethod"
+        | "deliverytype" | "dvpfop" => ColumnKind::PaymentType,
+        "price" | "px" | "unitprice" | "tradeprice" | "dealprice" | "executionprice"
+        | "settleprice" | "priceperunit" | "lastpx" | "avgpx" | "averageprice" => ColumnKind::Price,
+        "amt" | "netamount" | "netamt" | "netmoney" | "settleamount" | "settleamt"
+        | "cashamount" | "totalamount" | "consideration" | "netconsideration" => ColumnKind::Amount,
+        "quantity" | "qty" | "settlequantity" | "settleqty" | "lastqty" | "shares" | "units" => {
+            ColumnKind::Quantity
+        }
+        "counterparty" | "counterpartybic" | "cpty" | "beneficiary" => ColumnKind::Counterparty,
+        "isin" | "asset" | "instrument" | "instrumentid" | "security" | "securityid" => {
+            ColumnKind::Instrument
+        }
+        "issuer" | "issuerid" => ColumnKind::Issuer,
+        name => match name.strip_prefix("is").unwrap_or(name) {
+            "settled" | "test" => ColumnKind::BlockingFlag,
+            name if is_blocking_keyword(name) => ColumnKind::BlockingFlag,
+            "active" | "enabled" | "matched" | "confirmed" | "approved" | "dvp"
+            | "againstpayment" => ColumnKind::RequiredFlag,
+            _ => ColumnKind::Other,
+        },
+    }
+}
+
+/// Above the header, an amount is a total, and a date may be that of the export or its period.
+fn classify_title(name: &str) -> ColumnKind {
+    match classify_column(name) {
+        ColumnKind::Amount | ColumnKind::Quantity | ColumnKind::EndDate => ColumnKind::Other,
+        _ if normalize_name(name) == "date" => ColumnKind::Other,
+        kind => kind,
+    }
+}
+
+/// Returns whether `keyword`, in any column, says that the row must not take effect as it would.
+#[rustfmt::skip]
+fn is_blocking_keyword(keyword: &str) -> bool {
+    matches!(keyword,
+        "cancel" | "cancelled" | "canceled" | "cancellation" | "canc" | "cxl" | "void" | "voided"
+        | "delete" | "deleted" | "reversal" | "reversed" | "rejected" | "hold" | "held" | "onhold"
+        | "donotsettle" | "revoke" | "revoked" | "delist" | "delisted" | "fop" | "freeofpayment")
+}
+
+#[rustfmt::skip]
+fn is_live_status(keyword: &str) -> bool {
+    matches!(keyword,
+        "new" | "newm" | "open" | "active" | "live" | "valid" | "validated" | "ok" | "ready"
+        | "pending" | "unsettled" | "matched" | "mach" | "confirmed" | "affirmed" | "agreed"
+        | "approved" | "accepted" | "released" | "instructed" | "executed" | "filled" | "traded"
+        | "done" | "booked" | "allocated" | "listed")
+}
+
+#[rustfmt::skip]
+fn is_against_payment(keyword: &str) -> bool {
+    matches!(keyword,
+        "dvp" | "rvp" | "dap" | "rap" | "apmt" | "againstpayment" | "versuspayment"
+        | "deliveryversuspayment" | "deliveryvspayment" | "receiveversuspayment" | "cash" | "t0")
+}
+
+fn parse_flag(keyword: &str) -> Option<bool> {
+    match keyword {
+        "y" | "yes" | "t" | "true" | "1" => Some(true),
+        "n" | "no" | "f" | "false" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+fn parse_direction(keyword: &str) -> Option<Direction> {
+    Some(match keyword {
+        "b" | "1" | "buy" | "buyi" | "buyer" | "bought" | "purchase" | "receive" | "rece" => {
+            Direction::Buy
+        }
+        "s" | "2" | "sell" | "seller" | "sold" | "sale" | "deliver" | "deli" => Direction::Sell,
+        "c" | "cr" | "crdt" | "credit" | "deposit" | "in" => Direction::Credit,
+        "d" | "dr" | "dbit" | "debit" | "withdraw" | "withdrawal" | "redemption" | "out" => {
+            Direction::Debit
+        }
+        _ => return None,
+    })
+}
+
+fn describe_direction(direction: Direction) -> &'static str {
+    match direction {
+        Direction::Buy => "the submitting member is the buyer",
+        Direction::Sell => "the submitting member is the seller",
+        Direction::Credit => "the row would credit the member",
+        Direction::Debit => "the row would debit the member",
+    }
+}
+
+/// A row above the header. `Currency: USD` and `Currency,USD` have a name and a value. Any other
+/// row has its text as both.
+pub(super) struct Title {
+    pub(super) line: u64,
+    pub(super) name: String,
+    pub(super) value: String,
+}
+
+pub(super) struct ExtraColumns {
+    /// The index in a row, the name and the kind of each column.
+    columns: Vec<(usize, String, ColumnKind)>,
+    /// Each is checked like a column that has the same value in every row.
+    titles: Vec<(Title, ColumnKind)>,
+    currency: String,
+    today: TradeDate,
+}
+
+impl ExtraColumns {
+    pub(super) fn new(table: &Table, ignored_names: &[String], currency: &str) -> Self {
+        let is_checked =
+            |name: &str| !ignored_names.iter().any(|it| normalize_name(it) == normalize_name(name));
+        let columns = (table.get_extra_columns().iter())
+            .filter(|(_, name)| is_checked(name))
+            .map(|(index, name)| (*index, name.clone(), classify_column(name)));
+        let titles = table.get_title_rows().iter().filter_map(|(line, fields)| {
+            let text = fields.join(": ");
+            let (name, value) = text.split_once([':', '=']).unwrap_or((&text, &text));
+            let kind = if name == text { ColumnKind::Other } else { classify_title(name) };
+            let (name, value) = (name.trim().into(), value.trim_matches([':', ' ']).into());
+            Some((Title { line: *line, name, value }, kind)).filter(|it| is_checked(&it.0.name))
+        });
+        Self {
+            columns: columns.collect(),
+            titles: titles.collect(),
+            currency: currency.to_owned(),
+            today: TradeDate::from_time_ms(Environment::from_system().get_time_ms()),
+        }
+    }
+
+    pub(super) fn iter_titles(&self) -> impl Iterator<Item = &Title> {
+        self.titles.iter().map(|(title, _)| title)
+    }
+
+    pub(super) fn check_row(&self, row: Row, terms: &Terms) -> Result<(), InputError> {
+        let build_error = |name: &str, value: &str, effect: String| {
+            row.build_error(format!(
+                "{name:.80} is \"{value:.80}\", but {effect}; correct the file, or pass \
+                 --ignore-column \"{name:.80}\" if that does not concern this command"
+            ))
+        };
+        for (index, name, kind) in &self.columns {
+            let value = row.get_extra_text(*index);
+            if let Some(effect) = self.find_contradiction(*kind, value.trim(), terms) {
+                return Err(build_error(name, value.trim(), effect));
+            }
+        }
+        for (Title { name, value, .. }, kind) in &self.titles {
+            let mut words = value.split(|character: char| !character.is_ascii_alphanumeric());
+            let effect = (self.find_contradiction(*kind, value, terms))
+                .or_else(|| words.find_map(|word| self.find_other_currency(word, terms)));
+            if let Some(effect) = effect {
+                return Err(build_error(name, value, effect));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_other_currency(&self, word: &str, terms: &Terms) -> Option<String> {
+        let is_code = COMMON_CURRENCIES.iter().any(|code| code.eq_ignore_ascii_case(word));
+        is_code.then(|| self.find_contradiction(ColumnKind::Currency, word, terms))?
+    }
+
+    /// Returns the effect of the row with which `value` does not agree.
+    fn find_contradiction(&self, kind: ColumnKind, value: &str, terms: &Terms) -> Option<String> {
+        let Self { currency, today, .. } = self;
+        let keyword = &*normalize_name(value);
+        let is_placeholder = matches!(keyword, "na" | "null" | "none")
+            || (value == "-" && kind != ColumnKind::Direction);
+        if value.is_empty() || is_placeholder {
+            return None;
+        }
+        let describe_unless = |agrees: bool, effect: &str| (!agrees).then(|| effect.to_owned());
+        let require_live = |is_live| describe_unless(is_live, "the row would apply like any other");
+        match kind {
+            ColumnKind::Currency => {
+                let is_same = value.eq_ignore_ascii_case(currency)
+                    || matches!((value, &**currency), ("€", "EUR") | ("£", "GBP") | ("$", "USD"));
+                (!is_same && !terms.is_securities_only)
+                    .then(|| format!("the network settles in {currency}"))
+            }
+            ColumnKind::EffectiveDate => {
+                let is_due =
+                    keyword == "t0" || parse_trade_date(value).is_ok_and(|it| it <= *today);
+                (!is_due)
+                    .then(|| format!("the row would apply now, so it must be a date up to {today}"))
+            }
+            // In a listing, it describes the instrument.
+            ColumnKind::EndDate => {
+                describe_unless(terms.issuer.is_some(), "the row would apply without an end date")
+            }
+            ColumnKind::TradeDate => {
+                let date = terms.trade_date?;
+                (parse_trade_date(value) != Ok(date)).then(|| format!("the trade date is {date}"))
+            }
+            ColumnKind::Direction => {
+                let effect = describe_direction(terms.direction?);
+                describe_unless(parse_direction(keyword) == terms.direction, effect)
+            }
+            // One character is too ambiguous under a name that does not say "direction".
+            ColumnKind::Type if keyword.len() > 1 && parse_direction(keyword).is_some() => {
+                self.find_contradiction(ColumnKind::Direction, value, terms)
+            }
+            ColumnKind::Type => match keyword {
+                "amend" | "amendment" | "correction" | "replace" | "remove" | "repo"
+                | "reverserepo" | "loan" | "pledge" | "free" | "dfp" | "rfp" | "authorise" => {
+                    require_live(false)
+                }
+                _ => self.find_contradiction(ColumnKind::Other, value, terms),
+            },
+            ColumnKind::Status => require_live(is_live_status(keyword)),
+            ColumnKind::BlockingFlag => require_live(parse_flag(keyword) == Some(false)),
+            ColumnKind::RequiredFlag => require_live(parse_flag(keyword) == Some(true)),
+            ColumnKind::PaymentType if terms.trade_date.is_some() => describe_unless(
+                is_against_payment(keyword),
+                "the trade would settle now, as delivery versus payment (DVP)",
+            ),
+            ColumnKind::Price => {
+                let (quantity, amount) = (terms.quantity?, terms.amount?);
+                (!is_price_consistent(value, quantity, amount, currency)).then(|| {
+                    format!(
+                        "quantity {quantity} would settle for {amount} minor units of {currency}"
+                    )
+                })
+            }
+            ColumnKind::Amount | ColumnKind::Quantity => {
+                let (name, expected) = match (kind, terms.quantity) {
+                    (ColumnKind::Quantity, Some(quantity)) => ("quantity", quantity),
+                    _ => ("amount", terms.amount?),
+                };
+                (parse_amount(value) != Ok(expected)).then(|| format!("the {name} is {expected}"))
+            }
+            ColumnKind::Counterparty => {
+                let bic = terms.counterparty?;
+                (is_valid_bic(value) && normalize_bic(value) != normalize_bic(bic))
+                    .then(|| format!("the other party is {bic}"))
+            }
+            ColumnKind::Instrument if is_valid_isin(value) => match terms.asset {
+                Some(asset) => (value != asset).then(|| format!("the asset is {asset}")),
+                None => Some("the row would apply to every instrument".to_owned()),
+            },
+            ColumnKind::Issuer => {
+                let issuer = terms.issuer?;
+                (value.parse::<u64>().ok()? != u64::from(issuer.0))
+                    .then(|| format!("--issuer is {issuer}"))
+            }
+            ColumnKind::PaymentType | ColumnKind::Instrument | ColumnKind::Other => {
+                require_live(!is_blocking_keyword(keyword))
+                    .or_else(|| {
+                        let is_deferred = matches!(value.as_bytes(), [b'T', b'+', b'1'..=b'9']);
+                        describe_unless(!is_deferred, "the row would apply now")
+                    })
+                    .or_else(|| self.find_other_currency(value, terms))
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Reads the CSV file of a command, so that the command does only what the file says.
+//!
+//! A file is refused whole, before anything is sent, if a row is malformed, repeats the key of
+//! another, or has an extra column that contradicts it, or if a control total does not match.
+
+mod columns;
+mod price;
+mod totals;
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    hash::Hash,
+    io::Cursor,
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::bail;
+use kairn_protocol::{is_valid_bic, is_valid_isin};
+use kairn_table::{InputError, Row, Table};
+
+use columns::ExtraColumns;
+pub use columns::{Direction, Terms};
+use totals::ControlTotal;
+pub use totals::Totals;
+
+/// The most errors that the refusal of a file lists.
+const MAX_LISTED_ERRORS: usize = 20;
+
+#[derive(Debug, clap::Args)]
+pub struct FileArgs {
+    /// Refuse the file unless it has this many rows
+    #[arg(long, value_name = "N", requires = "file")]
+    expected_count: Option<u64>,
+    /// Refuse the file unless its amounts add up to this, in minor units
+    #[arg(long, value_name = "AMOUNT", requires = "file")]
+    expected_total: Option<u128>,
+    /// Do not check this extra column or title row. May be repeated
+    #[arg(long = "ignore-column", value_name = "NAME", requires = "file")]
+    ignored_columns: Vec<String>,
+}
+
+/// One parsed row of a file.
+pub trait Record: Send + 'static {
+    const REQUIRED_COLUMNS: &[&str];
+    const OPTIONAL_COLUMNS: &[&str] = &[];
+    /// What an error calls the result of [`Self::get_key`].
+    const KEY_NAME: &str;
+
+    /// Returns a value that no other row of the file may have, if the row has one.
+    fn get_key(&self) -> Option<impl Eq + Hash>;
+
+    fn get_terms(&self) -> Terms<'_>;
+}
+
+/// The rows of a file that passed every check.
+pub struct Records<T> {
+    pub rows: Vec<T>,
+    /// The line of each of `rows`.
+    pub lines: Vec<u64>,
+    pub totals: Totals,
+}
+
+enum ParsedRow<T> {
+    Record(T),
+    Totals(Vec<ControlTotal>),
+}
+
+/// The contents of a file, which is read only once because it may be a pipe.
+pub struct InputFile {
+    name: String,
+    bytes: Arc<[u8]>,
+}
+
+impl InputFile {
+    pub fn load(path: &Path) -> Result<Self, InputError> {
+        let name = path.display().to_string();
+        let bytes = std::fs::read(path).map_err(|error| InputError::new(&name, None, error))?;
+        Ok(Self { name, bytes: bytes.into() })
+    }
+
+    pub fn open_table<T: Record>(&self) -> Result<Table, InputError> {
+        let source = Cursor::new(Arc::clone(&self.bytes));
+        let table =
+            Table::from_reader(&self.name, source, T::REQUIRED_COLUMNS, T::OPTIONAL_COLUMNS)?;
+        // Sorting a spreadsheet can move rows above its header, where they would be skipped.
+        for (line, fields) in table.get_title_rows() {
+            let has_identifier =
+                fields.iter().any(|it| is_valid_isin(it) || (fields.len() > 1 && is_valid_bic(it)));
+            if has_identifier && fields.len() >= T::REQUIRED_COLUMNS.len() {
+                return Err(InputError::new(
+                    &self.name,
+                    Some(*line),
+                    "a data row precedes the header",
+                ));
+            }
+        }
+        Ok(table)
+    }
+
+    /// `currency` is the network's.
+    pub fn read_records<T: Record>(
+        self,
+        args: &FileArgs,
+        currency: &str,
+        parse_record: impl Fn(Row) -> Result<T, InputError> + Send + Sync + 'static,
+    ) -> anyhow::Result<Records<T>> {
+        let table = self.open_table::<T>()?;
+        let extra_columns = ExtraColumns::new(&table, &args.ignored_columns, currency);
+        let mut control_totals =
+            ControlTotal::from_options(args.expected_count, args.expected_total);
+        control_totals.extend(extra_columns.iter_titles().filter_map(ControlTotal::from_title));
+        let parse_row = move |row: Row| {
+            if let Some(totals) = ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS)? {
+                return Ok(ParsedRow::Totals(totals));
+            }
+            let record = parse_record(row)?;
+            extra_columns.check_row(row, &record.get_terms())?;
+            Ok(ParsedRow::Record(record))
+        };
+
+        let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
+        for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
+            for (line, parsed) in block.values {
+                match parsed {
+                    Ok(ParsedRow::Record(record)) => {
+                        rows.push(record);
+                        lines.push(line);
+                    }
+                    Ok(ParsedRow::Totals(totals)) => control_totals.extend(totals),
+                    Err(error) => errors.push(error),
+                }
+            }
+            errors.extend(block.error);
+            if errors.len() > MAX_LISTED_ERRORS {
+                break;
+            }
+        }
+        report_errors(errors.into_iter())?;
+
+        let (name, mut first_lines) = (&self.name, HashMap::with_capacity(rows.len()));
+        report_errors(rows.iter().zip(&lines).filter_map(move |(row, line)| {
+            let cause = match first_lines.entry(row.get_key()?) {
+                Entry::Occupied(first) => {
+                    format!("repeats the {} of line {}", T::KEY_NAME, first.get())
+                }
+                Entry::Vacant(entry) => {
+                    entry.insert(*line);
+                    return None;
+                }
+            };
+            Some(InputError::new(name, Some(*line), cause))
+        }))?;
+
+        let totals = Totals::compute(rows.iter().map(T::get_terms));
+        report_errors(control_totals.iter().filter_map(|control| {
+            Some(InputError::new(&self.name, control.line, control.check_totals(&totals).err()?))
+        }))?;
+        Ok(Records { rows, lines, totals })
+    }
+}
+
+/// Fails with the first of `errors`, one per line, unless there is none.
+fn report_errors(mut errors: impl Iterator<Item = InputError>) -> anyhow::Result<()> {
+    let listed: Vec<_> = errors.by_ref().take(MAX_LISTED_ERRORS).map(|it| it.to_string()).collect();
+    if listed.is_empty() {
+        return Ok(());
+    }
+    let omission = if errors.next().is_some() { "further errors are not listed; " } else { "" };
+    bail!("{}\n{omission}the file was refused, and nothing was sent", listed.join("\n"))
+}
