@@ -67,9 +67,31 @@ If the leader has purged its log past the old snapshot, it sends a snapshot, and
 replica would get the right state but keep the abandoned history chunks. It therefore
 [compares its last settled digest](safe-defaults.md#changed-in-the-third-review) with the sender's first.
 
+## A restore begins a history epoch
+
+In 0.4.0 a restored cluster closed its overdue batch at once. A trade that both parties had cancelled after
+the backup settled before they could cancel it again. And `allow_lost_majority = true`, if left in
+`replica.toml`, accepted every later loss silently.
+
+The first entry after a loss is now `BeginEpoch`, which pauses settlement. The difficulty is to guarantee that
+when the replica that accepted the loss crashes, or another one is elected.
+
+| option | why not |
+|---|---|
+| `kairn restore` appends the entry | A lost majority has no restore, and separate restores would write different entries. |
+| A flag in the metadata, which the leader reads | A surviving replica may lead, and has no flag. |
+| **The epoch is part of the Raft term** | Chosen. A majority stores the term before anybody leads, and Rejoin's vote floor spreads it. |
+
+An epoch is the Unix time in seconds, and its terms start at a million times that. A counter would repeat
+when one backup is restored twice. The factor keeps terms exact in JSON. A million elections within one epoch
+would begin the next, and pause settlement needlessly.
+
+A setting cannot apply once: the record of its use would be on the disks that the next loss destroys. The
+permission is therefore a file in the data directory, which a rejoin deletes and a loss takes with it.
+
 ## Other choices
 
-- A restored disk counts as lost, so a restored majority needs `allow_lost_majority`. Counting it as an
+- A restored disk counts as lost, so a restored majority needs that permission. Counting it as an
   old disk would need no flag, but would drop acknowledged trades without anyone's consent.
 - Members do not continue by themselves. A lost certificate was a final settlement, and what follows is
   the association's decision.

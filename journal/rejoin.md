@@ -27,13 +27,45 @@ its durable log reaches the log floor. With no leader, it copies the log from th
 - **A corrupt log is a lost disk.** The whole log is abandoned, and its files stay until the next such
   event. The flag is durable until the replica has rejoined, so a half-filled disk still counts
   towards the refusal for a lost majority.
-- **The resume file.** Without it, restarting three processes while another replica is dead needs an
-  operator. A rejoined replica writes its vote and last log id to tmpfs after each fsync, before it
-  replies. The disk must *contain* that entry. Equality fails whenever a kill leaves the disk ahead of
-  the record, and "at least as up to date" accepts an old disk whose tail was later replaced.
-- **Operator overrides, both off.** `lost_replicas` stops the wait for a dead replica after a power
-  loss everywhere. `allow_lost_majority` starts from the best remaining log, as after restoring a
-  backup; acknowledged entries may then be missing.
+- **Two operator overrides.** `lost_replicas` stops the wait for a dead replica. A
+  [permission that applies once](backup.md#a-restore-begins-a-history-epoch) starts from the best
+  remaining log after the loss of a majority.
+
+## The resume file, and why it is gone
+
+Until 0.4.0 a replica wrote its vote and last log id to tmpfs before each reply, and a restart whose
+disk covered that record skipped Rejoin. The guess was that an old disk cannot bring an old record with
+it. A machine image does. With three replicas, one down and one crashed, a replica from such an image
+elected a leader with the stale one: a settled trade vanished, and its batch got two certificates.
+
+| option | why not |
+|---|---|
+| Put the boot id in the record | A container image or a copy within one boot has the same id. |
+| Write it only at a clean stop, and delete it at the start | An image is typically taken of a stopped replica. |
+| Accept it for a few seconds only | Safety would rest on one clock, which an image also restores. |
+| Accept it if a majority confirms it | The confirming majority is the stale one in the case above. Asking everybody is Rejoin. |
+| **Delete it** | Chosen. Anything that one machine stores can be restored with its disk. |
+
+Only the last was built. The model has the shortcut as a mutation, and finds the conflicting commits.
+
+The cost is availability: if restarts leave no running majority while another replica is down, the
+cluster waits for that replica, or for `lost_replicas`. A reboot always had that cost.
+
+## A process resumed from a memory image
+
+It never starts, so it never rejoins. Each answer to a poll carries a counter, and each poll, twice a
+second, returns the caller's newest one. A process that receives a count from its own future stops. That
+needs a peer that has run since after the image, and a vote can precede its poll, so it narrows the case
+and does not close it. The system offers nothing better: a jump of the wall clock against the monotonic one
+is also what a wrong clock looks like, and that must not stop a replica.
+
+## Empty disks everywhere
+
+They used to start a new cluster under the same network id, with the same terms and log ids as the old
+one. They now count as a lost majority if any replica has the file `<data_directory>.served`, or the
+genesis is over seven days old by the majority's clocks. The file covers a young network, and the age
+covers replaced machines. An explicit command for the first start would be exact, but adds a step to every
+installation.
 
 ## Model check
 
@@ -59,11 +91,12 @@ schedule that commits again.
 | log floor | the same | 9 |
 | one replica's answer | the same | 7 |
 | the leader's commit | the same | 7 |
+| Rejoin after a restart that a local record vouches for | the same | 6 |
 | second poll | a rejoined replica lacks an entry that it acknowledged | 7 |
 | later floors | stall | 6 |
 | log copy | stall | 4 |
 
-The model omits snapshots, membership changes, the resume file and the refusal for a lost majority.
+The model omits snapshots, membership changes and the refusal for a lost majority.
 Cluster tests on the real crate cover each. Those also run random kills, power losses, disk failures,
 old and empty disks, partitions and snapshots under load: 2,000 seeds of 60 steps passed
 (`KAIRN_CONSENSUS_SEEDS=1000..1500`, and the same from 2000, 3000 and 4000).
@@ -74,9 +107,9 @@ view and a skewed clock: 68,346 states. Letting the new leader inherit the timer
 **Wrong guess:** that the cluster tests showed the vote floor and the vote gate to be necessary. They
 passed with either removed, so a test now sends single messages to a replica below its floor.
 
-## Limits
+## Assumptions
 
-- If every disk is erased, the replicas start a new cluster. Only members can detect that.
-- A majority of *old* disks is undetectable.
-- A resume file that is stale but survives, for example after running the replica on another machine
-  without rebooting this one, can vouch for an old disk.
+- For each committed entry, some replica that answers still has it, or a majority reports a lost disk. If every holder returns with an
+  *old* disk, the replicas have no evidence left. Member nodes detect it by their certificates.
+- No replica process is resumed from a memory image after it has run further.
+- In a network's first seven days, some replica keeps its `.served` file or its disk.

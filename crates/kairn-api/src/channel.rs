@@ -4,11 +4,14 @@ use std::{
     fmt,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use http_body_util::BodyExt;
 use kairn_protocol::{NetworkId, PublicKey};
-use tonic::Status;
+use tokio::sync::Notify;
+use tonic::{Status, body::Body};
 
 use crate::{HttpRequest, HttpResponse, metadata::NetworkMetadata};
 
@@ -40,6 +43,35 @@ impl Channel {
             metadata.insert_headers(request.headers_mut());
             send_request(request)
         }))
+    }
+
+    /// Runs `call` on this connection, or returns `None` once no response data has arrived for
+    /// `idle_timeout`. A large response on a slow link may therefore take any time.
+    pub async fn call_with_idle_timeout<F: Future>(
+        &self,
+        idle_timeout: Duration,
+        call: impl FnOnce(Self) -> F,
+    ) -> Option<F::Output> {
+        let progress = Arc::new(Notify::new());
+        let (send_request, notifier) = (self.0.clone(), progress.clone());
+        let channel = Self(Arc::new(move |request| {
+            let notifier = notifier.clone();
+            let observe_body = move |body: Body| {
+                Body::new(body.map_frame(move |frame| {
+                    notifier.notify_one();
+                    frame
+                }))
+            };
+            send_request(request).map_ok(|response| response.map(observe_body)).boxed()
+        }));
+        let wait_until_idle = async {
+            while tokio::time::timeout(idle_timeout, progress.notified()).await.is_ok() {}
+        };
+        tokio::select! {
+            biased;
+            output = call(channel) => Some(output),
+            () = wait_until_idle => None,
+        }
     }
 }
 

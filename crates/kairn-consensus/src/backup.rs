@@ -1,18 +1,19 @@
 //! Copies of the committed log: reading one from a running replica, and restoring it to a disk.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, path::Path};
 
 use bytes::Bytes;
-use kairn_platform::Environment;
+use kairn_platform::{Environment, FileSystem};
 use kairn_protocol::{DecodeError, LogIndex};
 use kairn_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApplyPoint, Consensus, ConsensusConfig,
-    entry::{Entry, EntryKind},
-    log::Disk,
-    wire::PAGE_BYTES,
+    config::ConsensusConfig,
+    entry::{Entry, EntryKind, PAGE_BYTES},
+    handle::Consensus,
+    log::{Disk, PERMISSION_FILE_NAME},
+    output::ApplyPoint,
 };
 
 /// A committed entry, encoded as in the log.
@@ -59,4 +60,11 @@ pub fn restore_log(
     }
     disk.log.sync()?;
     disk.update_metadata(|metadata| metadata.vote = vote)
+}
+
+/// Lets the stopped replica whose log is in `directory` start although a majority of disks is lost.
+/// The permission ends when the replica next rejoins, whether it was needed or not.
+pub fn allow_lost_majority(file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
+    file_system.create_directory(directory)?;
+    file_system.replace_file(&directory.join(PERMISSION_FILE_NAME), &[])
 }

@@ -6,11 +6,7 @@ use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::{FatalError, PayloadCodec};
-
-/// The largest payload of one entry. It must hold a `Settle` entry with a backlog between every
-/// pair of members, or that batch could never settle. Entries of commands stay below 4 MiB.
-pub const MAX_PAYLOAD_BYTES: usize = 128 << 20;
+use crate::{codec::PayloadCodec, error::FatalError};
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
@@ -22,14 +18,10 @@ pub struct ConsensusConfig {
     /// Replicas that the operator declares permanently dead, so that a restart of the whole cluster
     /// does not wait for them. Each counts as a lost disk, and its calls are refused.
     pub lost_replicas: BTreeSet<ReplicaId>,
-    /// Starts although a majority of disks is lost, as after restoring a backup. It is off by
-    /// default because acknowledged entries may be missing; see `journal/rejoin.md`.
-    pub allow_lost_majority: bool,
+    /// From this Unix time on, empty disks everywhere are a lost majority and not a new cluster.
+    pub bootstrap_deadline_ms: u64,
     /// Holds the log and the vote.
     pub directory: PathBuf,
-    /// Lets a restarted process skip Rejoin if its disk is provably current. The file must be on a
-    /// file system that a reboot empties, be private to this replica, and be set on every start.
-    pub resume_file: Option<PathBuf>,
     pub payload_codec: Option<Arc<dyn PayloadCodec>>,
     pub tuning: ConsensusTuning,
 }
@@ -45,9 +37,8 @@ impl ConsensusConfig {
             genesis_voters,
             seed_replicas: BTreeSet::new(),
             lost_replicas: BTreeSet::new(),
-            allow_lost_majority: false,
+            bootstrap_deadline_ms: u64::MAX,
             directory,
-            resume_file: None,
             payload_codec: None,
             tuning: ConsensusTuning::default(),
         }

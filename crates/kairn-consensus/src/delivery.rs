@@ -17,9 +17,9 @@ use openraft::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ApplyPoint, Committed, Output, SnapshotPoint,
-    entry::EntryKind,
-    log::{LogStore, get_next_index},
+    entry::{EntryKind, get_next_index},
+    log::LogStore,
+    output::{ApplyPoint, Committed, Output, SnapshotPoint},
     raft_types::*,
 };
 

@@ -4,19 +4,13 @@
 //! saturated leader is replaced by another that the failover saturates further; see
 //! `journal/consensus.md`. Safety depends on none of them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use kairn_coordinator::rejoin::{Ballot, Report};
+use kairn_coordinator::rejoin::Ballot;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::{
-    ConsensusTuning, FatalError,
-    node::{Node, read_metrics},
-    raft_types::{Raft, from_raft_membership},
-    transport::ControlMethod,
-};
+use crate::config::ConsensusTuning;
 
 /// The election timeout is this multiple of the longest recent delay, and at most this multiple of
 /// its configured value.
@@ -26,7 +20,8 @@ const DECAY_DIVISOR: u32 = 20;
 /// For this many election timeouts without a leader, answered polls count as contact with a
 /// majority. After that, the other replicas may have a leader that this one cannot reach.
 const LEADERLESS_TIMEOUT_COUNT: u32 = 6;
-const POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// A message that arrives this soon after a lease was ended may have been sent before that.
+const LEASE_RENEWAL_DELAY: Duration = Duration::from_millis(200);
 /// The error of converting a time from openraft's clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1);
 
@@ -40,6 +35,8 @@ struct State {
     leader_contact: Option<(Ballot, Instant)>,
     /// That leader has since reported that its own contact with a majority is not fresh.
     is_leader_stale: bool,
+    /// The last leader whose lease this replica ended, and when it did.
+    lease_end: Option<(Ballot, Instant)>,
     /// When a majority last answered a poll.
     poll_time: Option<Instant>,
     /// The longest recent delay, and when it was observed.
@@ -54,6 +51,7 @@ impl FailureDetector {
             state: Mutex::new(State {
                 leader_contact: None,
                 is_leader_stale: false,
+                lease_end: None,
                 poll_time: None,
                 delay,
             }),
@@ -79,6 +77,24 @@ impl FailureDetector {
     pub fn record_stale_leader(&self, ballot: Ballot) {
         let mut state = self.state.lock();
         state.is_leader_stale |= state.leader_contact.is_some_and(|(last, _)| last == ballot);
+    }
+
+    pub fn record_majority_poll(&self) {
+        self.state.lock().poll_time = Some(Instant::now());
+    }
+
+    pub fn record_lease_end(&self, ballot: Ballot) {
+        self.state.lock().lease_end = Some((ballot, Instant::now()));
+    }
+
+    /// Returns whether the leader of `ballot` has been heard again since its lease was ended.
+    /// openraft never renews an ended lease, and would grant every pre-vote for the rest of the term.
+    pub fn is_lease_renewed(&self, ballot: Ballot) -> bool {
+        let State { lease_end, leader_contact, .. } = *self.state.lock();
+        let is_heard_again = lease_end.zip(leader_contact).is_some_and(|(end, contact)| {
+            [end.0, contact.0] == [ballot; 2] && contact.1 > end.1 + LEASE_RENEWAL_DELAY
+        });
+        is_heard_again && !self.is_leader_suspected()
     }
 
     /// Records a silence after which the leader was still alive, or a stall of this process.
@@ -130,37 +146,8 @@ impl FailureDetector {
             || (is_polled && self.is_awaiting_leader())
     }
 
-    fn is_awaiting_leader(&self) -> bool {
+    pub fn is_awaiting_leader(&self) -> bool {
         (self.base_timeout / 2..self.base_timeout * LEADERLESS_TIMEOUT_COUNT)
             .contains(&self.get_silence())
     }
-}
-
-/// Polls the voters while no leader is heard. That tells an election, through which members keep
-/// their streams, from a partition, in which they must leave soon.
-pub(crate) async fn poll_voters_during_silence(node: &Node, raft: &Raft) -> Result<(), FatalError> {
-    loop {
-        sleep(POLL_INTERVAL).await;
-        if node.detector.is_awaiting_leader() && can_reach_majority(node, raft).await? {
-            node.detector.state.lock().poll_time = Some(Instant::now());
-        }
-    }
-}
-
-async fn can_reach_majority(node: &Node, raft: &Raft) -> Result<bool, FatalError> {
-    let membership = from_raft_membership(read_metrics(raft)?.membership_config.membership());
-    let mut reached = BTreeSet::from([node.config.replica_id]);
-    let poll_voter = |voter| async move {
-        (voter, node.transport.call_control::<Report>(voter, ControlMethod::Poll, &()).await)
-    };
-    let mut polls: FuturesUnordered<_> =
-        membership.collect_voters().difference(&reached).copied().map(poll_voter).collect();
-    while let Some((voter, report)) = polls.next().await {
-        reached.extend(report.is_ok_and(|report| !report.has_lost_disk).then_some(voter));
-        let is_majority = |voters: &BTreeSet<_>| 2 * (voters & &reached).len() > voters.len();
-        if membership.voter_sets.iter().all(is_majority) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

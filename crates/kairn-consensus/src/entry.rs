@@ -4,8 +4,19 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use kairn_coordinator::rejoin::LogId;
-use kairn_protocol::{DecodeError, ReplicaId, decode_next, encode};
+use kairn_protocol::{DecodeError, LogIndex, ReplicaId, decode_next, encode};
 use serde::{Deserialize, Serialize};
+
+/// The largest payload of one entry. It must hold a `Settle` entry with a backlog between every
+/// pair of members, or that batch could never settle. Entries of commands stay below 4 MiB.
+pub const MAX_PAYLOAD_BYTES: usize = 128 << 20;
+
+/// The size of the entries in one message, unless a single entry is larger.
+pub(crate) const PAGE_BYTES: u64 = 1 << 20;
+
+pub(crate) fn get_next_index(log_id: Option<LogId>) -> LogIndex {
+    log_id.map_or(0, |log_id| log_id.index + 1)
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {

@@ -3,7 +3,7 @@ use std::{fmt::Display, io};
 use kairn_protocol::ReplicaId;
 use kairn_storage::StorageError;
 
-use crate::MAX_PAYLOAD_BYTES;
+use crate::entry::MAX_PAYLOAD_BYTES;
 
 /// Why a request failed. The outcome of a failed proposal is unknown: it may still commit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +42,11 @@ pub enum FatalError {
          data directory away, keep it as evidence, and start again"
     )]
     AbandonedHistory { index: u64 },
+    #[error(
+        "replica {witness} has seen a later state of this process, which must have been resumed from \
+         a memory image; start it again"
+    )]
+    RolledBack { witness: ReplicaId },
 }
 
 impl FatalError {

@@ -3,10 +3,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
-use kairn_coordinator::rejoin::{Ballot, Report};
+use kairn_coordinator::rejoin::Ballot;
 use kairn_protocol::ReplicaId;
 use openraft::{ServerState, errors::Fatal, raft::TransferLeaderRequest};
-use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -14,20 +13,18 @@ use tokio::{
 use tonic::Code;
 
 use crate::{
-    ConsensusError, FatalError,
-    log::get_next_index,
-    node::{Metrics, Node, read_metrics},
-    raft_types::{Raft, Types, Vote, get_ballot},
-    status::{get_committed_index, iter_responsive_followers},
-    transport::ControlMethod,
+    entry::get_next_index,
+    error::{ConsensusError, FatalError},
+    node::Node,
+    poll::poll_replica,
+    raft::{Metrics, Raft, get_committed_index, iter_responsive_followers, read_metrics},
+    raft_types::{Types, Vote, get_ballot},
 };
 
 /// Lets the other followers notice the exit before the first campaign.
 const FIRST_CAMPAIGN_DELAY: Duration = Duration::from_millis(3);
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
 const CAMPAIGN_ROUND_COUNT: usize = 4;
-/// How long a replica that has granted a pre-vote does not campaign for the same term.
-const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(200);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const SLOW_DISK_SAMPLE_COUNT: u32 = 3;
 
@@ -49,42 +46,6 @@ impl Drop for StreamWatch {
     }
 }
 
-/// Limits a fast campaign to the term after the lost leader's.
-///
-/// The trigger can reach Raft just after it has voted for another candidate. Raft would then
-/// campaign one term higher, and depose the leader that it has just elected.
-#[derive(Default)]
-pub(crate) struct CampaignLimit(Mutex<Option<u64>>);
-
-impl CampaignLimit {
-    pub fn allows_pre_vote(&self, term: u64) -> bool {
-        self.0.lock().is_none_or(|max_term| term <= max_term)
-    }
-}
-
-/// The highest term for which this replica has granted a pre-vote, and when it first did.
-///
-/// A candidate syncs its vote before it requests the others'. If one with a lower ballot wins the
-/// same term meanwhile, the first deposes it and cannot win either.
-#[derive(Default)]
-pub(crate) struct GrantedPreVote(Mutex<Option<(u64, Instant)>>);
-
-impl GrantedPreVote {
-    /// A repeated grant does not extend the wait, since its candidate may be unable to win.
-    pub fn record_grant(&self, term: u64) {
-        let mut grant = self.0.lock();
-        if grant.is_none_or(|(granted_term, _)| term > granted_term) {
-            *grant = Some((term, Instant::now()));
-        }
-    }
-
-    fn is_candidate_expected(&self, term: u64) -> bool {
-        self.0.lock().is_some_and(|(granted_term, time)| {
-            granted_term == term && time.elapsed() < CANDIDATE_TIMEOUT
-        })
-    }
-}
-
 /// Campaigns when the leader is silent, or its append stream closes and it has stopped leading.
 pub(crate) async fn elect_after_leader_loss(node: &Node, raft: &Raft) -> Result<(), FatalError> {
     // A replica that has heard no leader yet waits only for a first heartbeat.
@@ -100,9 +61,9 @@ pub(crate) async fn elect_after_leader_loss(node: &Node, raft: &Raft) -> Result<
             let timeout = node.detector.get_election_timeout();
             tracing::info!(leader = %ballot.candidate, ?timeout, "the leader {cause}; campaigning");
         }
-        *node.campaign_limit.0.lock() = Some(ballot.term + 1);
+        node.campaign_limit.set_max_term(Some(ballot.term + 1));
         campaign(node, raft, &metrics).await.map_err(FatalError::from_raft)?;
-        *node.campaign_limit.0.lock() = None;
+        node.campaign_limit.set_max_term(None);
         earliest_campaign = Instant::now();
         if node.log.get_vote() != ballot {
             earliest_campaign += node.detector.get_election_timeout();
@@ -153,9 +114,7 @@ async fn has_stopped_leading(node: &Node, ballot: Ballot) -> bool {
     use Code::{Aborted, Cancelled, Internal, Unavailable, Unknown};
     // The first failure may come from a connection that broke earlier.
     for _ in 0..2 {
-        let poll =
-            node.transport.call_control::<Report>(ballot.candidate, ControlMethod::Poll, &());
-        match poll.await.map_err(|status| status.code()) {
+        match poll_replica(node, ballot.candidate).await.map_err(|status| status.code()) {
             Ok(report) => return report.vote > ballot,
             Err(Unavailable | Aborted | Unknown | Internal | Cancelled) => {}
             Err(_) => return false,
@@ -165,10 +124,11 @@ async fn has_stopped_leading(node: &Node, ballot: Ballot) -> bool {
 }
 
 /// Ends the lease of the leader of `vote` on this replica, which would otherwise refuse votes.
-pub(crate) async fn end_lease(raft: &Raft, vote: Vote) -> Result<(), Fatal<Types>> {
+pub(crate) async fn end_lease(node: &Node, raft: &Raft, vote: Vote) -> Result<(), Fatal<Types>> {
     // A transfer from the leader to itself has no other effect, except on that leader.
     let leader = get_ballot(&vote).candidate.0;
     if vote.committed && leader != *raft.node_id() {
+        node.detector.record_lease_end(get_ballot(&vote));
         raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await?.ok();
     }
     Ok(())
@@ -176,7 +136,7 @@ pub(crate) async fn end_lease(raft: &Raft, vote: Vote) -> Result<(), Fatal<Types
 
 async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fatal<Types>> {
     let ballot = get_ballot(&metrics.vote);
-    end_lease(raft, metrics.vote).await?;
+    end_lease(node, raft, metrics.vote).await?;
 
     // The highest id goes first: its ballot wins a tie, so later campaigns cannot disrupt it.
     let lost_leader = metrics.vote.committed.then_some(ballot.candidate.0);
@@ -193,7 +153,7 @@ async fn campaign(node: &Node, raft: &Raft, metrics: &Metrics) -> Result<(), Fat
         {
             // A leader without a majority still renews its lease with each message.
             if node.detector.is_leader_suspected() {
-                end_lease(raft, metrics.vote).await?;
+                end_lease(node, raft, metrics.vote).await?;
             }
             raft.trigger().elect(true).await?;
             // The limit must outlast the trigger's wait in Raft's queue.

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kairn_api::Connector;
+use kairn_coordinator::{clock::MajorityTime, rejoin::Ballot};
 use kairn_platform::Environment;
 use kairn_protocol::{LogIndex, ReplicaId};
 use tokio::sync::{mpsc, watch};
@@ -11,13 +12,19 @@ use tokio_util::sync::DropGuard;
 use tonic::service::Routes;
 
 use crate::{
-    ConsensusConfig, ConsensusError, FatalError, Output, Peers, Progress, Proposal, SnapshotPoint,
-    Status, failover, membership,
-    node::{Lifecycle, Node},
+    config::ConsensusConfig,
+    error::{ConsensusError, FatalError},
+    failover,
+    lifecycle::Lifecycle,
+    membership,
+    node::{Node, Proposal},
+    output::{Output, SnapshotPoint},
     proposals,
     reads::ReadScope,
     service::Service,
-    status,
+    status::{Progress, Status},
+    status_publisher,
+    transport::Peers,
     wire::{MAX_MESSAGE_BYTES, proto::raft_server::RaftServer},
 };
 
@@ -58,7 +65,39 @@ impl Consensus {
     }
 
     pub fn get_progress(&self) -> Progress {
-        status::read_progress(&self.node)
+        status_publisher::read_progress(&self.node)
+    }
+
+    /// Returns the time by a majority's clocks, or `None` until a majority has reported them.
+    pub fn get_majority_time(&self) -> Option<MajorityTime> {
+        self.node.clock.get_majority_time()
+    }
+
+    /// Returns the Unix time by this replica's clock alone.
+    pub fn get_own_time_ms(&self) -> u64 {
+        self.node.clock.get_own_time_ms()
+    }
+
+    /// Returns how far this replica's clock is ahead of the majority's time.
+    pub fn get_clock_skew_ms(&self) -> Option<i64> {
+        self.get_own_time_ms().checked_signed_diff(self.get_majority_time()?.time_ms)
+    }
+
+    /// Sets this replica's clock `offset_ms` ahead, to rehearse a wrong clock.
+    pub fn set_clock_offset(&self, offset_ms: u64) {
+        self.node.clock.inject_offset(offset_ms);
+    }
+
+    /// Returns whether the replica started with the permission to lose a majority. That permission
+    /// is pending until the replica has rejoined.
+    pub fn was_lost_majority_allowed(&self) -> bool {
+        self.node.log.is_lost_majority_allowed
+    }
+
+    /// Returns the index of the log's first entry of history `epoch`, or its end if it has none.
+    pub fn find_epoch_start(&self, epoch: u64) -> LogIndex {
+        let view = self.node.log.lock_view();
+        view.find_first_index_above(Ballot::from_epoch(epoch)).unwrap_or(view.get_range().end)
     }
 
     /// Queues `payload` on the leader. The caller bounds how much is in flight.

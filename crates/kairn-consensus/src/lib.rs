@@ -10,10 +10,13 @@
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
 //! - The election timeout grows with the delays that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over.
+//! - Each replica knows the time by a majority's clocks.
 //!
 //! No openraft type is public or stored on disk.
 
 mod backup;
+mod campaign_guards;
+mod clock;
 mod codec;
 mod config;
 mod delivery;
@@ -22,30 +25,37 @@ mod entry;
 mod error;
 mod failover;
 mod handle;
+mod incarnation;
+mod lifecycle;
 mod log;
 mod maintenance;
 mod membership;
 mod network;
 mod node;
 mod output;
+mod poll;
 mod proposals;
+mod raft;
 mod raft_types;
 mod reads;
 mod rejoin;
 mod service;
+mod startup;
 mod status;
+mod status_publisher;
 mod transport;
 mod wire;
 
 #[cfg(test)]
 mod tests;
 
-pub use backup::{LogRecord, restore_log};
+pub use backup::{LogRecord, allow_lost_majority, restore_log};
 pub use codec::PayloadCodec;
-pub use config::{ConsensusConfig, ConsensusTuning, MAX_PAYLOAD_BYTES};
+pub use config::{ConsensusConfig, ConsensusTuning};
+pub use entry::MAX_PAYLOAD_BYTES;
 pub use error::{ConsensusError, FatalError};
 pub use handle::Consensus;
+pub use node::Proposal;
 pub use output::{ApplyPoint, Committed, Output, SnapshotPoint};
-pub use proposals::Proposal;
 pub use status::{Progress, Role, Status};
 pub use transport::{PeerEndpoint, Peers};

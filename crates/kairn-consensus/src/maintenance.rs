@@ -5,10 +5,9 @@ use std::time::Duration;
 use kairn_protocol::LogIndex;
 
 use crate::{
-    FatalError,
-    node::{Metrics, Node, read_metrics},
-    raft_types::Raft,
-    status::iter_responsive_followers,
+    error::FatalError,
+    node::Node,
+    raft::{Metrics, Raft, iter_responsive_followers, read_metrics},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);

@@ -3,18 +3,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kairn_coordinator::rejoin::Report;
 use kairn_protocol::ReplicaId;
 use openraft::{ChangeMembers, EmptyNode};
 use tokio::time::sleep;
 
 use crate::{
-    ConsensusError,
-    node::{Node, read_metrics},
+    error::ConsensusError,
+    node::Node,
+    poll::poll_replica,
     proposals::wait_for_leadership_loss,
-    raft_types::{Raft, from_raft_membership},
-    status::{get_committed_index, iter_matched_indexes},
-    transport::ControlMethod,
+    raft::{Raft, get_committed_index, iter_matched_indexes, read_metrics},
+    raft_types::from_raft_membership,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -72,7 +71,7 @@ async fn wait_until_caught_up(
         loop {
             let committed_index = get_committed_index(&read_metrics()?);
             sleep(CHECK_INTERVAL * 4).await;
-            let report = node.transport.call_control::<Report>(learner, ControlMethod::Poll, &());
+            let report = poll_replica(node, learner);
             let has_rejoined = report.await.is_ok_and(|report| !report.has_lost_disk);
             let is_current = iter_matched_indexes(&read_metrics()?)
                 .any(|(id, matched_index)| id == learner && matched_index >= committed_index);

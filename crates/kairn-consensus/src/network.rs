@@ -1,9 +1,10 @@
 //! openraft's network traits: the calling side of the Raft messages.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -23,12 +24,15 @@ use openraft::{
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
+use parking_lot::Mutex;
+use prost::Message;
 use tonic::{Response, Status, Streaming};
 
 use crate::{
-    PayloadCodec, SnapshotPoint,
+    campaign_guards::CampaignLimit,
+    codec::PayloadCodec,
     detector::FailureDetector,
-    failover::CampaignLimit,
+    output::SnapshotPoint,
     raft_types::*,
     transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
     wire::{Envelope, decode_append_result, encode_append},
@@ -36,6 +40,8 @@ use crate::{
 
 /// A repeated offer waits for an installation in progress, so this need not cover the slowest one.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+/// An append that is slower than this, although its receiver answers heartbeats, counts as stalled.
+const MIN_BYTES_PER_PAGE_TIMEOUT: usize = 32 << 10;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
@@ -94,7 +100,8 @@ pub(crate) struct Link {
 /// What the two directions of an append stream know of each other.
 #[derive(Default)]
 struct StreamState {
-    unanswered_count: AtomicUsize,
+    /// The size of each append that has no reply yet, oldest first.
+    unanswered_bytes: Mutex<VecDeque<usize>>,
     is_input_complete: AtomicBool,
 }
 
@@ -122,8 +129,9 @@ impl Link {
                 return None;
             };
             link.network.transport.get_endpoint(link.peer).ok()?;
-            state.unanswered_count.fetch_add(1, SeqCst);
-            Some((link.network.encode_append(request), (input, link, state)))
+            let envelope = link.network.encode_append(request);
+            state.unanswered_bytes.lock().push_back(envelope.encoded_len());
+            Some((envelope, (input, link, state)))
         });
         let send_request = |client| start_append_call(client, requests.fuse());
         let replies = self.network.transport.call(self.peer, self.kind, PAGE_TIMEOUT, send_request);
@@ -143,21 +151,23 @@ impl Link {
         state: &StreamState,
     ) -> Result<Option<AppendResult<Types>>, Status> {
         let transport = &self.network.transport;
+        let mut expected_bytes = 0;
         let reply = loop {
-            let was_waiting = state.unanswered_count.load(SeqCst) > 0;
-            match tokio::time::timeout(PAGE_TIMEOUT, replies.message()).await {
-                Ok(reply) => break reply?,
-                Err(_) if was_waiting => return Err(transport.handle_timeout(self.peer, self.kind)),
-                Err(_) => {}
+            let append_bytes = state.unanswered_bytes.lock().front().copied();
+            if let Ok(reply) = tokio::time::timeout(PAGE_TIMEOUT, replies.message()).await {
+                break reply?;
+            }
+            let Some(append_bytes) = append_bytes else { continue };
+            // Socket buffers hide the progress of an upload, so the receiver's answers stand for it.
+            expected_bytes += MIN_BYTES_PER_PAGE_TIMEOUT;
+            if expected_bytes >= append_bytes || !transport.is_responsive(self.peer) {
+                return Err(transport.handle_timeout(self.peer, self.kind));
             }
         };
         transport.get_endpoint(self.peer)?;
-        let has_unanswered = state.unanswered_count.load(SeqCst) > 0;
+        let has_unanswered = state.unanswered_bytes.lock().pop_front().is_some();
         match reply {
-            Some(envelope) if has_unanswered => {
-                state.unanswered_count.fetch_sub(1, SeqCst);
-                decode_append_result(&envelope).map(Some)
-            }
+            Some(envelope) if has_unanswered => decode_append_result(&envelope).map(Some),
             None if !has_unanswered && state.is_input_complete.load(SeqCst) => Ok(None),
             // After an early end without an error, openraft would reconnect in a busy loop.
             _ => Err(Status::aborted("the replies do not match the appends")),

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{self, BoxFuture, Shared},
+    future::{self, Shared},
 };
 use kairn_coordinator::rejoin::Ballot;
 use kairn_protocol::{LogIndex, ReplicaId};
@@ -17,22 +17,15 @@ use openraft::{errors::ClientWriteError, impls::ProgressResponder, raft::ClientW
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ConsensusError, MAX_PAYLOAD_BYTES, Role, Status,
-    node::Node,
+    entry::MAX_PAYLOAD_BYTES,
+    error::ConsensusError,
+    node::{Node, PendingProposal, Proposal},
     raft_types::{Payload, Types, to_raft_vote},
+    status::{Role, Status},
 };
 
 const MAX_GROUP_SIZE: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
-
-/// Resolves to the entry's index once it is committed and delivered. It may be dropped.
-pub type Proposal = BoxFuture<'static, Result<LogIndex, ConsensusError>>;
-
-pub(crate) struct PendingProposal {
-    payload: Bytes,
-    term: u64,
-    accepted: oneshot::Sender<Shared<Proposal>>,
-}
 
 fn check_leadership(status: &Status, term: u64) -> Result<(), ConsensusError> {
     if (status.role, status.term) != (Role::Leader, term) {

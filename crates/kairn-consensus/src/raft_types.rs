@@ -9,16 +9,14 @@ use openraft::{EmptyNode, EntryPayload, type_config::alias};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApplyPoint, SnapshotPoint,
-    delivery::StateMachine,
     entry::{Entry, EntryHeader, EntryKind, Membership},
+    output::{ApplyPoint, SnapshotPoint},
 };
 
 openraft::declare_raft_types!(
     pub(crate) Types: D = Payload, R = (), NodeId = u64, Node = EmptyNode
 );
 
-pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type RaftEntry = alias::EntryOf<Types>;
 pub(crate) type RaftLogId = alias::LogIdOf<Types>;
 pub(crate) type RaftMembership = openraft::Membership<u64, EmptyNode>;

@@ -7,16 +7,15 @@ use openraft::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ConsensusError, Status,
-    node::Node,
-    raft_types::Raft,
+    error::ConsensusError,
+    node::{Node, PendingRead},
+    raft::Raft,
+    status::Status,
     transport::{CALL_TIMEOUT, ControlMethod},
 };
 
 /// A leader that proposed an entry this recently is expected to propose another as soon.
 const BUSY_INTERVAL: Duration = Duration::from_millis(8);
-
-pub(crate) type PendingRead = oneshot::Sender<Result<LogIndex, ConsensusError>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadScope {

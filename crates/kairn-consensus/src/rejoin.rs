@@ -13,13 +13,13 @@ use tokio::time::sleep;
 use tonic::Status;
 
 use crate::{
-    FatalError, Role,
-    entry::Entry,
-    log::get_next_index,
-    node::{Node, wait_for_raft_error},
-    raft_types::Raft,
+    entry::{Entry, PAGE_BYTES, get_next_index},
+    error::FatalError,
+    node::Node,
+    poll::{build_report, poll_replica},
+    raft::{Raft, wait_for_raft_error},
     transport::{Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT},
-    wire::{self, CopyContents, CopyPage, Envelope, PAGE_BYTES},
+    wire::{self, CopyContents, CopyPage, Envelope},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,12 +36,18 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
             node.log.append_durably(vec![entry]).await?;
         }
         if let Some(source) = outcome.copy_source {
-            set_blocker(node, Some(format!("copying the log from replica {source}")));
+            set_blocker(node, format!("copying the log from replica {source}"));
             if let Err(error) = copy_log(node, source).await? {
                 tracing::warn!(%source, %error, "cannot copy the log");
             }
         }
-        set_blocker(node, Some("catching up with the leader".to_owned()));
+        if node.rejoin.lock().has_accepted_loss() {
+            // Another replica may have chosen a later epoch during the copy, and would begin it too.
+            for report in Poller::new(node).poll_peers().await.values() {
+                node.log.raise_vote(report.vote).await?;
+            }
+        }
+        set_blocker(node, "catching up with the leader".to_owned());
         let raft = node.start_raft().await?;
         tokio::select! {
             biased;
@@ -54,7 +60,11 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
     }
 }
 
-fn set_blocker(node: &Node, blocker: Option<String>) {
+fn set_blocker(node: &Node, mut blocker: String) {
+    if node.log.is_lost_majority_allowed {
+        blocker += "; a lost majority is allowed once";
+    }
+    let blocker = Some(blocker);
     node.status.send_if_modified(|status| {
         let is_changed = status.rejoin_blocker != blocker;
         if is_changed {
@@ -65,11 +75,8 @@ fn set_blocker(node: &Node, blocker: Option<String>) {
     });
 }
 
-/// Tries both sources of floors at once, unless the resume file has given them.
+/// Tries both sources of floors at once.
 async fn acquire_floors(node: &Node) -> PollOutcome {
-    if node.rejoin.lock().get_floors().is_some() {
-        return NOTHING_TO_WRITE;
-    }
     let poller = Poller::new(node);
     tokio::select! {
         biased;
@@ -98,7 +105,6 @@ async fn wait_until_rejoined(node: &Node) -> Result<(), FatalError> {
     loop {
         let log_id = *durable_log_id.borrow_and_update();
         if node.rejoin.lock().reaches_log_floor(log_id) {
-            // The record must exist before the first vote that it has to show.
             node.log.mark_rejoined().await?;
             node.rejoin.lock().handle_flush(log_id);
             return Ok(());
@@ -107,25 +113,6 @@ async fn wait_until_rejoined(node: &Node) -> Result<(), FatalError> {
         if let Ok(result) = tokio::time::timeout(RETRY_INTERVAL, durable_log_id.changed()).await {
             result.map_err(io::Error::other)?;
         }
-    }
-}
-
-pub(crate) fn build_report(node: &Node) -> Report {
-    let snapshot = node.delivery.get_published();
-    let (last_log_id, membership) = {
-        let view = node.log.lock_view();
-        (view.get_last(), view.get_last_membership().cloned())
-    };
-    let membership = membership.or(snapshot.map(|snapshot| snapshot.point.membership));
-    let status = node.status.borrow();
-    Report {
-        incarnation: node.incarnation,
-        vote: node.log.get_vote(),
-        last_log_id,
-        voter_sets: membership.map(|membership| membership.voter_sets.clone()).unwrap_or_default(),
-        has_lost_disk: node.log.has_lost_disk(),
-        has_abandoned_log: node.log.has_abandoned_log(),
-        is_active_leader: status.role == Role::Leader && status.has_majority,
     }
 }
 
@@ -171,7 +158,12 @@ impl<'a> Poller<'a> {
         let mut was_unconfirmed = false;
         loop {
             let reports = self.poll_peers().await;
-            let own_report = build_report(self.node);
+            let (own_report, clock) = (build_report(self.node), &self.node.clock);
+            if self.node.log.is_lost_majority_allowed {
+                let time = clock.get_majority_time();
+                let time_ms = time.map_or_else(|| clock.get_own_time_ms(), |time| time.time_ms);
+                self.node.rejoin.lock().allow_lost_majority(time_ms);
+            }
             let result = self.node.rejoin.lock().handle_poll(&own_report, &reports);
             match result {
                 Ok(outcome) => return outcome,
@@ -179,7 +171,7 @@ impl<'a> Poller<'a> {
                 Err(blocker) => {
                     was_unconfirmed = false;
                     if self.node.rejoin.lock().get_floors().is_none() {
-                        set_blocker(self.node, Some(blocker.to_string()));
+                        set_blocker(self.node, blocker.to_string());
                     }
                     sleep(RETRY_INTERVAL).await;
                 }
@@ -189,8 +181,7 @@ impl<'a> Poller<'a> {
 
     async fn poll_peers(&self) -> BTreeMap<ReplicaId, Report> {
         let polls = self.list_peers().into_iter().map(|peer| async move {
-            let report = self.node.transport.call_control(peer, ControlMethod::Poll, &()).await;
-            let report: Report = report.ok()?;
+            let report = poll_replica(self.node, peer).await.ok()?;
             self.known_replicas.lock().extend(report.voter_sets.iter().flatten());
             Some((peer, report))
         });

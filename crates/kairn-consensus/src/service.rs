@@ -20,13 +20,19 @@ use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    FatalError, SnapshotPoint,
+    error::FatalError,
     failover::{self, StreamWatch},
-    node::{Node, read_metrics},
+    node::Node,
+    output::SnapshotPoint,
+    poll::answer_poll,
+    raft::{Raft, read_metrics},
     raft_types::*,
     reads::ReadScope,
     rejoin,
-    wire::{self, Envelope, proto::raft_server},
+    wire::{
+        self, Envelope,
+        proto::{PollReply, PollRequest, raft_server},
+    },
 };
 
 /// Above the interval between entries under load, and below the heartbeat interval.
@@ -64,6 +70,13 @@ impl Service {
     }
 }
 
+impl<T> Call<T> {
+    fn reply<R>(&self, message: R) -> Result<Response<R>, Status> {
+        self.node.transport.authorize_caller(&self.key)?;
+        Ok(Response::new(message))
+    }
+}
+
 impl Call<Envelope> {
     fn get_raft(&self) -> Result<Raft, Status> {
         self.node.get_raft().map_err(to_refusal)
@@ -90,14 +103,9 @@ impl Call<Envelope> {
         }
         if self.node.detector.is_leader_suspected() {
             let vote = read_metrics(&raft).map_err(to_refusal)?.vote;
-            failover::end_lease(&raft, vote).await.map_err(to_refusal)?;
+            failover::end_lease(&self.node, &raft, vote).await.map_err(to_refusal)?;
         }
         self.reply_with(ask_raft(raft, request).await)
-    }
-
-    fn reply(&self, envelope: Envelope) -> Reply {
-        self.node.transport.authorize_caller(&self.key)?;
-        Ok(Response::new(envelope))
     }
 
     fn reply_with(&self, result: Result<impl Serialize, impl Display>) -> Reply {
@@ -217,7 +225,10 @@ impl raft_server::Raft for Service {
     async fn pre_vote(&self, request: Request<Envelope>) -> Reply {
         let call = self.authorize(request)?;
         call.answer_vote_request(async |raft, request| {
-            let term = get_ballot(&request.vote).term;
+            let (term, own_ballot) = (get_ballot(&request.vote).term, call.node.log.get_vote());
+            if call.node.detector.is_lease_renewed(own_ballot) {
+                return Ok(VoteResponse::new(to_raft_vote(own_ballot, true), None, false));
+            }
             let response = raft.pre_vote(request).await;
             if response.as_ref().is_ok_and(|response| response.vote_granted) {
                 call.node.granted_pre_vote.record_grant(term);
@@ -250,7 +261,7 @@ impl raft_server::Raft for Service {
         call.node.install_snapshot(snapshot.clone(), call.caller).await.map_err(to_refusal)?;
         let response = raft.install_full_snapshot(vote, to_raft_snapshot(snapshot)).await;
         let response = response.map_err(to_refusal)?;
-        // The reply acknowledges the snapshot's entries, so the resume file must show them first.
+        // The reply acknowledges the snapshot's entries, so the log must be durable first.
         raft.with_raft_state(|_| ()).await.map_err(to_refusal)?;
         call.reply_with(call.node.log.flush().await.map(|()| response.vote))
     }
@@ -260,9 +271,9 @@ impl raft_server::Raft for Service {
         call.reply_with(call.node.get_read_index(ReadScope::LeaderOnly).await)
     }
 
-    async fn poll(&self, request: Request<Envelope>) -> Reply {
+    async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollReply>, Status> {
         let call = self.authorize(request)?;
-        call.reply(Envelope::from_header(&rejoin::build_report(&call.node)))
+        call.reply(answer_poll(&call.node, call.caller, &call.message).map_err(to_refusal)?)
     }
 
     async fn get_floors(&self, request: Request<Envelope>) -> Reply {

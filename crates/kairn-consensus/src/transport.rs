@@ -10,6 +10,7 @@ use kairn_api::{Channel, Connector};
 use kairn_protocol::{PublicKey, ReplicaId};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 use tonic::{Response, Status};
 
 use crate::wire::{Envelope, MAX_MESSAGE_BYTES, proto::raft_client::RaftClient};
@@ -41,14 +42,15 @@ pub(crate) type Client = RaftClient<Channel>;
 
 /// The timeout of a call that involves at most a commit.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout of a reply to a page of entries.
+/// The longest time without progress in the transfer of a page of entries.
 pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Transport {
     connector: Arc<dyn Connector>,
     peers: Arc<dyn Peers>,
     lost_replicas: BTreeSet<ReplicaId>,
-    clients: Mutex<BTreeMap<(ReplicaId, ConnectionKind), (PeerEndpoint, Client)>>,
+    channels: Mutex<BTreeMap<(ReplicaId, ConnectionKind), (PeerEndpoint, Channel)>>,
+    answer_times: Mutex<BTreeMap<ReplicaId, Instant>>,
 }
 
 impl Transport {
@@ -57,7 +59,13 @@ impl Transport {
         peers: Arc<dyn Peers>,
         lost_replicas: BTreeSet<ReplicaId>,
     ) -> Self {
-        Self { connector, peers, lost_replicas, clients: Mutex::default() }
+        Self {
+            connector,
+            peers,
+            lost_replicas,
+            channels: Mutex::default(),
+            answer_times: Mutex::default(),
+        }
     }
 
     pub fn authorize_caller(&self, key: &PublicKey) -> Result<ReplicaId, Status> {
@@ -71,22 +79,27 @@ impl Transport {
         endpoint.ok_or_else(|| Status::not_found(format!("replica {peer} has no endpoint")))
     }
 
-    pub fn get_client(&self, peer: ReplicaId, kind: ConnectionKind) -> Result<Client, Status> {
+    pub fn get_channel(&self, peer: ReplicaId, kind: ConnectionKind) -> Result<Channel, Status> {
         let endpoint = self.get_endpoint(peer)?;
-        let mut clients = self.clients.lock();
-        if let Some((_, client)) = clients.get(&(peer, kind)).filter(|(old, _)| *old == endpoint) {
-            return Ok(client.clone());
+        let mut channels = self.channels.lock();
+        if let Some((_, channel)) = channels.get(&(peer, kind)).filter(|(old, _)| *old == endpoint)
+        {
+            return Ok(channel.clone());
         }
         let channel = self.connector.create_channel(&endpoint.address, endpoint.key);
-        let client = RaftClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        clients.insert((peer, kind), (endpoint, client.clone()));
-        Ok(client)
+        channels.insert((peer, kind), (endpoint, channel.clone()));
+        Ok(channel)
+    }
+
+    /// Returns whether `peer` has answered a call, on any connection, within [`PAGE_TIMEOUT`].
+    pub fn is_responsive(&self, peer: ReplicaId) -> bool {
+        self.answer_times.lock().get(&peer).is_some_and(|time| time.elapsed() < PAGE_TIMEOUT)
     }
 
     /// Returns the error for a timeout, and makes the next call use a new connection: after a
     /// partition, TCP can take far longer to retransmit on the old one.
     pub fn handle_timeout(&self, peer: ReplicaId, kind: ConnectionKind) -> Status {
-        self.clients.lock().remove(&(peer, kind));
+        self.channels.lock().remove(&(peer, kind));
         Status::deadline_exceeded(format!("replica {peer} did not answer in time"))
     }
 
@@ -95,12 +108,16 @@ impl Transport {
         &self,
         peer: ReplicaId,
         kind: ConnectionKind,
-        timeout: Duration,
+        idle_timeout: Duration,
         send_request: impl FnOnce(Client) -> F,
     ) -> Result<T, Status> {
-        let response = tokio::time::timeout(timeout, send_request(self.get_client(peer, kind)?));
-        let response = response.await.map_err(|_| self.handle_timeout(peer, kind))??;
+        let channel = self.get_channel(peer, kind)?;
+        let response = channel.call_with_idle_timeout(idle_timeout, |channel| {
+            send_request(RaftClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        });
+        let response = response.await.ok_or_else(|| self.handle_timeout(peer, kind))??;
         self.get_endpoint(peer)?;
+        self.answer_times.lock().insert(peer, Instant::now());
         Ok(response.into_inner())
     }
 
@@ -118,7 +135,6 @@ impl Transport {
                 ControlMethod::PreVote => client.pre_vote(envelope).await,
                 ControlMethod::TransferLeader => client.transfer_leader(envelope).await,
                 ControlMethod::GetReadIndex => client.get_read_index(envelope).await,
-                ControlMethod::Poll => client.poll(envelope).await,
                 ControlMethod::GetFloors => client.get_floors(envelope).await,
             }
         };
@@ -132,6 +148,5 @@ pub(crate) enum ControlMethod {
     PreVote,
     TransferLeader,
     GetReadIndex,
-    Poll,
     GetFloors,
 }

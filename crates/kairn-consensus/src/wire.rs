@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tonic::Status;
 
 use crate::{
-    MAX_PAYLOAD_BYTES, SnapshotPoint,
-    entry::{Entry, EntryHeader},
-    log::get_next_index,
+    entry::{Entry, EntryHeader, MAX_PAYLOAD_BYTES, PAGE_BYTES, get_next_index},
+    output::SnapshotPoint,
     raft_types::*,
 };
 
@@ -19,8 +18,6 @@ pub(crate) mod proto {
 }
 pub(crate) use proto::Envelope;
 
-/// The size of the entries in one message, unless a single entry is larger.
-pub(crate) const PAGE_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + PAGE_BYTES as usize;
 
 #[derive(Serialize, Deserialize)]

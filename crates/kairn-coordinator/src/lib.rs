@@ -2,5 +2,6 @@
 //! values, so the replica and the model check run the same code.
 
 pub mod attestation;
+pub mod clock;
 pub mod rejoin;
 pub mod schedule;

@@ -12,12 +12,26 @@
 //! only once its durable log reaches the log floor. If there is no leader to fill the log, the
 //! caller copies it from [`PollOutcome::copy_source`].
 //!
-//! The rule is safe while, for every committed entry, only a minority has lost it.
+//! The rule is safe while, for every committed entry, only a minority has lost it. After the loss
+//! of a majority, the operator can allow a start in a new history epoch ([`compute_epoch`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::{LogIndex, ReplicaId};
 use serde::{Deserialize, Serialize};
+
+/// The terms of history epoch `n` start at `n` times this.
+const TERMS_PER_EPOCH: u64 = 1_000_000;
+/// The lowest epoch after the first, which is 0. Lower terms all belong to the first.
+const MIN_LATER_EPOCH: u64 = 1_000_000;
+
+/// Returns the history epoch of `term`: 0, or the Unix time in seconds of a start after a loss.
+///
+/// No leader is elected until a majority has stored its term. Every leader after such a start
+/// therefore knows of it, whichever replicas crash before the ledger does.
+pub fn compute_epoch(term: u64) -> u64 {
+    Some(term / TERMS_PER_EPOCH).filter(|epoch| *epoch >= MIN_LATER_EPOCH).unwrap_or(0)
+}
 
 /// A candidacy. Ballots are totally ordered, and each has at most one leader.
 #[derive(
@@ -26,6 +40,13 @@ use serde::{Deserialize, Serialize};
 pub struct Ballot {
     pub term: u64,
     pub candidate: ReplicaId,
+}
+
+impl Ballot {
+    /// Returns the lowest ballot of history `epoch`. It has no leader.
+    pub fn from_epoch(epoch: u64) -> Self {
+        Self { term: epoch.saturating_mul(TERMS_PER_EPOCH), candidate: ReplicaId(0) }
+    }
 }
 
 /// The id of a log entry. The order is Raft's "more up to date".
@@ -55,7 +76,7 @@ pub struct Report {
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// The replica started from an empty or corrupt disk and has not rejoined since.
     pub has_lost_disk: bool,
-    /// The replica once had a log that it could not use, so its empty log is not a new cluster's.
+    /// The cluster may once have had a log, so this replica's empty log is not a new cluster's.
     pub has_abandoned_log: bool,
     /// The replica leads, and a majority has acknowledged it recently.
     pub is_active_leader: bool,
@@ -74,8 +95,6 @@ pub struct RejoinConfig {
     pub genesis_voters: BTreeSet<ReplicaId>,
     /// Replicas that the operator declares permanently dead. Each counts as a lost disk.
     pub lost_replicas: BTreeSet<ReplicaId>,
-    /// Starts from the best remaining log even if a majority of disks is lost.
-    pub allow_lost_majority: bool,
 }
 
 /// Why a poll gave no floors.
@@ -87,7 +106,7 @@ pub enum Blocker {
     Unconfirmed,
     #[error(
         "replicas {0:?}, a majority, have lost their disks, so committed entries may be missing; \
-         restore their disks, or set allow_lost_majority to accept the loss"
+         restore their disks, or accept the loss with `kairn restore --allow-lost-majority`"
     )]
     LostMajority(Vec<u64>),
 }
@@ -108,11 +127,31 @@ pub struct Rejoin {
     previous_incarnations: BTreeMap<ReplicaId, u64>,
     floors: Option<Floors>,
     is_rejoined: bool,
+    /// The lowest epoch that a start after a lost majority would begin, if one is allowed.
+    allowed_epoch: Option<u64>,
+    has_accepted_loss: bool,
 }
 
 impl Rejoin {
     pub fn new(config: RejoinConfig) -> Self {
-        Self { config, previous_incarnations: BTreeMap::new(), floors: None, is_rejoined: false }
+        Self {
+            config,
+            previous_incarnations: BTreeMap::new(),
+            floors: None,
+            is_rejoined: false,
+            allowed_epoch: None,
+            has_accepted_loss: false,
+        }
+    }
+
+    /// Lets the first floors come from the best remaining log although a majority of disks is lost.
+    /// `time_ms`, the current Unix time, distinguishes the new epoch from those of the lost disks.
+    pub fn allow_lost_majority(&mut self, time_ms: u64) {
+        self.allowed_epoch = Some(MIN_LATER_EPOCH.max(time_ms / 1000));
+    }
+
+    pub fn has_accepted_loss(&self) -> bool {
+        self.has_accepted_loss
     }
 
     pub fn get_floors(&self) -> Option<Floors> {
@@ -129,7 +168,7 @@ impl Rejoin {
         self.is_rejoined && self.floors.is_some_and(|floors| ballot > floors.vote)
     }
 
-    /// Takes floors from a leader's commit, a poll, or a record that proves the disk current.
+    /// Takes floors from a leader's commit or a poll.
     ///
     /// Any one log floor is sufficient, so the lowest is kept. Keeping the first would stall if its
     /// only holder lost it, and keeping the newest would chase a busy leader indefinitely.
@@ -178,11 +217,20 @@ impl Rejoin {
         let is_new_cluster = log_floor == LogId::GENESIS
             && self.config.lost_replicas.is_empty()
             && !reports.values().any(|report| report.has_abandoned_log);
-        if !is_new_cluster && !self.config.allow_lost_majority {
-            voter_sets.iter().try_for_each(|voters| check_lost_disks(voters, &reports))?;
+        let mut vote = reports.values().map(|it| it.vote).fold(log_floor.ballot, Ballot::max);
+        if !is_new_cluster
+            && !self.has_accepted_loss
+            && let Err(blocker) =
+                voter_sets.iter().try_for_each(|it| check_lost_disks(it, &reports))
+        {
+            let allowed_epoch = self.allowed_epoch.filter(|_| self.floors.is_none());
+            // Higher terms keep a disk of the abandoned history from winning an election, and from
+            // sharing a log id with a new entry.
+            let epoch = allowed_epoch.ok_or(blocker)?.max(compute_epoch(vote.term) + 1);
+            vote = Ballot::from_epoch(epoch);
+            self.has_accepted_loss = true;
         }
 
-        let vote = reports.values().map(|report| report.vote).fold(log_floor.ballot, Ballot::max);
         self.handle_floors(Floors { vote, log: log_floor });
         let must_write_genesis = log_floor == LogId::GENESIS && own_report.last_log_id.is_none();
         let has_leader = reports.values().any(|report| report.is_active_leader);

@@ -4,18 +4,28 @@
 //! a repeated proposal, or one from a deposed leader, changes nothing. A new leader starts a new
 //! [`Scheduler`], which restarts the funding timeout.
 
-use kairn_protocol::{BatchId, PipelineState, limits::MAX_BATCHES_IN_FLIGHT};
+use kairn_protocol::{BatchId, HistoryEpochId, PipelineState, limits::MAX_BATCHES_IN_FLIGHT};
+
+use crate::clock::MajorityTime;
 
 /// The time after which a proposal that has not been applied is repeated.
 const PROPOSAL_RETRY_MS: u64 = 500;
 /// The time, after computing a result, for which a leader tries to gather its certificate.
 const CERTIFICATE_TIMEOUT_MS: u64 = 10_000;
+/// Without a majority's clocks, the leader's own must be within this, and a batch interval, of the
+/// ledger's.
+const MAX_UNCONFIRMED_SKEW_MS: u64 = 60_000;
+/// The time for which a leader without any confirmed clock keeps leading.
+const CLOCK_TIMEOUT_MS: u64 = 2_000;
 
 /// What the leader knows of the pipeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PipelineView {
     /// The phases in the log, as `Admission` has applied them.
     pub pipeline: PipelineState,
+    pub history_epoch: HistoryEpochId,
+    /// No batch freezes or closes while this is set. One that has closed still settles.
+    pub is_paused: bool,
     /// The ledger's clock, as a Unix time.
     pub ledger_time_ms: u64,
     /// The most time from the last `Freeze` to the next, unless the operator has set the close.
@@ -36,7 +46,10 @@ pub struct PipelineView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
     pub monotonic_ms: u64,
-    pub unix_time_ms: u64,
+    /// The leader's own Unix time.
+    pub own_time_ms: u64,
+    /// `None` while too few voters report their clocks, as release 0.4.0 does not.
+    pub majority_time: Option<MajorityTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +64,7 @@ pub enum Action {
     Settle {
         batch_id: BatchId,
     },
-    /// The leader cannot gather a certificate, so another replica should lead.
+    /// The leader cannot gather a certificate or confirm the time, so another replica should lead.
     StepDown,
 }
 
@@ -90,6 +103,7 @@ impl Timer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Scheduler {
     ledger_clock: Timer,
+    unconfirmed_clock: Timer,
     last_freeze: Timer,
     /// The start of funding, for even and odd batches: two can be frozen at one time.
     funding: [Timer; 2],
@@ -104,34 +118,46 @@ impl Scheduler {
     pub fn poll(&mut self, view: &PipelineView, now: Now) -> Plan {
         let mut plan = Plan { actions: Vec::new(), wake_after_ms: PROPOSAL_RETRY_MS };
         self.plan_settlement(view, now, &mut plan);
+        if view.is_paused {
+            // Members get a whole funding timeout after the resumption.
+            self.funding = Default::default();
+            return plan;
+        }
         self.plan_funding(view, now, &mut plan);
         self.plan_freeze(view, now, &mut plan);
         plan
     }
 
-    fn plan_freeze(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
-        // A leader whose clock is behind the ledger's keeps the schedule by its monotonic clock.
+    /// Returns the Unix time by which to schedule.
+    fn choose_time_ms(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) -> u64 {
         let ledger_age_ms = self.ledger_clock.observe(view.ledger_time_ms, now);
-        let time_ms = now.unix_time_ms.max(view.ledger_time_ms.saturating_add(ledger_age_ms));
-        let has_frozen =
-            self.freeze_proposal.0.is_some_and(|(batch, _)| batch == view.pipeline.last_frozen.0);
+        let extrapolated_ms = view.ledger_time_ms.saturating_add(ledger_age_ms);
+        let max_skew_ms = MAX_UNCONFIRMED_SKEW_MS.saturating_add(view.batch_interval_ms);
+        let confirmed_ms = match now.majority_time {
+            // The estimate can be far behind after a start among few voters, one with a slow clock.
+            Some(time) => Some(extrapolated_ms.clamp(time.time_ms, time.max_time_ms)),
+            None => Some(now.own_time_ms).filter(|it| it.abs_diff(extrapolated_ms) <= max_skew_ms),
+        };
+        if confirmed_ms.is_some() {
+            self.unconfirmed_clock = Timer::default();
+        } else if self.unconfirmed_clock.observe(0, now) >= CLOCK_TIMEOUT_MS {
+            self.unconfirmed_clock = Timer::default();
+            plan.actions.push(Action::StepDown);
+        }
+        confirmed_ms.unwrap_or(extrapolated_ms)
+    }
+
+    fn plan_freeze(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
         let freeze_age_ms = self.last_freeze.observe(view.pipeline.last_frozen.0, now);
         let Some(close_ms) = view.pipeline.next_close_ms else { return };
+        let time_ms = self.choose_time_ms(view, now, plan);
         if view.pipeline.count_batches_in_flight() >= MAX_BATCHES_IN_FLIGHT {
             return;
         }
-        // The ledger's clock advances by a bounded step. While it is far behind, freeze at the normal
-        // rate, so that a leader whose clock is wrong cannot drag it ahead quickly.
-        let is_catching_up = has_frozen
-            && time_ms.saturating_sub(view.ledger_time_ms)
-                > freeze_age_ms.saturating_add(view.batch_interval_ms.max(60_000));
-        let remaining_ms = if is_catching_up {
-            view.batch_interval_ms.saturating_sub(freeze_age_ms)
-        } else {
-            // A `Freeze` from a leader whose clock was ahead leaves `close_ms` far in the future.
-            let max_remaining_ms = view.max_collection_ms.unwrap_or(u64::MAX);
-            close_ms.saturating_sub(time_ms).min(max_remaining_ms.saturating_sub(freeze_age_ms))
-        };
+        // A `Freeze` by clocks that were ahead leaves `close_ms` far in the future.
+        let max_remaining_ms = view.max_collection_ms.unwrap_or(u64::MAX);
+        let remaining_ms =
+            close_ms.saturating_sub(time_ms).min(max_remaining_ms.saturating_sub(freeze_age_ms));
         let batch_id = view.pipeline.collecting_batch();
         if remaining_ms > 0 {
             plan.wake_after_ms = plan.wake_after_ms.min(remaining_ms);
@@ -193,10 +219,14 @@ mod tests {
         }
     }
 
+    fn make_now(monotonic_ms: u64, time_ms: u64, max_time_ms: u64) -> Now {
+        let majority_time = Some(MajorityTime { time_ms, max_time_ms });
+        Now { monotonic_ms, own_time_ms: u64::MAX, majority_time }
+    }
+
     fn poll_at(scheduler: &mut Scheduler, view: &PipelineView, elapsed_ms: u64) -> Vec<Action> {
-        scheduler
-            .poll(view, Now { monotonic_ms: elapsed_ms, unix_time_ms: START_MS + elapsed_ms })
-            .actions
+        let time_ms = START_MS + elapsed_ms;
+        scheduler.poll(view, make_now(elapsed_ms, time_ms, time_ms)).actions
     }
 
     #[test]
@@ -242,10 +272,10 @@ mod tests {
     }
 
     #[test]
-    fn leader_with_a_slow_clock_keeps_the_interval() {
+    fn estimate_that_is_behind_the_ledger_keeps_the_interval() {
         let (mut scheduler, view) = (Scheduler::default(), make_view(1, 1, 1));
         let mut poll = |monotonic_ms| {
-            scheduler.poll(&view, Now { monotonic_ms, unix_time_ms: 0 }).actions.len()
+            scheduler.poll(&view, make_now(monotonic_ms, 0, START_MS + monotonic_ms)).actions.len()
         };
         assert_eq!([poll(0), poll(9_999), poll(10_000)], [0, 0, 1]);
     }
@@ -262,13 +292,46 @@ mod tests {
     }
 
     #[test]
-    fn leader_with_a_fast_clock_freezes_once_per_interval() {
+    fn ledger_that_is_ahead_gets_the_majoritys_time() {
+        let view = PipelineView { ledger_time_ms: 2 * START_MS, ..make_view(0, 0, 0) };
+        let expected = [Action::Freeze { batch_id: BatchId(1), time_ms: START_MS + 10_000 }];
+        assert_eq!(poll_at(&mut Scheduler::default(), &view, 10_000), expected);
+    }
+
+    #[test]
+    fn without_a_majoritys_clocks_the_ledger_must_confirm_the_leaders() {
+        let freeze_at = |time_ms| vec![Action::Freeze { batch_id: BatchId(1), time_ms }];
+        let step_down_and_freeze = [vec![Action::StepDown], freeze_at(START_MS + 10_000)].concat();
+        for (start_ms, expected) in [
+            (START_MS + 300, freeze_at(START_MS + 10_300)),
+            (2 * START_MS, step_down_and_freeze.clone()),
+            (0, step_down_and_freeze),
+        ] {
+            let mut scheduler = Scheduler::default();
+            let actions = [0, 10_000].map(|monotonic_ms| {
+                let own_time_ms = start_ms + monotonic_ms;
+                let now = Now { monotonic_ms, own_time_ms, majority_time: None };
+                scheduler.poll(&make_view(0, 0, 0), now).actions
+            });
+            assert_eq!(actions, [Vec::new(), expected]);
+        }
+    }
+
+    #[test]
+    fn pause_lets_only_a_closed_batch_settle_and_restarts_the_funding_timeout() {
+        let certified =
+            PipelineView { is_paused: true, last_certified: BatchId(1), ..make_view(1, 1, 0) };
+        let expected = [Action::Settle { batch_id: BatchId(1) }];
+        assert_eq!(poll_at(&mut Scheduler::default(), &certified, 30_000), expected);
         let mut scheduler = Scheduler::default();
-        let mut poll = |view, monotonic_ms| {
-            scheduler.poll(&view, Now { monotonic_ms, unix_time_ms: 2 * START_MS }).actions.len()
-        };
-        assert_eq!(poll(make_view(0, 0, 0), 0), 1);
-        let view = make_view(1, 1, 1);
-        assert_eq!([poll(view, 1), poll(view, 10_000), poll(view, 10_001)], [0, 0, 1]);
+        poll_at(&mut scheduler, &make_view(1, 0, 0), 0);
+        for view in [make_view(0, 0, 0), make_view(1, 0, 0)] {
+            let paused = PipelineView { is_paused: true, ..view };
+            assert_eq!(poll_at(&mut scheduler, &paused, 30_000), []);
+        }
+        let close = Action::CloseFunding { batch_id: BatchId(1) };
+        let closes = [30_000, 31_999, 32_000]
+            .map(|time_ms| poll_at(&mut scheduler, &make_view(1, 0, 0), time_ms).contains(&close));
+        assert_eq!(closes, [false, false, true]);
     }
 }

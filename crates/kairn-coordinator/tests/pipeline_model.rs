@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use kairn_coordinator::schedule::{Action, Now, PipelineView, Scheduler};
+use kairn_coordinator::{
+    clock::MajorityTime,
+    schedule::{Action, Now, PipelineView, Scheduler},
+};
 use kairn_ledger::{Ledger, Progress, SettlementOptions};
 use kairn_protocol::{
     BatchId, Command, Entry, Genesis, Parameters, Principal, ReplicaId, ReplicaKey, SecretKey,
@@ -88,6 +91,8 @@ fn replay_log(log: &[Action]) -> Replay {
             && frozen + 1 - settled <= MAX_BATCHES_IN_FLIGHT;
     }
     let view = PipelineView {
+        history_epoch: Default::default(),
+        is_paused: false,
         pipeline: ledger.admission().pipeline(),
         ledger_time_ms: ledger.admission().time_ms(),
         max_collection_ms: ledger.admission().get_max_collection_ms(),
@@ -143,10 +148,11 @@ impl PipelineModel {
             Step::AdvanceClock => state.time_ms += STEP_MS,
             Step::Poll => {
                 let view = self.get_replay(&state.log[..state.applied_count]).view;
-                let unix_time_ms =
+                let time_ms =
                     (START_MS + state.time_ms).saturating_add_signed(state.clock_offset_ms);
-                let plan =
-                    state.scheduler.poll(&view, Now { monotonic_ms: state.time_ms, unix_time_ms });
+                let majority_time = Some(MajorityTime { time_ms, max_time_ms: u64::MAX });
+                let now = Now { monotonic_ms: state.time_ms, own_time_ms: time_ms, majority_time };
+                let plan = state.scheduler.poll(&view, now);
                 let closes_unfunded = plan.actions.iter().any(|action| {
                     matches!(action, Action::CloseFunding { batch_id } if *batch_id > view.last_funded)
                 });

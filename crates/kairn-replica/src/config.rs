@@ -24,10 +24,9 @@ pub struct ReplicaConfig {
     /// them. Each counts as a lost disk.
     #[serde(default)]
     pub lost_replicas: Vec<u64>,
-    /// Starts although a majority of disks is lost. It is off because acknowledged trades may then be
-    /// missing; turn it on only for the first start after a restore. See `journal/rejoin.md`.
-    #[serde(default)]
-    pub allow_lost_majority: bool,
+    /// Has no effect. It is read so that the files of release 0.4.0 load.
+    #[serde(default, rename = "allow_lost_majority", skip_serializing)]
+    pub(crate) has_obsolete_permission: bool,
     #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]
@@ -120,7 +119,7 @@ impl ReplicaConfig {
             archive_directory: None,
             console: None,
             lost_replicas: Vec::new(),
-            allow_lost_majority: false,
+            has_obsolete_permission: false,
             tuning: Tuning::default(),
             consensus: ConsensusTuning::default(),
             fault_injection: None,

@@ -25,7 +25,7 @@ pub struct Faults {
     pub wrong_result: bool,
     /// The replica acts as a build whose newest settlement rules have this version.
     pub rules_version: Option<u32>,
-    /// A leader schedules and timestamps each `Freeze` by a clock that is this far ahead.
+    /// The clock that the replica contributes to the majority's time is this far ahead.
     pub clock_offset_ms: u64,
 }
 
@@ -49,6 +49,7 @@ pub(crate) async fn poll_control_file(node: Arc<Node>) -> Result<(), ReplicaErro
         {
             node.peers.set_blocked(&faults.blocked_peers);
             node.consensus.set_sync_delay(Duration::from_millis(faults.sync_delay_ms));
+            node.consensus.set_clock_offset(faults.clock_offset_ms);
             node.faults
                 .send_if_modified(|current| std::mem::replace(current, faults.clone()) != faults);
         }

@@ -2,10 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::Shared};
 use kairn_consensus::{Proposal, Role, Status};
-use kairn_coordinator::schedule::{Action, Now, PipelineView, Scheduler};
+use kairn_coordinator::{
+    rejoin::compute_epoch,
+    schedule::{Action, Now, PipelineView, Scheduler},
+};
 use kairn_protocol::{
-    Certificate, Entry, ReplicaId, SettleEntry, encode, limits::MAX_BATCHES_IN_FLIGHT,
+    BatchId, Certificate, Entry, HistoryEpochId, ReplicaId, SettleEntry, encode,
+    limits::MAX_BATCHES_IN_FLIGHT,
 };
 use tokio::{sync::watch, time::Instant};
 
@@ -16,6 +21,7 @@ use crate::{
 };
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// About a second of entries at the peak rate.
 const MAX_LAG_ENTRIES: u64 = 250;
@@ -42,16 +48,36 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
             }
         };
         tracing::info!(term, "leading");
-        let certified = watch::Sender::new(None);
         tokio::select! {
             biased;
             _ = status.wait_for(|status| get_leader_term(status) != Some(term)) => {}
-            result = certify_batches(&node, &certified) => result?,
-            result = schedule_batches(&node, &certified) => result?,
-            () = intake::propose_commands(&node) => {}
-            () = reconcile_membership(&node) => {}
-            () = hand_over_when_lagging(&node) => {}
+            result = lead_term(&node, term) => result?,
         }
+    }
+}
+
+async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
+    begin_history_epoch(node, HistoryEpochId(compute_epoch(term))).await;
+    let certified = watch::Sender::new(None);
+    tokio::select! {
+        biased;
+        result = certify_batches(node, &certified) => result,
+        result = schedule_batches(node, &certified) => result,
+        () = intake::propose_commands(node) => Ok(()),
+        () = reconcile_membership(node) => Ok(()),
+        () = hand_over_when_lagging(node) => Ok(()),
+    }
+}
+
+/// Returns once the log holds the beginning of epoch `id`, which pauses settlement. The ledger
+/// ignores the repetition by a leader that is still replaying its log.
+async fn begin_history_epoch(node: &Node, id: HistoryEpochId) {
+    while node.pipeline.borrow().history_epoch < id {
+        let first_index = node.consensus.find_epoch_start(id.0);
+        if propose_entry(node, &Entry::BeginEpoch { id, first_index }).await.is_ok() {
+            return tracing::warn!(%id, "the history continues in a new epoch, after a loss of data");
+        }
+        tokio::time::sleep(EPOCH_RETRY_INTERVAL).await;
     }
 }
 
@@ -136,6 +162,7 @@ async fn schedule_batches(
     wait_until(&node.is_serving, |is_serving| *is_serving).await;
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
     let (mut scheduler, start) = (Scheduler::default(), Instant::now());
+    let mut last_settlement = None;
     loop {
         let last_certified = certificates
             .borrow_and_update()
@@ -145,10 +172,8 @@ async fn schedule_batches(
         let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
         let now = Now {
             monotonic_ms: start.elapsed().as_millis() as u64,
-            unix_time_ms: node
-                .environment
-                .get_time_ms()
-                .saturating_add(node.faults.borrow().clock_offset_ms),
+            own_time_ms: node.consensus.get_own_time_ms(),
+            majority_time: node.consensus.get_majority_time(),
         };
         let plan = scheduler.poll(&view, now);
         for action in plan.actions {
@@ -168,10 +193,10 @@ async fn schedule_batches(
                 Action::Settle { .. } => {
                     let entry = certificates.borrow().clone();
                     let entry = entry.expect("the scheduler settles only a certified batch");
-                    propose_settlement(node, entry, &view, now).await?;
+                    propose_settlement(node, entry, &view, now, &mut last_settlement).await?;
                 }
                 Action::StepDown => {
-                    tracing::warn!("cannot gather a certificate; handing over leadership");
+                    tracing::warn!("cannot gather a certificate or confirm the time; handing over");
                     hand_over(node).await;
                 }
             }
@@ -195,19 +220,24 @@ async fn propose_settlement(
     entry: SettleEntry,
     view: &PipelineView,
     now: Now,
+    last_settlement: &mut Option<(BatchId, Shared<Proposal>)>,
 ) -> Result<(), ReplicaError> {
+    let batch_id = entry.certificate.result.batch_id;
+    // The entry can take many retry intervals to send, and every copy would have to follow it.
+    let is_proposed = last_settlement.clone().is_some_and(|(proposed_batch, proposal)| {
+        proposed_batch == batch_id && proposal.now_or_never().is_none_or(|result| result.is_ok())
+    });
+    let time_ms = now.majority_time.map_or(view.ledger_time_ms, |time| time.time_ms);
     let is_freeze_blocked = view.pipeline.count_batches_in_flight() == MAX_BATCHES_IN_FLIGHT
-        && view.pipeline.next_close_ms.is_some_and(|close_ms| now.unix_time_ms >= close_ms);
-    if is_freeze_blocked || !node.faults.borrow().delay_settle {
-        drop(propose_entry(node, &Entry::Settle(Box::new(entry))));
+        && view.pipeline.next_close_ms.is_some_and(|close_ms| time_ms >= close_ms);
+    if !is_proposed && (is_freeze_blocked || !node.faults.borrow().delay_settle) {
+        let proposal = propose_entry(node, &Entry::Settle(Box::new(entry)));
+        *last_settlement = Some((batch_id, proposal.shared()));
     }
     if is_freeze_blocked && faults::get_crash_point(node) == Some(CrashPoint::BeforeCommit) {
         drop(propose_entry(
             node,
-            &Entry::Freeze {
-                batch_id: view.pipeline.collecting_batch(),
-                time_ms: now.unix_time_ms,
-            },
+            &Entry::Freeze { batch_id: view.pipeline.collecting_batch(), time_ms },
         ));
         // Consensus starts to write and send both entries, so any of the logs may have them.
         tokio::task::yield_now().await;

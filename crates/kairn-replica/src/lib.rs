@@ -34,5 +34,5 @@ pub mod testing;
 pub use config::{ConsoleConfig, FaultInjection, ReplicaConfig, Tuning};
 pub use error::ReplicaError;
 pub use faults::{CrashPoint, Faults};
-pub use process::{get_resume_file, run_process};
+pub use process::run_process;
 pub use startup::{ReplicaSetup, run_replica};

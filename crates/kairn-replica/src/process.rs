@@ -2,11 +2,7 @@
 
 use std::{
     num::NonZero,
-    os::unix::{
-        fs::{DirBuilderExt, MetadataExt},
-        process::CommandExt,
-    },
-    path::{Path, PathBuf},
+    os::unix::process::CommandExt,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,7 +10,6 @@ use std::{
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
 use kairn_platform::{Environment, LowPriority, Threading};
-use kairn_protocol::{NetworkId, ReplicaId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -30,19 +25,6 @@ const STABLE_RUN_TIME: Duration = Duration::from_secs(600);
 const MAX_BLOCKING_THREADS: usize = 16;
 /// Enough for the reads that clients may run at a time.
 const MAX_CLIENT_BLOCKING_THREADS: usize = 32;
-const MEMORY_FILE_DIRECTORY: &str = "/dev/shm";
-
-/// Returns the file in memory that lets a restarted process resume without a full rejoin, or `None`
-/// if there is no memory file system on which this user can have a private directory.
-pub fn get_resume_file(network_id: NetworkId, id: ReplicaId) -> Option<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
-    let directory = Path::new(MEMORY_FILE_DIRECTORY).join(format!("kairn-{user}"));
-    // It may exist already; the check below decides whether it is usable.
-    let _ = std::fs::DirBuilder::new().mode(0o700).create(&directory);
-    let metadata = directory.symlink_metadata().ok()?;
-    let is_private = metadata.is_dir() && metadata.uid() == user && metadata.mode() & 0o077 == 0;
-    is_private.then(|| directory.join(format!("{network_id}-{id}")))
-}
 
 /// Runs a replica until SIGTERM or SIGINT.
 ///
@@ -87,7 +69,6 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         let network_id = network.compute_network_id();
         let setup = ReplicaSetup {
             connector: Arc::new(TlsConnector::new(network_id, &key)),
-            resume_file: get_resume_file(network_id, ReplicaId(config.id)),
             environment: Environment::from_system(),
             config,
             network,

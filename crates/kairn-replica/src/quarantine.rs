@@ -61,10 +61,12 @@ impl Quarantine {
         })
     }
 
-    /// Removes the files once `node` serves and has the whole history. With `allow_lost_majority`
+    /// Removes the files once `node` serves and has the whole history. After a lost majority
     /// that history may be shorter than the quarantined one, so the files stay.
     pub async fn remove_once_rebuilt(self, node: Arc<Node>) -> Result<(), ReplicaError> {
-        let Some(directory) = self.directory.filter(|_| !node.config.allow_lost_majority) else {
+        let Some(directory) =
+            self.directory.filter(|_| !node.consensus.was_lost_majority_allowed())
+        else {
             return Ok(());
         };
         while !*node.is_serving.borrow() || node.history.get_inventory().count_missing_batches() > 0

@@ -1,6 +1,6 @@
 //! Opens a replica's disk, starts its tasks, and stops them together.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use kairn_api::{
@@ -45,8 +45,6 @@ pub struct ReplicaSetup {
     pub listener: Listener,
     /// Serves every caller but the other replicas, so that consensus never waits behind members.
     pub client_runtime: Option<Handle>,
-    /// A file that survives a process restart and not a power loss; see `ConsensusConfig`.
-    pub resume_file: Option<PathBuf>,
     /// Sizes quotas and queues. With 1, no thread pool is used.
     pub core_count: usize,
 }
@@ -102,7 +100,6 @@ pub(crate) async fn run_replica_with_console(
         connector,
         mut listener,
         client_runtime,
-        resume_file,
         core_count,
     } = setup;
     let id = ReplicaId(config.id);
@@ -146,9 +143,14 @@ pub(crate) async fn run_replica_with_console(
         ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
     let spreader = Arc::new(Spreader::new(peers.clone(), core_count));
     consensus_config.payload_codec = Some(spreader.clone());
-    consensus_config.resume_file = resume_file;
     consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
-    consensus_config.allow_lost_majority = config.allow_lost_majority;
+    consensus_config.bootstrap_deadline_ms =
+        backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
+    if config.has_obsolete_permission {
+        tracing::warn!(
+            "allow_lost_majority has no effect; use `kairn restore --allow-lost-majority`"
+        );
+    }
     consensus_config.tuning = config.consensus.clone();
     consensus_config.seed_replicas = network.replicas.iter().map(|replica| replica.id).collect();
     let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;
@@ -208,6 +210,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(faults::poll_control_file(node.clone()));
     supervisor.spawn(readiness::track_readiness(node.clone()));
     supervisor.spawn(intake::forward_commands(node.clone()));
+    supervisor.spawn(backup::record_first_service(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));

@@ -18,7 +18,6 @@ use crate::{
 pub const START_TIME_MS: u64 = 1_799_409_600_000;
 pub const DATA_DIRECTORY: &str = "/data";
 pub const CONTROL_FILE: &str = "/faults.toml";
-const RESUME_FILE: &str = "/resume";
 
 /// Returns the key of `name`, such as `operator`, `central-bank` or `replica-1`.
 pub fn derive_key(name: &str) -> SecretKey {
@@ -40,6 +39,7 @@ pub struct Machine {
     pub disk: MemoryFileSystem,
     pub wall_clock: WallClock,
     pub thread_delay: Option<ThreadDelay>,
+    pub core_count: usize,
     pub config: ReplicaConfig,
     process: Option<AbortOnDropHandle<Result<(), ReplicaError>>>,
 }
@@ -105,6 +105,7 @@ impl MemoryCluster {
                 disk,
                 wall_clock: self.wall_clock.clone(),
                 thread_delay: None,
+                core_count: 1,
                 config,
                 process: None,
             },
@@ -153,9 +154,8 @@ impl MemoryCluster {
             listener: self.network.listen(&config.listen_address),
             connector: self.create_connector(&host, &key),
             network: self.config.clone(),
-            resume_file: Some(RESUME_FILE.into()),
             client_runtime: None,
-            core_count: 1,
+            core_count: self.machines[&id].core_count,
             config,
             key,
             environment,
@@ -177,8 +177,6 @@ impl MemoryCluster {
         self.kill_replica(id);
         let machine = self.get_machine(id);
         machine.disk = machine.disk.cut_power();
-        // The resume file stands for one in memory. It is absent if the replica never wrote it.
-        let _ = machine.disk.remove_file(RESUME_FILE.as_ref());
     }
 
     /// Replaces the disk of replica `id`, after a power loss, with `disk` or an empty one.

@@ -14,6 +14,8 @@ use crate::server::KEEP_ALIVE_TIMEOUT;
 
 /// The frames of one body that may be in transit. It stands for the flow-control window.
 const WINDOW_FRAMES: usize = 256;
+/// The largest data frame under a bandwidth limit.
+const PACED_FRAME_BYTES: usize = 16 << 10;
 
 /// A body's next frame, or `None` for its end, with the time at which it arrives.
 type Packet = (Instant, Option<Result<Frame<Bytes>, Status>>);
@@ -40,11 +42,12 @@ impl Link {
         let (sender, receiver) = mpsc::channel::<Packet>(WINDOW_FRAMES);
         let link = self.clone();
         let sending = async move {
+            let mut unsent = Bytes::new();
             loop {
                 let frame = tokio::select! {
                     biased;
                     () = sender.closed() => return,
-                    frame = body.frame() => frame,
+                    frame = link.read_paced_frame(&mut body, &mut unsent) => frame,
                 };
                 let is_last = !matches!(frame, Some(Ok(_)));
                 if sender.send((link.draw_arrival_time(), frame)).await.is_err() || is_last {
@@ -63,6 +66,26 @@ impl Link {
             },
         );
         (Body::new(StreamBody::new(frames)), sending)
+    }
+
+    /// Returns the next frame of `body`, within the bandwidth. `unsent` is the rest of a split frame.
+    async fn read_paced_frame(
+        &self,
+        body: &mut Body,
+        unsent: &mut Bytes,
+    ) -> Option<Result<Frame<Bytes>, Status>> {
+        if unsent.is_empty() {
+            match body.frame().await? {
+                Ok(frame) if frame.is_data() => *unsent = frame.into_data().ok()?,
+                other => return Some(other),
+            }
+        }
+        let Some(bytes_per_second) = self.network.state.lock().bytes_per_second else {
+            return Some(Ok(Frame::data(std::mem::take(unsent))));
+        };
+        let data = unsent.split_to(unsent.len().min(PACED_FRAME_BYTES));
+        tokio::time::sleep(Duration::from_secs(data.len() as u64) / bytes_per_second).await;
+        Some(Ok(Frame::data(data)))
     }
 
     fn draw_arrival_time(&self) -> Instant {

@@ -38,6 +38,7 @@ struct State {
     servers: BTreeMap<String, Server>,
     default_delay: RangeInclusive<Duration>,
     link_delays: BTreeMap<HostPair, RangeInclusive<Duration>>,
+    bytes_per_second: Option<u32>,
     blocked_links: BTreeSet<HostPair>,
     isolated_hosts: BTreeSet<String>,
     /// Cancelled to reset the calls from and to a host.
@@ -59,6 +60,7 @@ impl MemoryNetwork {
             servers: BTreeMap::new(),
             default_delay: Duration::ZERO..=Duration::ZERO,
             link_delays: BTreeMap::new(),
+            bytes_per_second: None,
             blocked_links: BTreeSet::new(),
             isolated_hosts: BTreeSet::new(),
             host_resets: BTreeMap::new(),
@@ -85,6 +87,11 @@ impl MemoryNetwork {
     /// Sets the range of the one-way delay of each request, response and body frame.
     pub fn set_default_delay(&self, delay: RangeInclusive<Duration>) {
         self.state.lock().default_delay = delay;
+    }
+
+    /// Limits the rate of each request and response body, or removes the limit.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<u32>) {
+        self.state.lock().bytes_per_second = bytes_per_second;
     }
 
     /// Overrides the default delay on one link, or restores it.

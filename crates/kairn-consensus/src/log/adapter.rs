@@ -12,7 +12,7 @@ use openraft::{
 };
 
 use super::LogStore;
-use crate::{raft_types::*, wire::PAGE_BYTES};
+use crate::{entry::PAGE_BYTES, raft_types::*};
 
 impl RaftLogReader<Types> for LogStore {
     /// Returns entries without their payloads. openraft calls this, with no bound in bytes, to find

@@ -7,11 +7,16 @@ use kairn_platform::Environment;
 use kairn_storage::{Format, Log, LogOptions, StorageError, read_value, write_value};
 use serde::{Deserialize, Serialize};
 
-use super::view::{LogView, get_next_index};
-use crate::{ConsensusConfig, entry::Entry};
+use super::view::LogView;
+use crate::{
+    config::ConsensusConfig,
+    entry::{Entry, get_next_index},
+};
 
 const METADATA_FORMAT: Format = Format { magic: *b"KAIRNRFT", version: 1 };
 const METADATA_FILE_NAME: &str = "metadata";
+/// Exists from the operator's permission to lose a majority until the replica next rejoins.
+pub(crate) const PERMISSION_FILE_NAME: &str = "allow-lost-majority";
 const LOG_DIRECTORY_PREFIX: &str = "log-";
 const SCAN_PAGE_BYTES: usize = 4 << 20;
 
@@ -36,6 +41,7 @@ pub(crate) struct Disk {
     directory: PathBuf,
     pub log: Log,
     pub metadata: Metadata,
+    pub is_lost_majority_allowed: bool,
 }
 
 impl Disk {
@@ -108,7 +114,23 @@ impl Disk {
             view.evict(u64::MAX, config.tuning.log_cache_bytes);
         }
         let directory = config.directory.clone();
-        Ok((Self { environment: environment.clone(), directory, log, metadata }, view))
+        let is_lost_majority_allowed =
+            environment.file_system.read_file(&directory.join(PERMISSION_FILE_NAME))?.is_some();
+        let environment = environment.clone();
+        Ok((Self { environment, directory, log, metadata, is_lost_majority_allowed }, view))
+    }
+
+    pub fn mark_rejoined(&mut self) -> Result<(), StorageError> {
+        self.log.sync()?;
+        // The permission goes first, so that no crash leaves it in force for a later loss.
+        if std::mem::take(&mut self.is_lost_majority_allowed) {
+            self.environment.file_system.remove_file(&self.directory.join(PERMISSION_FILE_NAME))?;
+            self.environment.file_system.sync_directory(&self.directory)?;
+        }
+        if self.metadata.has_lost_disk {
+            self.update_metadata(|metadata| metadata.has_lost_disk = false)?;
+        }
+        Ok(())
     }
 
     pub fn update_metadata(

@@ -3,7 +3,6 @@
 
 mod adapter;
 mod disk;
-mod resume;
 mod view;
 mod writer;
 
@@ -14,11 +13,18 @@ use kairn_platform::Environment;
 use kairn_protocol::LogIndex;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
-pub(crate) use view::{LogView, get_next_index};
 
-pub(crate) use self::disk::Disk;
-use self::writer::{Callback, Operation, Writer};
-use crate::{ConsensusConfig, FatalError, entry::Entry, node::Lifecycle};
+pub(crate) use self::disk::{Disk, PERMISSION_FILE_NAME};
+use self::{
+    view::LogView,
+    writer::{Callback, Operation, Writer},
+};
+use crate::{
+    config::ConsensusConfig,
+    entry::{Entry, get_next_index},
+    error::FatalError,
+    lifecycle::Lifecycle,
+};
 
 /// Appends wait while more than this is not yet durable.
 const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
@@ -39,26 +45,22 @@ pub(crate) struct LogStore {
     durable_log_id: watch::Receiver<Option<LogId>>,
     cache_bytes: u64,
     has_abandoned_log: bool,
+    /// Whether the process started with the operator's permission to lose a majority.
+    pub is_lost_majority_allowed: bool,
     /// An injected fault: the time added to each sync.
     pub sync_delay: watch::Sender<std::time::Duration>,
 }
 
 impl LogStore {
-    /// Opens the log, and also returns whether the resume file proves it current.
     pub async fn open(
         environment: &Environment,
         config: &ConsensusConfig,
         restored: Option<LogId>,
         lifecycle: &Lifecycle,
-    ) -> Result<(Self, bool), FatalError> {
+    ) -> Result<Self, FatalError> {
         let arguments = (environment.clone(), config.clone());
-        let open_files = move || {
-            let (environment, config) = arguments;
-            let (disk, view) = Disk::open(&environment, &config, restored)?;
-            let is_current = check_resume_file(&environment, &config, &disk, &view)?;
-            Ok::<_, FatalError>((disk, view, is_current))
-        };
-        let (disk, view, is_current) = environment.run_blocking(open_files).await?;
+        let open_files = move || Disk::open(&arguments.0, &arguments.1, restored);
+        let (disk, view) = environment.run_blocking(open_files).await?;
         let (queue, receiver) = mpsc::unbounded_channel();
         let last_log_id = view.get_last();
         let durable_log_id = watch::Sender::new(last_log_id);
@@ -71,24 +73,14 @@ impl LogStore {
             durable_log_id: durable_log_id.subscribe(),
             cache_bytes: config.tuning.log_cache_bytes,
             has_abandoned_log: disk.metadata.has_abandoned_log(),
+            is_lost_majority_allowed: disk.is_lost_majority_allowed,
             sync_delay: watch::Sender::default(),
         };
-        let writer = Writer {
-            disk,
-            file_system: environment.file_system.clone(),
-            last_log_id,
-            durable_log_id,
-            resume_path: config.resume_file.clone(),
-            resume_file: None,
-            sync_delay: store.sync_delay.subscribe(),
-        };
+        let writer =
+            Writer { disk, last_log_id, durable_log_id, sync_delay: store.sync_delay.subscribe() };
         let writer = lifecycle.track(writer.run(receiver, lifecycle.clone()));
         environment.spawn_worker("raft-log", writer);
-        if is_current {
-            // The existing record must follow every change, from before Raft starts.
-            store.mark_rejoined().await?;
-        }
-        Ok((store, is_current))
+        Ok(store)
     }
 
     pub fn lock_view(&self) -> MappedMutexGuard<'_, LogView> {
@@ -217,7 +209,7 @@ impl LogStore {
         if floor > self.get_vote() { self.save_vote(floor, false).await } else { Ok(()) }
     }
 
-    /// Records that the disk is current, and keeps the resume file from now on.
+    /// Records that the disk is current, and ends any permission to lose a majority.
     pub async fn mark_rejoined(&self) -> io::Result<()> {
         self.execute(Operation::MarkRejoined).await?;
         self.state.lock().has_lost_disk = false;
@@ -241,24 +233,4 @@ impl LogStore {
 
 fn create_stopped_error() -> io::Error {
     io::Error::other("the log writer has stopped")
-}
-
-/// Returns whether the disk covers the resume record. Otherwise it removes the record, because this
-/// process will make promises that the record does not show.
-fn check_resume_file(
-    environment: &Environment,
-    config: &ConsensusConfig,
-    disk: &Disk,
-    view: &LogView,
-) -> io::Result<bool> {
-    let Some(path) = &config.resume_file else { return Ok(false) };
-    let is_current = resume::read_record(&*environment.file_system, path).is_some_and(|record| {
-        !disk.metadata.has_lost_disk
-            && disk.metadata.vote >= record.vote
-            && record.last_log_id.is_some_and(|log_id| view.contains(log_id))
-    });
-    if !is_current {
-        resume::remove_record(&*environment.file_system, path)?;
-    }
-    Ok(is_current)
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kairn_coordinator::rejoin::{Ballot, LogId};
 use kairn_protocol::LogIndex;
 
-use crate::entry::{Entry, EntryHeader, EntryKind, Membership};
+use crate::entry::{Entry, EntryHeader, EntryKind, Membership, get_next_index};
 
 /// Counted per entry, so that a bound in bytes also bounds the number of small entries.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -27,10 +27,6 @@ pub(crate) struct LogView {
     memberships: VecDeque<(LogIndex, Arc<Membership>)>,
     /// Entries below this index have been evicted.
     first_cached_index: LogIndex,
-}
-
-pub(crate) fn get_next_index(log_id: Option<LogId>) -> LogIndex {
-    log_id.map_or(0, |log_id| log_id.index + 1)
 }
 
 impl LogView {

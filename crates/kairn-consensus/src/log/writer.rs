@@ -1,18 +1,16 @@
 //! The one worker that changes the log's files, in order and with group commit.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use kairn_coordinator::rejoin::{Ballot, LogId};
-use kairn_platform::FileSystem;
 use kairn_storage::StorageError;
 use tokio::sync::{mpsc, watch};
 
-use super::{
-    disk::Disk,
-    resume::{ResumeFile, ResumeRecord, remove_record},
-    view::get_next_index,
+use super::disk::Disk;
+use crate::{
+    entry::{Entry, get_next_index},
+    lifecycle::Lifecycle,
 };
-use crate::{entry::Entry, node::Lifecycle};
 
 const MAX_GROUP_SIZE: usize = 1024;
 
@@ -34,11 +32,8 @@ pub(super) type Callback = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Writer {
     pub disk: Disk,
-    pub file_system: Arc<dyn FileSystem>,
     pub last_log_id: Option<LogId>,
     pub durable_log_id: watch::Sender<Option<LogId>>,
-    pub resume_path: Option<PathBuf>,
-    pub resume_file: Option<ResumeFile>,
     pub sync_delay: watch::Receiver<Duration>,
 }
 
@@ -65,11 +60,7 @@ impl Writer {
 
     fn write_group(&mut self, operations: Vec<Operation>) -> Result<(), StorageError> {
         operations.into_iter().try_for_each(|operation| self.execute(operation))?;
-        self.disk.log.sync()?;
-        if let Some(resume_file) = &self.resume_file {
-            resume_file.write_record(self.build_resume_record())?;
-        }
-        Ok(())
+        self.disk.log.sync().map(drop)
     }
 
     fn execute(&mut self, operation: Operation) -> Result<(), StorageError> {
@@ -94,29 +85,9 @@ impl Writer {
                     (metadata.vote, metadata.is_vote_committed) = (vote, is_committed);
                 })?;
             }
-            Operation::MarkRejoined => self.mark_rejoined()?,
+            Operation::MarkRejoined => self.disk.mark_rejoined()?,
             Operation::Flush => {}
         }
         Ok(())
-    }
-
-    fn mark_rejoined(&mut self) -> Result<(), StorageError> {
-        self.disk.log.sync()?;
-        if self.disk.metadata.has_lost_disk {
-            self.disk.update_metadata(|metadata| metadata.has_lost_disk = false)?;
-        }
-        let Some(path) = &self.resume_path else { return Ok(()) };
-        match ResumeFile::create(&*self.file_system, path, self.build_resume_record()) {
-            Ok(resume_file) => self.resume_file = Some(resume_file),
-            Err(error) => {
-                tracing::warn!(%error, "cannot write the resume file; a restart will need Rejoin");
-                remove_record(&*self.file_system, path)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn build_resume_record(&self) -> ResumeRecord {
-        ResumeRecord { vote: self.disk.metadata.vote, last_log_id: self.last_log_id }
     }
 }

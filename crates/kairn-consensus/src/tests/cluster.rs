@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use kairn_api::MemoryNetwork;
-use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
+use kairn_platform::{Environment, MemoryFileSystem};
 use kairn_protocol::{NetworkId, PublicKey, ReplicaId, SecretKey, decode, encode};
 use parking_lot::Mutex;
 use tokio::{
@@ -23,7 +22,6 @@ use tonic::service::Routes;
 use crate::*;
 
 pub const NETWORK_ID: NetworkId = NetworkId([7; 32]);
-pub const RESUME_PATH: &str = "/run/resume";
 const MAX_REPLICA_ID: u64 = 8;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -168,7 +166,6 @@ impl Cluster {
         let replicas = (1..=MAX_REPLICA_ID).map(|id| {
             let voters = to_replica_ids(1..=voter_count);
             let mut config = ConsensusConfig::new(ReplicaId(id), voters, "/raft".into());
-            config.resume_file = Some(RESUME_PATH.into());
             config.tuning.log_segment_bytes = 64 << 10;
             config.tuning.log_cache_bytes = 4 << 10;
             config.tuning.retained_log_bytes = 0;
@@ -278,7 +275,7 @@ impl Cluster {
         }
     }
 
-    /// Ends the process. Unsynced writes and the resume file survive.
+    /// Ends the process. Unsynced writes survive.
     pub async fn kill(&mut self, id: u64) {
         let replica = self.get_replica(id);
         let Some((consensus, mut tasks)) = replica.process.take() else { return };
@@ -296,27 +293,27 @@ impl Cluster {
         self.kill(id).await;
         let replica = self.get_replica(id);
         replica.disk = replica.disk.cut_power();
-        replica.disk.remove_file(Path::new(RESUME_PATH)).ok();
     }
 
     pub fn copy_disk(&self, id: u64) -> DiskImage {
         DiskImage(self.replicas[&id].disk.clone_image(), self.lock_machine(id).snapshot.clone())
     }
 
-    /// Kills the replica and swaps its disk. The resume file is not on the disk, so it stays.
+    /// Kills the replica and swaps its disk.
     pub async fn replace_disk(&mut self, id: u64, DiskImage(disk, snapshot): DiskImage) {
         self.kill(id).await;
         let replica = self.get_replica(id);
-        let path = Path::new(RESUME_PATH);
-        disk.create_directory(path.parent().unwrap()).unwrap();
-        disk.replace_file(path, &replica.disk.read_file(path).unwrap().unwrap_or_default())
-            .unwrap();
         replica.disk = disk;
         replica.machine.lock().snapshot = snapshot;
     }
 
     pub async fn erase_disk(&mut self, id: u64) {
         self.replace_disk(id, DiskImage(MemoryFileSystem::new(id), None)).await;
+    }
+
+    pub fn allow_lost_majority(&self, id: u64) {
+        let replica = &self.replicas[&id];
+        allow_lost_majority(&replica.disk, &replica.config.directory).unwrap();
     }
 
     pub fn set_isolated(&self, id: u64, is_isolated: bool) {

@@ -293,3 +293,22 @@ async fn first_candidate_with_a_slow_disk_costs_no_second_term() {
     let successor = cluster.wait_for_leader().await;
     assert_eq!((successor, cluster.get_status(successor).term), (first_candidate, term + 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_once_suspected_the_leader_keep_it_when_one_link_breaks() {
+    let mut cluster = Cluster::launch(5).await;
+    let leader = cluster.wait_for_leader().await;
+    let (status, followers) = (cluster.get_status(leader), cluster.list_followers(leader));
+    for &follower in &followers {
+        cluster.set_isolated(follower, true);
+        sleep_ms(1500).await;
+        cluster.network.heal();
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+    }
+    sleep_ms(60_000).await;
+    assert_eq!(cluster.get_status(leader), status);
+    cluster.set_link_blocked(leader, followers[0]);
+    sleep_ms(10_000).await;
+    assert_eq!(cluster.get_status(leader), status, "one broken link deposed the leader");
+}

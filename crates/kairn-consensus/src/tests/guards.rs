@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
-use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest, VoteResponse};
 use rand::{RngExt, SeedableRng};
@@ -38,7 +38,8 @@ fn create_transport(cluster: &Cluster, id: u64) -> Transport {
 }
 
 fn create_client(cluster: &Cluster, id: u64) -> Client {
-    create_transport(cluster, id).get_client(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap()
+    let transport = create_transport(cluster, id);
+    Client::new(transport.get_channel(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap())
 }
 
 /// Returns a cluster in which only the follower runs, and that follower's last entry.
@@ -48,6 +49,15 @@ async fn launch_follower() -> (Cluster, ApplyPoint) {
     cluster.kill(3).await;
     let point = cluster.lock_machine(FOLLOWER).point.clone().unwrap();
     (cluster, point)
+}
+
+/// Starts the follower, and lets it rejoin through peers that only answer its polls.
+async fn rejoin_follower(cluster: &mut Cluster) {
+    for id in [2, 3] {
+        cluster.get_replica(id).peers_override = Some(Arc::new(PassivePeers::default()));
+    }
+    cluster.start_all(1..=3).await;
+    wait_until("it rejoins", || cluster.get_status(FOLLOWER).is_rejoined).await;
 }
 
 fn create_append(term: u64, previous: LogId, log_ids: &[LogId]) -> Envelope {
@@ -175,8 +185,7 @@ async fn stale_append_after_purge_and_restart_removes_nothing() {
     let tail = create_log_id(9, last.index + 1);
     send_append(&cluster, create_append(9, last, &[tail])).await.unwrap().unwrap();
     cluster.kill(FOLLOWER).await;
-    cluster.start(FOLLOWER).await;
-    sleep_ms(10).await;
+    rejoin_follower(&mut cluster).await;
     let stale = create_append(9, LogId { index: 2, ..last }, &[LogId { index: 3, ..last }]);
     send_append(&cluster, stale).await.unwrap().unwrap();
     assert_eq!(get_last_log_id(&cluster), tail);
@@ -196,7 +205,7 @@ async fn installs_a_snapshot_over_a_shorter_log_of_a_higher_term() {
     create_client(&cluster, SENDER).install_snapshot(request).await.unwrap();
     assert_eq!(get_last_log_id(&cluster), log_id);
     let raft = cluster.get_consensus(FOLLOWER).node.get_raft().unwrap();
-    assert_eq!(crate::node::read_metrics(&raft).unwrap().last_log_index, Some(100));
+    assert_eq!(crate::raft::read_metrics(&raft).unwrap().last_log_index, Some(100));
     let next = create_log_id(9, 101);
     send_append(&cluster, create_append(9, log_id, &[next])).await.unwrap().unwrap();
     assert_eq!(get_last_log_id(&cluster), next);
@@ -281,8 +290,7 @@ async fn restarts_with_a_log_that_conflicts_with_its_snapshot() {
     let descriptor = encode(&cluster.acknowledged).into();
     let snapshot = SnapshotPoint { point: ApplyPoint { log_id, ..point }, descriptor };
     cluster.lock_machine(FOLLOWER).snapshot = Some(snapshot);
-    cluster.start(FOLLOWER).await;
-    wait_until("it rejoins", || cluster.get_status(FOLLOWER).is_rejoined).await;
+    rejoin_follower(&mut cluster).await;
     assert_eq!(get_last_log_id(&cluster), log_id);
 }
 
@@ -321,19 +329,18 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn candidate_learns_a_higher_term_from_a_restarted_replica_with_a_shorter_log() {
+async fn candidate_learns_a_higher_term_from_the_vote_floor_of_a_replica_with_a_shorter_log() {
     let mut cluster = Cluster::launch(3).await;
     let leader = cluster.wait_for_leader().await;
-    let restarted = cluster.list_followers(leader)[0];
-    cluster.set_isolated(restarted, true);
+    let follower = cluster.list_followers(leader)[0];
+    cluster.set_isolated(follower, true);
     cluster.write(3).await;
     let vote = Ballot { term: 9, candidate: ReplicaId(leader) };
-    let node = &cluster.get_consensus(restarted).node;
+    let node = &cluster.get_consensus(follower).node;
     node.log.save_vote(vote, false).await.unwrap();
-    cluster.kill(restarted).await;
+    node.rejoin.lock().handle_floors(Floors { vote, log: LogId::GENESIS });
     cluster.kill(leader).await;
-    cluster.set_isolated(restarted, false);
-    cluster.start(restarted).await;
+    cluster.set_isolated(follower, false);
     cluster.write(1).await;
 }
 

@@ -6,4 +6,5 @@ mod guards;
 mod random_faults;
 mod rejoin;
 mod replication;
+mod slow_links;
 mod snapshots;

@@ -1,5 +1,6 @@
-use std::path::Path;
+use std::{path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
 
+use kairn_coordinator::rejoin::compute_epoch;
 use kairn_platform::FileSystem;
 
 use super::cluster::*;
@@ -41,12 +42,18 @@ async fn damaged_replica_does_not_vote_for_a_stale_log() {
     for damage in [EmptyDisk, OldDisk, CorruptLog, CorruptMetadata, RemovedLog] {
         let mut cluster = Cluster::launch(5).await;
         let leader = cluster.wait_for_leader().await;
-        let victim = cluster.list_followers(leader)[0];
+        let followers = cluster.list_followers(leader);
+        let (victim, holder, stale) = (followers[0], followers[1], &followers[2..]);
         let old_disk = cluster.copy_disk(victim);
-        let (leader, followers) = write_to_bare_majority(&mut cluster).await;
-        for id in [leader, followers[1], victim] {
+        // Isolated replicas remain voters, as restarted ones would not.
+        stale.iter().for_each(|&id| cluster.set_isolated(id, true));
+        cluster.write(10).await;
+        cluster.set_isolated(holder, true);
+        for id in [leader, victim] {
             cluster.kill(id).await;
         }
+        // The appends that the isolation holds back time out.
+        sleep_ms(11_000).await;
         let disk = cluster.replicas[&victim].disk.clone();
         match damage {
             EmptyDisk => cluster.erase_disk(victim).await,
@@ -55,11 +62,12 @@ async fn damaged_replica_does_not_vote_for_a_stale_log() {
             CorruptMetadata => disk.flip_bit(Path::new("/raft/metadata"), 110).unwrap(),
             RemovedLog => disk.remove_directory(Path::new("/raft/log-1")).unwrap(),
         }
-        cluster.start_all([victim, followers[2], followers[3]]).await;
+        stale.iter().for_each(|&id| cluster.set_isolated(id, false));
+        cluster.start(victim).await;
         cluster.check_no_commit().await;
         assert!(!cluster.get_status(victim).is_rejoined, "{damage:?}");
 
-        cluster.start(followers[1]).await;
+        cluster.set_isolated(holder, false);
         cluster.write(1).await;
         cluster.check_convergence().await;
     }
@@ -120,7 +128,7 @@ async fn refuses_to_start_with_a_majority_of_disks_lost_unless_allowed() {
 
     for id in 1..=3 {
         cluster.kill(id).await;
-        cluster.get_replica(id).config.allow_lost_majority = true;
+        cluster.allow_lost_majority(id);
         cluster.start(id).await;
     }
     cluster.write(1).await;
@@ -135,7 +143,7 @@ async fn restores_every_replica_from_one_snapshot() {
     for id in 1..=3 {
         cluster.erase_disk(id).await;
         cluster.lock_machine(id).snapshot = backup.clone();
-        cluster.get_replica(id).config.allow_lost_majority = true;
+        cluster.allow_lost_majority(id);
     }
     cluster.start_all(1..=3).await;
     cluster.write(1).await;
@@ -162,16 +170,83 @@ async fn restart_after_power_loss_waits_for_a_dead_replica_until_it_is_declared_
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_processes_resume_without_the_dead_replicas() {
-    let mut cluster = Cluster::launch(5).await;
+async fn each_lost_majority_needs_its_own_permission_and_begins_a_later_epoch() {
+    let mut cluster = Cluster::launch(3).await;
+    let mut epochs = vec![compute_epoch(cluster.get_status(3).term)];
     for _ in 0..2 {
-        for id in 1..=5 {
+        for id in 1..=2 {
             cluster.kill(id).await;
+            // The directory stays, with any permission that is left in it.
+            cluster.replicas[&id].disk.flip_bit(Path::new("/raft/metadata"), 110).unwrap();
+        }
+        cluster.start_all(1..=2).await;
+        cluster.check_no_commit().await;
+        for id in 1..=2 {
+            cluster.kill(id).await;
+            cluster.allow_lost_majority(id);
+            cluster.start(id).await;
+        }
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        epochs.push(compute_epoch(cluster.get_status(3).term));
+    }
+    assert!(epochs.is_sorted_by(|earlier, later| earlier < later), "{epochs:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn permission_that_is_not_needed_begins_no_epoch_and_ends() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.erase_disk(1).await;
+    for expected in [true, false] {
+        for id in 1..=3 {
+            cluster.cut_power(id).await;
+        }
+        (1..=3).filter(|_| expected).for_each(|id| cluster.allow_lost_majority(id));
+        cluster.start_all(1..=3).await;
+        cluster.check_convergence().await;
+        assert_eq!(cluster.get_consensus(1).was_lost_majority_allowed(), expected);
+        assert_eq!(compute_epoch(cluster.get_status(1).term), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_epoch_survives_a_power_loss_at_any_moment_of_the_start() {
+    for delay_ms in (0..30).chain((30..700).step_by(25)) {
+        let mut cluster = Cluster::launch(3).await;
+        for id in 1..=2 {
+            cluster.erase_disk(id).await;
+            cluster.allow_lost_majority(id);
+        }
+        cluster.start_all(1..=2).await;
+        sleep_ms(delay_ms).await;
+        for id in 1..=3 {
+            cluster.cut_power(id).await;
         }
         cluster.start_all(1..=3).await;
-        cluster.write(1).await;
+        let leader = cluster.wait_for_leader().await;
+        assert_ne!(compute_epoch(cluster.get_status(leader).term), 0, "delay_ms is {delay_ms}");
     }
-    cluster.check_convergence().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disks_start_no_cluster_after_the_bootstrap_deadline_of_any_replica() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.get_replica(2).config.bootstrap_deadline_ms = 0;
+    cluster.start_all(1..=3).await;
+    cluster.check_no_commit().await;
+    assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("[1, 2, 3], a majority"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn process_stops_when_a_peer_has_seen_a_later_state_of_it() {
+    let cluster = Cluster::launch(3).await;
+    let consensus = cluster.get_consensus(2);
+    let answer_count = &consensus.node.incarnation.answer_count;
+    let earlier_count = answer_count.load(SeqCst);
+    sleep_ms(2_000).await;
+    answer_count.store(earlier_count, SeqCst);
+    let error = tokio::time::timeout(Duration::from_secs(1), consensus.wait_for_fatal_error());
+    assert!(matches!(error.await, Ok(crate::FatalError::RolledBack { .. })));
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,4 +268,28 @@ async fn rejoins_through_the_leader_while_another_replica_is_dead() {
     cluster.erase_disk(followers[1]).await;
     cluster.start(followers[1]).await;
     cluster.check_convergence().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_from_a_machine_image_waits_for_the_holder_of_later_entries() {
+    for is_stale_replica_running in [false, true] {
+        let mut cluster = Cluster::launch(3).await;
+        let image = cluster.copy_disk(2);
+        cluster.set_isolated(1, true);
+        if !is_stale_replica_running {
+            cluster.kill(1).await;
+        }
+        cluster.write(3).await;
+        cluster.kill(3).await;
+        cluster.replace_disk(2, image).await;
+        // The appends that the isolation holds back time out.
+        sleep_ms(11_000).await;
+        cluster.network.heal();
+        cluster.start_all(if is_stale_replica_running { 2..=2 } else { 1..=2 }).await;
+        cluster.check_no_commit().await;
+
+        cluster.start(3).await;
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+    }
 }

@@ -19,6 +19,9 @@ pub enum Mutation {
     UncommittedLeaderFloor,
     KeepFirstFloor,
     NoLogCopy,
+    /// A restart skips Rejoin if its disk covers a local record of its promises. A machine image
+    /// restores the old record together with the old disk.
+    TrustLocalRecord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -280,7 +283,9 @@ impl Cluster {
         replica.incarnation += 1;
         let recovery =
             Recovery { rejoin, reports: BTreeMap::new(), requested_entry: None, copy_source: None };
-        replica.recovery = Some(Box::new(recovery));
+        let is_trusted = self.mutation == Some(Mutation::TrustLocalRecord)
+            && matches!(disk, Disk::Current | Disk::Old);
+        replica.recovery = (!is_trusted).then(|| Box::new(recovery));
     }
 
     /// No disk is reported as lost, so the refusal for a lost majority never hides a failure.

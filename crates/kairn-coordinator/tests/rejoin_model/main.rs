@@ -228,3 +228,8 @@ fn without_later_floors_the_cluster_stalls() {
 fn without_the_log_copy_the_cluster_stalls() {
     check_violation(ONE_RESTART, Mutation::NoLogCopy, PROGRESS);
 }
+
+#[test]
+fn with_a_trusted_local_record_leaders_commit_different_entries() {
+    check_violation(ONE_RESTART, Mutation::TrustLocalRecord, AGREEMENT);
+}

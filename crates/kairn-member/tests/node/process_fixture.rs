@@ -78,7 +78,6 @@ impl ProcessFixture {
             client_runtime: None,
             connector: Arc::new(TlsConnector::new(network.compute_network_id(), &key)),
             network: network.clone(),
-            resume_file: None,
             core_count: 1,
             config,
             key,

@@ -17,10 +17,10 @@ use super::{
 };
 use crate::peer::proto::{Encoded, backup_client::BackupClient};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct ReplicaSource {
-    client: BackupClient<Channel>,
+    channel: Channel,
     snapshot_index: LogIndex,
     received_bytes: Cell<u64>,
 }
@@ -28,9 +28,12 @@ struct ReplicaSource {
 impl ReplicaSource {
     /// `T` is the type of answer that the request's variant names.
     async fn call<T: DeserializeOwned>(&self, request: BackupRequest) -> anyhow::Result<T> {
-        let mut client = self.client.clone();
-        let call = client.read(Encoded { postcard: encode(&request).into() });
-        let response = tokio::time::timeout(CALL_TIMEOUT, call).await.context("no answer")?;
+        let call = self.channel.call_with_idle_timeout(IDLE_TIMEOUT, async |channel| {
+            let mut client =
+                BackupClient::new(channel).max_decoding_message_size(2 * MAX_PAYLOAD_BYTES);
+            client.read(Encoded { postcard: encode(&request).into() }).await
+        });
+        let response = call.await.context("no answer")?;
         let bytes = response.map_err(|status| anyhow!("{}", status.message()))?.into_inner();
         self.received_bytes.update(|count| count + bytes.postcard.len() as u64);
         Ok(decode(&bytes.postcard)?)
@@ -78,8 +81,7 @@ pub async fn create_backup(
 ) -> anyhow::Result<(BackupSummary, u64)> {
     let backup = BackupDirectory::create(environment, directory, genesis.compute_network_id())?;
     let previous = backup.read_manifest()?;
-    let client = BackupClient::new(channel).max_decoding_message_size(2 * MAX_PAYLOAD_BYTES);
-    let mut source = ReplicaSource { client, snapshot_index: 0, received_bytes: Cell::new(0) };
+    let mut source = ReplicaSource { channel, snapshot_index: 0, received_bytes: Cell::new(0) };
     let start_time_ms = environment.get_time_ms();
     let offer: BackupOffer = source.call(BackupRequest::Begin).await?;
     source.snapshot_index = offer.snapshot.as_ref().map_or(0, |snapshot| snapshot.index);

@@ -16,6 +16,7 @@
 
 mod create;
 mod directory;
+mod lost_majority;
 mod restore;
 mod verify;
 
@@ -25,10 +26,14 @@ use kairn_protocol::{BatchId, Digest, LogIndex};
 use kairn_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::restore::check_restore_finished;
 pub use self::{
     create::{create_backup, verify_backup},
+    lost_majority::allow_lost_majority,
     restore::restore_backup,
+};
+pub(crate) use self::{
+    lost_majority::{read_bootstrap_deadline_ms, record_first_service},
+    restore::check_restore_finished,
 };
 
 /// Where a backup ends. It holds every command that was acknowledged before `start_time_ms`.

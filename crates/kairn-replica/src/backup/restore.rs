@@ -56,7 +56,7 @@ impl FileSource for BackupDirectory {
 /// data directory must be absent, empty, or left by an interrupted restore.
 ///
 /// The replica then counts as one that lost its disk: it catches up with a cluster that still runs,
-/// and a majority of such replicas starts only with `allow_lost_majority`.
+/// and a majority of such replicas starts only after [`super::allow_lost_majority`].
 pub async fn restore_backup(
     environment: &Environment,
     genesis: &Genesis,

@@ -1,16 +1,18 @@
-//! Trade dates that are correct by this replica's clock, and too late for the ledger's.
+//! Trade dates that may be correct by the majority's clocks, and are too late for the ledger's.
 
 use kairn_protocol::{Command, Refusal, SignedCommand, TradeDate};
 
 /// The ledger learns of an outage only from the first `Freeze` after it, and until then would
 /// finally reject a group of today's date. This returns a refusal instead, which the member retries.
+///
+/// `max_time_ms` is an upper bound of the current time, if one is known.
 pub(crate) fn find_date_refusal(
     command: &SignedCommand,
     next_close_ms: Option<u64>,
-    time_ms: u64,
+    max_time_ms: Option<u64>,
 ) -> Option<Refusal> {
     let ledger_date = TradeDate::from_time_ms(next_close_ms?);
-    let current_date = TradeDate::from_time_ms(time_ms);
+    let current_date = TradeDate::from_time_ms(max_time_ms.unwrap_or(u64::MAX));
     if current_date <= ledger_date {
         return None;
     }
@@ -53,7 +55,8 @@ mod tests {
                 payload: SignedCommand::encode_payload(&Command::SubmitTrades(group), None),
                 signature: Signature([0; 64]),
             };
-            let refusal = find_date_refusal(&command, Some(100 * DAY_MS), clock_date * DAY_MS);
+            let refusal =
+                find_date_refusal(&command, Some(100 * DAY_MS), Some(clock_date * DAY_MS));
             assert_eq!(refusal.is_some(), expected, "date {trade_date} on day {clock_date}");
         }
     }

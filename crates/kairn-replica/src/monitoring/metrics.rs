@@ -131,11 +131,22 @@ fn register_status(registry: &mut Registry, node: &Node) {
     let settled = ConstCounter::new(status.settled_trade_count);
     registry.register("settled_trades", "Trades that the network has settled", settled);
     let (pipeline, settlement_index) = (status.pipeline, node.settlement_progress.borrow().index);
+    if let Some(skew_ms) = node.consensus.get_clock_skew_ms() {
+        let skew = ConstGauge::new(skew_ms as f64 / 1000.0);
+        registry.register("clock_skew_seconds", "This clock's time less the majority's", skew);
+    }
+    let is_loss_allowed =
+        node.consensus.was_lost_majority_allowed() && status.role == ReplicaRole::Rejoining;
     let next_close_seconds = pipeline.next_close_ms.map(|time_ms| time_ms / 1000);
     register_gauges(
         registry,
         &[
             ("serving", "1 while commands and reads are served", Some(status.is_serving.into())),
+            (
+                "lost_majority_allowed",
+                "1 while a start after a lost majority is allowed",
+                Some(is_loss_allowed.into()),
+            ),
             ("term", "The Raft term", Some(status.term)),
             ("voters", "Replicas that vote", Some(status.voters.len() as u64)),
             ("log_index", "The last index in the local log", log.last_log_index),

@@ -19,17 +19,21 @@ use super::{
     proto::{Encoded, peer_client::PeerClient},
 };
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A client, and the address to which it connects.
-type Connection = (String, PeerClient<Channel>);
+/// A channel, and the address to which it connects.
+type Connection = (String, Channel);
+
+fn create_client(channel: Channel) -> PeerClient<Channel> {
+    PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
+}
 
 pub(crate) struct PeerTable {
     own_id: ReplicaId,
     connector: Arc<dyn Connector>,
     state: RwLock<State>,
     /// Files have their own connection to each peer, so that they never delay an attestation.
-    clients: Mutex<BTreeMap<(ReplicaId, bool), Connection>>,
+    channels: Mutex<BTreeMap<(ReplicaId, bool), Connection>>,
     health: Mutex<Vec<PeerHealth>>,
 }
 
@@ -58,7 +62,7 @@ impl PeerTable {
         let replicas =
             network.replicas.iter().map(|replica| (replica.id, replica.clone())).collect();
         let state = RwLock::new(State { replicas, ..State::default() });
-        Self { own_id, connector, state, clients: Mutex::default(), health: Mutex::default() }
+        Self { own_id, connector, state, channels: Mutex::default(), health: Mutex::default() }
     }
 
     pub fn update_directory(&self, directory: &Arc<Directory>) {
@@ -126,19 +130,22 @@ impl PeerTable {
         id: ReplicaId,
         is_for_files: bool,
     ) -> Result<PeerClient<Channel>, Status> {
+        self.get_channel(id, is_for_files).map(create_client)
+    }
+
+    fn get_channel(&self, id: ReplicaId, is_for_files: bool) -> Result<Channel, Status> {
         let endpoint = self
             .get_endpoint(id)
             .ok_or_else(|| Status::unavailable(format!("replica {id} is not reachable")))?;
-        let mut clients = self.clients.lock();
-        if let Some((_, client)) =
-            clients.get(&(id, is_for_files)).filter(|(address, _)| *address == endpoint.address)
+        let mut channels = self.channels.lock();
+        if let Some((_, channel)) =
+            channels.get(&(id, is_for_files)).filter(|(address, _)| *address == endpoint.address)
         {
-            return Ok(client.clone());
+            return Ok(channel.clone());
         }
         let channel = self.connector.create_channel(&endpoint.address, endpoint.key);
-        let client = PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        clients.insert((id, is_for_files), (endpoint.address, client.clone()));
-        Ok(client)
+        channels.insert((id, is_for_files), (endpoint.address, channel.clone()));
+        Ok(channel)
     }
 
     /// Sends `request` once. `T` is the type of answer that the request's variant names.
@@ -149,13 +156,11 @@ impl PeerTable {
     ) -> Result<T, Status> {
         let is_for_files =
             matches!(request, PeerRequest::ReadSnapshotFile { .. } | PeerRequest::ReadChunk { .. });
-        let mut client = self.get_client(id, is_for_files)?;
-        let response = tokio::time::timeout(
-            CALL_TIMEOUT,
-            client.call(Encoded { postcard: encode(request).into() }),
-        )
-        .await
-        .map_err(|_| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
+        let request = Encoded { postcard: encode(request).into() };
+        let send_request = |channel| async move { create_client(channel).call(request).await };
+        let channel = self.get_channel(id, is_for_files)?;
+        let response = (channel.call_with_idle_timeout(IDLE_TIMEOUT, send_request).await)
+            .ok_or_else(|| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
         decode(&response.into_inner().postcard)
             .map_err(|error| Status::data_loss(error.to_string()))
     }

@@ -163,6 +163,8 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
     let (pipeline, parameters) = (admission.pipeline(), admission.directory().parameters());
     node.update_pipeline(|view| {
         view.pipeline = pipeline;
+        view.history_epoch = admission.history_epoch().id;
+        view.is_paused = admission.is_paused();
         view.ledger_time_ms = admission.time_ms();
         view.max_collection_ms = admission.get_max_collection_ms();
         view.batch_interval_ms = parameters.batch_interval_ms;

@@ -109,6 +109,7 @@ impl Session {
     fn take_command(&self, command: SignedCommand) -> Result<(), Outcome> {
         let (node, length) = (&self.access.node, command.payload.len());
         let next_close_ms = node.admission_progress.borrow().pipeline.next_close_ms;
+        let max_time_ms = node.consensus.get_majority_time().map(|time| time.max_time_ms);
         if command.signer != self.access.principal {
             // Replies carry stored results, so nobody may submit, or replay, another's command.
             Err(Outcome::Rejected(Rejection::NotPermitted))
@@ -116,9 +117,7 @@ impl Session {
             Err(Outcome::Rejected(Rejection::Invalid(format!(
                 "the payload has {length} bytes, and the limit is {MAX_COMMAND_BYTES}"
             ))))
-        } else if let Some(refusal) =
-            find_date_refusal(&command, next_close_ms, node.environment.get_time_ms())
-        {
+        } else if let Some(refusal) = find_date_refusal(&command, next_close_ms, max_time_ms) {
             Err(Outcome::Refused(refusal))
         } else {
             let digest = command.compute_digest(node.network_id);

@@ -1,6 +1,7 @@
 //! Real replicas on an in-memory network and disks, driven through the client, in paused time.
 
 mod access;
+mod clocks;
 mod failover;
 mod fixture;
 mod overload;

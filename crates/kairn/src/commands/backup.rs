@@ -8,7 +8,7 @@ use kairn_platform::Environment;
 use kairn_protocol::{BatchId, Genesis, ReplicaId};
 use kairn_replica::{
     ReplicaConfig,
-    backup::{BackupSummary, create_backup, restore_backup, verify_backup},
+    backup::{BackupSummary, allow_lost_majority, create_backup, restore_backup, verify_backup},
 };
 use serde::Serialize;
 
@@ -35,10 +35,15 @@ pub struct BackupArgs {
 #[derive(Debug, clap::Args)]
 pub struct RestoreArgs {
     /// The directory that `kairn backup` wrote
-    directory: PathBuf,
+    #[arg(required_unless_present = "allow_lost_majority")]
+    directory: Option<PathBuf>,
     /// The replica's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Let the replica start once although a majority of disks is lost, and acknowledged trades may
+    /// be too. Without DIRECTORY, its data stays as it is
+    #[arg(long)]
+    allow_lost_majority: bool,
 }
 
 #[derive(Serialize)]
@@ -47,6 +52,13 @@ struct CopyReport {
     summary: BackupSummary,
     replica: ReplicaId,
     received_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct RestoreReport {
+    #[serde(flatten)]
+    summary: Option<BackupSummary>,
+    is_lost_majority_allowed: bool,
 }
 
 pub fn run_backup(args: BackupArgs, output: Output) -> anyhow::Result<()> {
@@ -99,15 +111,31 @@ async fn copy_from_any_replica(
 pub fn run_restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
     let (environment, config) = (Environment::from_system(), ReplicaConfig::load(&args.config)?);
     let genesis = NetworkConfig::load(&config.network_file)?.genesis;
-    let restore =
-        restore_backup(&environment, &genesis, &args.directory, &config, track_progress());
-    let summary = crate::block_on(restore)?;
-    output.print(&summary, || {
-        format!(
-            "{}If a majority of the replicas is restored, their first start needs \
-             `allow_lost_majority = true`; see docs/runbooks.md.",
-            format_summary("Restored and verified", &config.data_directory, &summary)
-        )
+    let summary = args.directory.map(|directory| {
+        crate::block_on(restore_backup(
+            &environment,
+            &genesis,
+            &directory,
+            &config,
+            track_progress(),
+        ))
+    });
+    let report = RestoreReport {
+        summary: summary.transpose()?,
+        is_lost_majority_allowed: args.allow_lost_majority,
+    };
+    let advice = if args.allow_lost_majority {
+        allow_lost_majority(&environment, &config)?;
+        "This replica may start once with a majority of disks lost. Settlement is then paused until \
+         `kairn operator resume`"
+    } else {
+        "If a majority of disks is lost, each replica also needs `kairn restore --allow-lost-majority`"
+    };
+    output.print(&report, || {
+        let summary = (report.summary.as_ref()).map(|summary| {
+            format_summary("Restored and verified", &config.data_directory, summary)
+        });
+        format!("{}{advice}; see docs/backup.md.", summary.unwrap_or_default())
     })
 }
 

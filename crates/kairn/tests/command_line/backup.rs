@@ -1,6 +1,6 @@
 //! `backup` and `restore`.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use serde_json::Value;
 
@@ -20,6 +20,11 @@ fn start_settling_network() -> Workspace {
 
 fn restore_replica(workspace: &Workspace, id: usize) -> Value {
     workspace.get_json(&format!("restore backup --config network/replicas/{id}/replica.toml"))
+}
+
+fn allow_lost_majority(workspace: &Workspace, id: usize) {
+    let config = format!("network/replicas/{id}/replica.toml");
+    workspace.get_text(&format!("restore --config {config} --allow-lost-majority"));
 }
 
 fn remove_data(workspace: &Workspace, node: &str) {
@@ -58,11 +63,11 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
         assert_eq!(restore_replica(&workspace, id)["settled_digest"], backup["settled_digest"]);
         workspace.start_replica(id);
     }
-    workspace.wait_for_log("replicas/1", "set allow_lost_majority");
+    workspace.wait_for_log("replicas/1", "--allow-lost-majority");
     workspace.expect_error("status", 1, "no majority");
     for id in 1..=3 {
         workspace.kill_node(&format!("replicas/{id}"));
-        workspace.prepend_config(id, "allow_lost_majority = true");
+        allow_lost_majority(&workspace, id);
         workspace.start_replica(id);
     }
     workspace.wait_for_replicas(3);
@@ -77,6 +82,7 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
     }
     let report = workspace.submit_purchases(&["EARLY", "UNSETTLED", "LOST"]);
     assert_eq!([&report["duplicate"], &report["accepted"]], [2, 1]);
+    workspace.get_text("operator resume");
     workspace.start_batches();
     workspace.wait_for_holding(BUYER, ISIN, "balance", "3");
     workspace.wait_for_holding(SELLER, "EUR", "balance", "30");
@@ -92,6 +98,81 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
     workspace.get_text("backup later-backup --verify-only");
 }
 
+/// Stops every replica, and restores the backup on it.
+fn restore_all_replicas(workspace: &mut Workspace) {
+    (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    for id in 1..=3 {
+        remove_data(workspace, &format!("replicas/{id}"));
+        restore_replica(workspace, id);
+    }
+}
+
+#[test]
+fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text(&format!("authorise EUR 100 --as {BUYER}"));
+    workspace.get_text(&format!("authorise {ISIN} 10 --as {SELLER}"));
+    workspace.submit_purchases(&["CANCELLED", "KEPT"]);
+    let close_time = jiff::Timestamp::now() + Duration::from_secs(10);
+    workspace.get_text(&format!("operator schedule --first-close {close_time:.0}"));
+    assert_eq!(workspace.get_json("backup backup")["settled_batch"], 0);
+    workspace.get_text("operator schedule --first-close 2100-01-01T00:00:00Z");
+    for bic in MEMBERS {
+        workspace.get_text(&format!("cancel CANCELLED --as {bic}"));
+        workspace.kill_node(&format!("members/{bic}"));
+        remove_data(&workspace, &format!("members/{bic}"));
+    }
+
+    restore_all_replicas(&mut workspace);
+    for id in 1..=3 {
+        allow_lost_majority(&workspace, id);
+        workspace.start_replica(id);
+    }
+    MEMBERS.iter().for_each(|bic| workspace.start_member(bic));
+    wait_for_condition("the restored close is not overdue", || {
+        jiff::Timestamp::now() > close_time + Duration::from_secs(3)
+    });
+    for bic in MEMBERS {
+        workspace.get_text(&format!("cancel CANCELLED --as {bic}"));
+    }
+    workspace.get_text("operator resume");
+    workspace.wait_for_trade_status("KEPT", "settled");
+    workspace.wait_for_trade_status("CANCELLED", "cancelled");
+}
+
+#[test]
+fn the_permission_to_lose_a_majority_is_visible_and_applies_once() {
+    // Release 0.4.0 took this setting as a standing permission.
+    let mut workspace = Workspace::start_trading_network("allow_lost_majority = true");
+    workspace.get_text("backup backup");
+    let command = "restore --config network/replicas/1/replica.toml --allow-lost-majority";
+    workspace.expect_error(command, 1, "stop the replica");
+    restore_all_replicas(&mut workspace);
+    for id in 1..=3 {
+        allow_lost_majority(&workspace, id);
+        workspace.start_replica(id);
+        workspace.wait_for_log("replicas/1", "a lost majority is allowed once");
+    }
+    workspace.wait_until("operator resume", |_| true);
+
+    restore_all_replicas(&mut workspace);
+    (1..=3).for_each(|id| workspace.start_replica(id));
+    workspace.wait_for_log("replicas/1", "a majority, have lost their disks");
+    workspace.expect_error("status", 1, "no majority");
+}
+
+#[test]
+fn erased_disks_do_not_start_the_network_again() {
+    let mut workspace = Workspace::start_network();
+    for id in 1..=3 {
+        workspace.kill_node(&format!("replicas/{id}"));
+        remove_data(&workspace, &format!("replicas/{id}"));
+    }
+    (1..=3).for_each(|id| workspace.start_replica(id));
+    workspace.wait_for_log("replicas/1", "a majority, have lost their disks");
+    workspace.expect_error("status", 1, "no majority");
+}
+
 /// Restores replicas 1 and 2, with `settings`, to the time before a trade that replica 3 has settled.
 fn restore_without_third_replica(settings: &str) -> Workspace {
     let mut workspace = start_settling_network();
@@ -104,22 +185,22 @@ fn restore_without_third_replica(settings: &str) -> Workspace {
     for id in 1..=2 {
         remove_data(&workspace, &format!("replicas/{id}"));
         restore_replica(&workspace, id);
-        workspace.prepend_config(id, "allow_lost_majority = true\nlost_replicas = [3]");
+        allow_lost_majority(&workspace, id);
+        workspace.prepend_config(id, "lost_replicas = [3]");
         workspace.prepend_config(id, settings);
         workspace.start_replica(id);
     }
-    workspace.wait_until("status", |_| true);
+    workspace.wait_until("operator resume", |_| true);
+    workspace
+}
+
+fn expect_third_replica_to_stop(workspace: &mut Workspace) {
     for id in 1..=2 {
         workspace.kill_node(&format!("replicas/{id}"));
         let name = format!("network/replicas/{id}/replica.toml");
         workspace.write_file(&name, &workspace.read_file(&name).replace("[3]", "[]"));
         workspace.start_replica(id);
     }
-    workspace.wait_until("status", |_| true);
-    workspace
-}
-
-fn expect_third_replica_to_stop(workspace: &mut Workspace) {
     workspace.start_replica(3);
     workspace.wait_for_log("replicas/3", "the cluster has abandoned entries");
     assert!(!workspace.wait_for_exit("replicas/3").success());

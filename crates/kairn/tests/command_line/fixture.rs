@@ -10,10 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kairn_api::NetworkConfig;
 use kairn_platform::Environment;
-use kairn_protocol::{ReplicaId, TradeDate, limits::MAX_REPLICAS};
-use kairn_replica::get_resume_file;
+use kairn_protocol::TradeDate;
 use serde_json::Value;
 
 pub const BUYER: &str = "BUYRDEFF";
@@ -305,11 +303,6 @@ impl Drop for Workspace {
             if std::thread::panicking() {
                 eprintln!("log of {name}:\n{}", self.read_file(&format!("network/{name}/log")));
             }
-        }
-        if let Ok(network) = NetworkConfig::load(&self.get_path("network/network.toml")) {
-            let ids = (1..=MAX_REPLICAS as u64).map(ReplicaId);
-            let files = ids.filter_map(|id| get_resume_file(network.compute_network_id(), id));
-            files.for_each(|path| drop(fs::remove_file(path)));
         }
     }
 }

@@ -24,14 +24,16 @@ fn a_rotation_revokes_the_old_key_and_can_be_resumed() {
 
 #[test]
 fn the_operator_keeps_its_key_for_a_restore_from_before_a_rotation() {
-    let mut workspace = Workspace::start_trading_network("allow_lost_majority = true");
+    let mut workspace = Workspace::start_trading_network("");
     let old_key = workspace.get_text("key show network/operator/key.pem");
     workspace.get_text("backup backup");
     workspace.get_text("key rotate --as operator");
     (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
     for id in 1..=3 {
         fs::remove_dir_all(workspace.get_path(&format!("network/replicas/{id}/data"))).unwrap();
-        workspace.get_text(&format!("restore backup --config network/replicas/{id}/replica.toml"));
+        workspace.get_text(&format!(
+            "restore backup --config network/replicas/{id}/replica.toml --allow-lost-majority"
+        ));
         workspace.start_replica(id);
     }
     workspace.wait_until("status --as auditor", |_| true);

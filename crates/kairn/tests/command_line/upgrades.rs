@@ -88,7 +88,7 @@ fn unpack_fixture(version: u32) -> Workspace {
 }
 
 /// Starts the fixture's nodes, and checks each kind of stored file through what only it holds.
-fn check_fixture_network(mut workspace: Workspace) {
+fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
     let summary: Value = serde_json::from_str(&workspace.read_file("summary.json")).unwrap();
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
@@ -119,6 +119,9 @@ fn check_fixture_network(mut workspace: Workspace) {
 
     workspace.get_text(&format!("funding resume --as {SELLER}"));
     workspace.get_text(&format!("release HELD --as {BUYER}"));
+    if is_restored {
+        workspace.get_text("operator resume");
+    }
     workspace.start_batches();
     workspace.wait_for_holding(BUYER, ISIN, "balance", "103");
     workspace.wait_until("audit", |audit| audit["settled"] == 103);
@@ -126,14 +129,14 @@ fn check_fixture_network(mut workspace: Workspace) {
 
 #[test]
 fn data_directories_of_format_1_open_whole() {
-    check_fixture_network(unpack_fixture(1));
+    check_fixture_network(unpack_fixture(1), false);
 }
 
 #[test]
 fn a_backup_of_format_1_restores() {
     let workspace = unpack_fixture(1);
     std::fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
-    workspace.get_text("restore backup --config network/replicas/1/replica.toml");
-    workspace.prepend_config(1, "allow_lost_majority = true");
-    check_fixture_network(workspace);
+    workspace
+        .get_text("restore backup --config network/replicas/1/replica.toml --allow-lost-majority");
+    check_fixture_network(workspace, true);
 }

@@ -136,7 +136,7 @@ impl FaultInjector<'_> {
         let mut strike = self.capture_strike(&targets);
         let detail = match kind {
             FaultKind::KillLeader | FaultKind::Kill => self.kill_replicas(&targets, outage).await?,
-            FaultKind::RestartAll => self.restart_all_replicas(rng.random())?,
+            FaultKind::RestartAll => self.restart_all_replicas()?,
             FaultKind::RollingRestart => self.restart_replicas_in_turn().await?,
             FaultKind::HistoryReads => self.read_history_from(&targets).await?,
             FaultKind::Pause => self.pause_replicas(&targets, outage).await?,
@@ -185,21 +185,14 @@ impl FaultInjector<'_> {
         Ok(format!("{} killed for {outage:?}", format_replicas(replicas)))
     }
 
-    /// After a reboot the replicas have only their disks, and must all rejoin.
-    fn restart_all_replicas(&self, is_reboot: bool) -> Result<String> {
+    fn restart_all_replicas(&self) -> Result<String> {
         let replicas = &self.cluster.replicas;
         replicas
             .iter()
             .try_for_each(|replica| self.cluster.signal_replica(*replica, Signal::KILL))?;
         replicas.iter().for_each(|replica| self.cluster.kill_replica(*replica));
-        if is_reboot {
-            replicas.iter().for_each(|replica| self.cluster.remove_resume_file(*replica));
-        }
         replicas.iter().try_for_each(|replica| self.cluster.start_replica(*replica))?;
-        Ok(format!(
-            "every replica killed and restarted{}",
-            if is_reboot { " as after a reboot" } else { "" }
-        ))
+        Ok("every replica killed and restarted".to_owned())
     }
 
     async fn restart_replicas_in_turn(&self) -> Result<String> {

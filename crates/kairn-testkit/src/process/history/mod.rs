@@ -188,7 +188,6 @@ impl HistoryRun<'_> {
         self.market.wait_for_settlement().await?;
         self.cluster.kill_replica(REPLICA);
         if is_reboot {
-            self.cluster.remove_resume_file(REPLICA);
             evict_cached_files(&self.cluster.layout.get_replica_data_directory(REPLICA))?;
         }
         // The fork of this large process is not part of the replica's start.

@@ -46,7 +46,7 @@ pub struct FloodReport {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct RestartReport {
-    /// Whether the page cache and the resume file were dropped too.
+    /// Whether the page cache was dropped too.
     pub is_reboot: bool,
     pub duration_ms: u64,
     pub peak_rss_bytes: u64,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use kairn_protocol::{NetworkId, ReplicaId};
+use kairn_protocol::ReplicaId;
 use rustix::process::Signal;
 
 use super::{CoreAssignment, NetworkLayout, process::NodeProcess};
@@ -21,7 +21,6 @@ pub struct LocalCluster {
     pub layout: NetworkLayout,
     pub replicas: Vec<ReplicaId>,
     executable: PathBuf,
-    network_id: NetworkId,
     cores: CoreAssignment,
     /// The processes that must be running.
     processes: RefCell<BTreeMap<ReplicaId, NodeProcess>>,
@@ -36,7 +35,6 @@ impl LocalCluster {
             layout: layout.clone(),
             replicas: ids.filter(|id| layout.get_replica_directory(*id).is_dir()).collect(),
             executable: executable.to_owned(),
-            network_id: network.compute_network_id(),
             cores,
             processes: RefCell::default(),
         };
@@ -74,14 +72,6 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Removes what `replica` keeps in memory-backed files, as a reboot does.
-    pub fn remove_resume_file(&self, replica: ReplicaId) {
-        if let Some(path) = kairn_replica::get_resume_file(self.network_id, replica) {
-            // The replica may not have created it.
-            let _ = std::fs::remove_file(path);
-        }
-    }
-
     /// Returns only when a supervised replica exits.
     pub async fn supervise_replicas(&self) -> Result<Infallible> {
         loop {
@@ -92,12 +82,5 @@ impl LocalCluster {
 
     pub async fn stop_replicas(&self) -> Result<()> {
         NodeProcess::stop_all(self.processes.take().into_values().collect()).await
-    }
-}
-
-impl Drop for LocalCluster {
-    fn drop(&mut self) {
-        self.processes.get_mut().clear();
-        self.replicas.iter().for_each(|replica| self.remove_resume_file(*replica));
     }
 }

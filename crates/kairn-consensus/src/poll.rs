@@ -1,0 +1,116 @@
+//! Polls, in which a replica reports its log, its clock and how far its process has run.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future, stream::FuturesUnordered};
+use kairn_coordinator::rejoin::Report;
+use kairn_protocol::{ReplicaId, decode, encode};
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use crate::{
+    error::FatalError,
+    node::Node,
+    raft::{Raft, read_metrics},
+    raft_types::from_raft_membership,
+    status::Role,
+    transport::{CALL_TIMEOUT, Client, ConnectionKind},
+    wire::proto::{PollReply, PollRequest},
+};
+
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(150);
+
+pub(crate) fn build_report(node: &Node) -> Report {
+    let snapshot = node.delivery.get_published();
+    let (last_log_id, membership) = {
+        let view = node.log.lock_view();
+        (view.get_last(), view.get_last_membership().cloned())
+    };
+    let membership = membership.or(snapshot.map(|snapshot| snapshot.point.membership));
+    // A replica raises its vote before it clears this flag, so the flag is read first.
+    let has_lost_disk = node.log.has_lost_disk();
+    let time_ms = node.clock.get_majority_time().map_or(0, |time| time.time_ms);
+    let status = node.status.borrow();
+    Report {
+        incarnation: node.incarnation.id,
+        vote: node.log.get_vote(),
+        last_log_id,
+        voter_sets: membership.map(|membership| membership.voter_sets.clone()).unwrap_or_default(),
+        has_lost_disk,
+        has_abandoned_log: node.log.has_abandoned_log()
+            || time_ms >= node.config.bootstrap_deadline_ms,
+        is_active_leader: status.role == Role::Leader && status.has_majority,
+    }
+}
+
+pub(crate) fn answer_poll(
+    node: &Node,
+    caller: ReplicaId,
+    request: &PollRequest,
+) -> Result<PollReply, FatalError> {
+    if request.last_stamp.is_some_and(|stamp| node.incarnation.is_future_stamp(stamp)) {
+        let error = FatalError::RolledBack { witness: caller };
+        node.lifecycle.fail(error.clone());
+        return Err(error);
+    }
+    Ok(PollReply {
+        report: encode(&build_report(node)).into(),
+        stamp: Some(node.incarnation.issue_stamp()),
+        time_ms: Some(node.clock.get_own_time_ms()),
+    })
+}
+
+pub(crate) async fn poll_replica(node: &Node, peer: ReplicaId) -> Result<Report, Status> {
+    let request = PollRequest { last_stamp: node.incarnation.get_peer_stamp(peer) };
+    let send_request = |mut client: Client| async move { client.poll(request).await };
+    let start = Instant::now();
+    let result = node.transport.call(peer, ConnectionKind::Control, CALL_TIMEOUT, send_request);
+    let result = result.await;
+    node.clock.record_poll(peer, start, result.as_ref().ok().and_then(|reply| reply.time_ms));
+    let reply = result?;
+    if let Some(stamp) = reply.stamp {
+        node.incarnation.record_peer_stamp(peer, stamp);
+    }
+    decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+/// Keeps the readings of the voters' clocks current.
+pub(crate) async fn poll_clocks(node: Arc<Node>) {
+    loop {
+        // A quorum of a joint membership includes a majority of its newer half.
+        let voters = build_report(&node).voter_sets.pop();
+        let mut voters = voters.unwrap_or_else(|| node.config.genesis_voters.clone());
+        node.clock.set_voters(voters.clone());
+        voters.remove(&node.config.replica_id);
+        future::join_all(voters.into_iter().map(|voter| poll_replica(&node, voter))).await;
+        sleep(CLOCK_POLL_INTERVAL).await;
+    }
+}
+
+/// Polls the voters while no leader is heard. That tells an election, through which members keep
+/// their streams, from a partition, in which they must leave soon.
+pub(crate) async fn poll_voters_during_silence(node: &Node, raft: &Raft) -> Result<(), FatalError> {
+    loop {
+        sleep(SILENCE_POLL_INTERVAL).await;
+        if node.detector.is_awaiting_leader() && can_reach_majority(node, raft).await? {
+            node.detector.record_majority_poll();
+        }
+    }
+}
+
+async fn can_reach_majority(node: &Node, raft: &Raft) -> Result<bool, FatalError> {
+    let membership = from_raft_membership(read_metrics(raft)?.membership_config.membership());
+    let mut reached = BTreeSet::from([node.config.replica_id]);
+    let poll_voter = |voter| async move { (voter, poll_replica(node, voter).await) };
+    let mut polls: FuturesUnordered<_> =
+        membership.collect_voters().difference(&reached).copied().map(poll_voter).collect();
+    while let Some((voter, report)) = polls.next().await {
+        reached.extend(report.is_ok_and(|report| !report.has_lost_disk).then_some(voter));
+        let is_majority = |voters: &BTreeSet<_>| 2 * (voters & &reached).len() > voters.len();
+        if membership.voter_sets.iter().all(is_majority) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

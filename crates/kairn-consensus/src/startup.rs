@@ -1,0 +1,103 @@
+//! Opens the log, and starts the tasks of one replica.
+
+use std::sync::Arc;
+
+use kairn_api::Connector;
+use kairn_coordinator::rejoin::{Rejoin, RejoinConfig};
+use kairn_platform::Environment;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    campaign_guards::GrantedPreVote,
+    clock::Clock,
+    config::ConsensusConfig,
+    delivery::Delivery,
+    detector::FailureDetector,
+    error::FatalError,
+    failover,
+    incarnation::Incarnation,
+    lifecycle::Lifecycle,
+    log::LogStore,
+    maintenance,
+    node::Node,
+    output::{Output, SnapshotPoint},
+    poll, proposals, reads, rejoin,
+    status::Status,
+    status_publisher,
+    transport::{Peers, Transport},
+};
+
+impl Node {
+    pub async fn start(
+        config: ConsensusConfig,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+        peers: Arc<dyn Peers>,
+        restored: Option<SnapshotPoint>,
+        output: mpsc::Sender<Output>,
+        lifecycle: Lifecycle,
+    ) -> Result<Arc<Self>, FatalError> {
+        let raft_config = Arc::new(config.build_raft_config()?);
+        let restored_log_id = restored.as_ref().map(|snapshot| snapshot.point.log_id);
+        let log = LogStore::open(&environment, &config, restored_log_id, &lifecycle).await?;
+        if let Some(log_id) = restored_log_id {
+            log.reconcile_with_snapshot(log_id).await?;
+        }
+        let rejoin = Rejoin::new(RejoinConfig {
+            replica_id: config.replica_id,
+            genesis_voters: config.genesis_voters.clone(),
+            lost_replicas: config.lost_replicas.clone(),
+        });
+        let (proposals, proposal_queue) = mpsc::unbounded_channel();
+        let (reads, read_queue) = mpsc::unbounded_channel();
+        let node = Arc::new(Self {
+            incarnation: Incarnation::new(environment.generate_u64()),
+            clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
+            lifecycle,
+            delivery: Arc::new(Delivery::new(log.clone(), output, restored)),
+            log,
+            transport: Arc::new(Transport::new(connector, peers, config.lost_replicas.clone())),
+            detector: Arc::new(FailureDetector::new(&config.tuning)),
+            campaign_limit: Arc::default(),
+            granted_pre_vote: GrantedPreVote::default(),
+            rejoin: Mutex::new(rejoin),
+            status: watch::Sender::default(),
+            closed_streams: watch::Sender::default(),
+            lagging_replicas: Mutex::default(),
+            last_proposal_time: Mutex::default(),
+            proposals,
+            reads,
+            raft_config,
+            raft: Mutex::new(None),
+            config,
+        });
+        node.spawn(poll::poll_clocks(node.clone()));
+        tokio::spawn(node.lifecycle.track(node.clone().run()));
+        node.spawn(proposals::submit_proposals(node.clone(), proposal_queue));
+        node.spawn(reads::answer_reads(node.clone(), read_queue));
+        Ok(node)
+    }
+
+    async fn run(self: Arc<Self>) {
+        if let Some(Err(error)) = self.lifecycle.run(self.rejoin_and_serve()).await {
+            self.lifecycle.fail(error);
+        }
+        self.status.send_replace(Status::default());
+        self.stop_raft().await;
+    }
+
+    async fn rejoin_and_serve(&self) -> Result<(), FatalError> {
+        let raft = rejoin::rejoin_cluster(self).await?;
+        raft.runtime_config().elect(true);
+        tokio::try_join!(
+            biased;
+            status_publisher::publish_status(self, &raft),
+            failover::elect_after_leader_loss(self, &raft),
+            poll::poll_voters_during_silence(self, &raft),
+            failover::hand_over_if_disk_is_slow(self, &raft),
+            maintenance::compact_log(self, &raft),
+        )?;
+        Ok(())
+    }
+}
