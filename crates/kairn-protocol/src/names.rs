@@ -131,7 +131,7 @@ pub fn parse_currency(text: &str) -> Result<&str, ParseError> {
 
 /// Parses a currency code or an ISIN.
 pub fn parse_asset(text: &str) -> Result<&str, ParseError> {
-    let predicate = "is neither a currency code nor an ISIN with a correct check digit";
+    let predicate = "is not an upper-case currency code, or an ISIN with a correct check digit";
     parse_currency(text).or_else(|_| parse_isin(text)).map_err(|_| ParseError::new(text, predicate))
 }
 

@@ -2,7 +2,7 @@
 
 use csv::ByteRecord;
 
-use super::{InputError, build_reader};
+use super::{InputError, build_reader, decode_text};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROWS: usize = 20;
@@ -18,8 +18,7 @@ pub fn normalize_name(name: &str) -> String {
 /// Returns the indexes of the fields that spell `column_name`: `Trade ID` matches `trade_id`.
 pub(super) fn find_column(header: &ByteRecord, column_name: &str) -> impl Iterator<Item = usize> {
     let expected = normalize_name(column_name);
-    (0..header.len())
-        .filter(move |index| normalize_name(&String::from_utf8_lossy(&header[*index])) == expected)
+    (0..header.len()).filter(move |index| normalize_name(&decode_text(&header[*index])) == expected)
 }
 
 /// Returns the separator, and the index of the header among the records of `head`.

@@ -19,6 +19,7 @@ use std::{
 
 use blocks::{BlockSplitter, TextBlock};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
+use encoding_rs::WINDOWS_1252;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 pub use header::normalize_name;
 use header::{find_column, find_header};
@@ -265,7 +266,7 @@ impl RowBlock {
     }
 
     fn iter_texts(&self) -> impl Iterator<Item = String> {
-        self.record.iter().map(|field| String::from_utf8_lossy(field).trim().to_owned())
+        self.record.iter().map(|field| decode_text(field).trim().to_owned())
     }
 
     fn count_fields_without_padding(&self) -> usize {
@@ -292,7 +293,7 @@ impl<'a> Row<'a> {
 
     /// `field_index` is from [`Table::get_extra_columns`].
     pub fn get_extra_text(&self, field_index: usize) -> Cow<'a, str> {
-        String::from_utf8_lossy(self.0.get_field(field_index))
+        decode_text(self.0.get_field(field_index))
     }
 
     /// Returns whether the header has the optional `column`.
@@ -355,6 +356,11 @@ fn parse_short_digits(bytes: &[u8]) -> Option<u64> {
     let add_digit =
         |sum: u64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + u64::from(byte - b'0'));
     (1..=18).contains(&bytes.len()).then(|| bytes.iter().try_fold(0, add_digit))?
+}
+
+/// Decodes UTF-8, or else Windows-1252, in which spreadsheets write `€` and `£`.
+fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(bytes).map_or_else(|_| WINDOWS_1252.decode(bytes).0, Cow::Borrowed)
 }
 
 fn quote_value(value: &[u8]) -> String {
@@ -444,6 +450,12 @@ mod tests {
     fn padded_header_shows_that_spaces_are_not_part_of_a_value() {
         assert_eq!(read_table("amount, trade_id\n1, a\n"), Ok(vec![("a".to_owned(), 1)]));
         assert_eq!(read_table("amount,trade_id\r\n1, a\r\n"), Ok(vec![(" a".to_owned(), 1)]));
+    }
+
+    #[test]
+    fn unit_in_a_windows_header_is_not_dropped() {
+        assert!(read_table(b"trade_id,Amount (\xa3)\n").unwrap_err().contains("no column amount"));
+        assert_eq!(read_table(b"Trade\xa0ID,amount\n"), Ok(Vec::new()));
     }
 
     #[test]

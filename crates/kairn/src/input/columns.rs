@@ -6,7 +6,7 @@ use kairn_protocol::{
 };
 use kairn_table::{InputError, Row, Table, normalize_name};
 
-use super::price::is_price_consistent;
+use super::price::Price;
 
 /// What a command would do with one row. A column is not checked against a term that is `None`.
 #[derive(Default)]
@@ -306,7 +306,10 @@ impl ExtraColumns {
             ),
             ColumnKind::Price => {
                 let (quantity, amount) = (terms.quantity?, terms.amount?);
-                (!is_price_consistent(value, quantity, amount, currency)).then(|| {
+                let Some(price) = Price::parse(value) else {
+                    return Some("a price must be a plain number, such as 12.50".to_owned());
+                };
+                (!price.is_consistent(quantity, amount, currency)).then(|| {
                     format!(
                         "quantity {quantity} would settle for {amount} minor units of {currency}"
                     )

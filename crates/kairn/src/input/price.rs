@@ -1,26 +1,39 @@
 //! Compares a unit price with a trade's quantity and amount.
 
-/// Returns whether `quantity` at `price` costs `amount` minor units of `currency`, but for the
-/// rounding of the price.
-///
-/// A price with decimals is in major units. An integer may also be in minor units, as every amount
-/// is. So 100 at `12.50` for 1250 is inconsistent: that amount is in major units, and would settle
-/// as a hundredth of itself.
-pub(super) fn is_price_consistent(price: &str, quantity: u64, amount: u64, currency: &str) -> bool {
-    let (integer, fraction) = price.split_once(['.', ',']).unwrap_or((price, ""));
-    let (Ok(digits), Some(denominator)) =
-        (format!("{integer}{fraction}").parse::<u128>(), 10u64.checked_pow(fraction.len() as u32))
-    else {
-        return false;
-    };
-    let [quantity, amount, denominator] = [quantity, amount, denominator].map(u128::from);
-    // Both sides are in minor units times `denominator`.
-    let matches_at_scale = |scale: u128| {
-        let tolerance = quantity * scale.min(denominator) / 2 + denominator - 1;
-        let cost = digits.checked_mul(quantity * scale);
-        cost.is_some_and(|cost| cost.abs_diff(amount * denominator) <= tolerance)
-    };
-    matches_at_scale(count_minor_units(currency)) || (fraction.is_empty() && matches_at_scale(1))
+/// The exact value `digits / denominator`, whose denominator shows how it was rounded.
+pub(super) struct Price {
+    digits: u128,
+    denominator: u64,
+}
+
+impl Price {
+    /// Parses `12.50`, `12,50` or `1.250E+01`.
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let (mantissa, exponent) = text.split_once(['E', 'e']).unwrap_or((text, "0"));
+        let (integer, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+        let digits = format!("{integer}{fraction}").parse::<u128>().ok()?;
+        let exponent =
+            exponent.parse::<i32>().ok()?.checked_sub(fraction.len().try_into().ok()?)?;
+        let power = 10u64.checked_pow(exponent.unsigned_abs())?;
+        let (factor, denominator) = if exponent < 0 { (1, power) } else { (power, 1) };
+        Some(Self { digits: digits.checked_mul(factor.into())?, denominator })
+    }
+
+    /// Returns whether `quantity` costs `amount` minor units of `currency`, but for rounding.
+    ///
+    /// A price with decimals is in major units. An integer may also be in minor units, as every
+    /// amount is. So 100 at `12.50` for 1250 is inconsistent: that amount is in major units, and
+    /// would settle as a hundredth of itself.
+    pub(super) fn is_consistent(&self, quantity: u64, amount: u64, currency: &str) -> bool {
+        let [quantity, amount, denominator] = [quantity, amount, self.denominator].map(u128::from);
+        // Both sides are in minor units times `denominator`.
+        let matches_at_scale = |scale: u128| {
+            let tolerance = quantity * scale.min(denominator) / 2 + denominator - 1;
+            let cost = self.digits.checked_mul(quantity * scale);
+            cost.is_some_and(|cost| cost.abs_diff(amount * denominator) <= tolerance)
+        };
+        matches_at_scale(count_minor_units(currency)) || (denominator == 1 && matches_at_scale(1))
+    }
 }
 
 /// Returns the number of minor units in a major unit (ISO 4217).
@@ -42,6 +55,8 @@ mod tests {
         for (price, quantity, amount, currency, expected) in [
             ("12.50", 100, 125_000, "EUR", true),
             ("12,5", 100, 125_000, "EUR", true),
+            ("1.250E+01", 100, 125_000, "EUR", true),
+            ("2e3", 1, 200_000, "EUR", true),
             ("1250", 100, 125_000, "EUR", true),
             ("125", 10, 125_000, "EUR", true),
             ("3.33", 3_000, 1_000_000, "EUR", true),
@@ -55,7 +70,9 @@ mod tests {
             ("$12.50", 100, 125_000, "EUR", false),
             (&"9".repeat(38), u64::MAX, u64::MAX, "EUR", false),
         ] {
-            assert_eq!(is_price_consistent(price, quantity, amount, currency), expected, "{price}");
+            let actual =
+                Price::parse(price).is_some_and(|it| it.is_consistent(quantity, amount, currency));
+            assert_eq!(actual, expected, "{price}");
         }
     }
 }

@@ -1,7 +1,6 @@
 //! The commands of the operator and the issuers.
 
 mod deposits;
-mod input_files;
 mod settlement_control;
 
 use std::fmt::Write;
