@@ -13,7 +13,7 @@ use kairn_protocol::*;
 use kairn_scenario::{Workload, WorkloadKind, WorkloadSpec};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Members send a group every 20 ms.
 const GROUP_INTERVAL_US: u64 = 20_000;

@@ -9,7 +9,7 @@ use clap::Parser;
 
 /// The allocator of the `kairn` binary. Page faults are a large part of what is timed.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Parser)]
 enum Command {
