@@ -1,7 +1,7 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_4, Trade, TradeAck,
+    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, Trade, TradeAck,
     TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
@@ -69,7 +69,7 @@ impl Auditor {
                 (decoded.recorded.command.signer, "it has no answer for each row");
             return Err(ViolationKind::InvalidCommand { signer, cause });
         };
-        let (trade_date, has_rules_4) = (group.trade_date, self.get_active_rules() >= RULES_4);
+        let trade_date = group.trade_date;
         let (first_index, mut effects) = (self.pending.collecting.len(), GroupEffects::default());
         for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
             let row = row?;
@@ -79,7 +79,7 @@ impl Auditor {
             let id_hash = self.pending.hash_id(trade_date, trade_id.as_ref());
             let pending =
                 PendingTrade { trade: row.terms.to_trade(submitter, number), submitter, id_hash };
-            let has_padded_id = has_rules_4 && trade_id.as_ref().is_some_and(is_padded);
+            let has_padded_id = decoded.holds_conflicts && trade_id.as_ref().is_some_and(is_padded);
             // Whether the id was free is verified later; see `trade_ids`.
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
                 Some(rejection) => TradeAck::Rejected(rejection),

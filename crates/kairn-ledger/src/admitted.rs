@@ -29,7 +29,7 @@ impl AdmittedEntry {
         let AdmittedBody::Commands(commands) = &self.0 else { return 0 };
         let row_counts = commands.iter().map(|command| match &command.action {
             Action::Decided(_, Effect::Trades(_, group))
-            | Action::Deferred(Request::ConflictingTrades { group, .. }) => group.rows.len(),
+            | Action::Conflicts(ConflictingGroup { group, .. }) => group.rows.len(),
             _ => 0,
         });
         row_counts.sum()
@@ -138,6 +138,9 @@ pub(crate) enum Action {
     Deferred(Request),
     /// A repeat of a deferred command, whose outcome `Settlement` has stored.
     Repeated,
+    Conflicts(ConflictingGroup),
+    /// A repeat of [`Self::Conflicts`], with the same `acks`.
+    RepeatedConflicts(TradeAcks),
 }
 
 #[derive(Debug)]
@@ -163,21 +166,19 @@ pub(crate) enum Request {
     Withdraw(MemberId, AssetAmount),
     Authorise(MemberId, Vec<AssetAmount>),
     Revoke(MemberId, AssetId),
-    AuthoriseBatch {
-        member: MemberId,
-        authorisation: BatchAuthorisation,
-        is_automatic: bool,
-    },
+    AuthoriseBatch { member: MemberId, authorisation: BatchAuthorisation, is_automatic: bool },
     Instruct(MemberId, TradeNumber, Instruction),
     RequireMatch(MemberId, Vec<TradeNumber>),
-    /// A group with rows that may hold a trade. Each of `conflicts` is an index into
-    /// `acks.exceptions`, and that trade.
-    ConflictingTrades {
-        submitter: MemberId,
-        group: PreparedGroup,
-        acks: TradeAcks,
-        conflicts: Vec<(usize, TradeNumber)>,
-    },
+}
+
+/// A group with rows that may hold a trade. Only `Settlement` knows whether they do.
+#[derive(Debug)]
+pub(crate) struct ConflictingGroup {
+    pub submitter: MemberId,
+    pub group: PreparedGroup,
+    pub acks: TradeAcks,
+    /// For each such row, its index in `acks.exceptions` and the trade.
+    pub conflicts: Vec<(u16, TradeNumber)>,
 }
 
 /// A deposit whose reference is bound to it.

@@ -6,7 +6,7 @@ use kairn_protocol::limits::{MAX_SEQUENCE_GAP, SEQUENCE_WINDOW};
 use serde::{Deserialize, Serialize};
 
 /// The values of a signer's [`SEQUENCE_WINDOW`] highest sequences.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SequenceWindow<T> {
     /// In ascending order of sequence.
     entries: VecDeque<(u64, T)>,

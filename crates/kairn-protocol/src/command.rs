@@ -282,7 +282,7 @@ impl SignedCommand {
     }
 
     /// With `holds_conflicts`, which needs rules 4, a row that conflicts with an unsettled trade
-    /// that its counterparty submitted holds that trade.
+    /// that its counterparty submitted holds that trade, and a padded trade id is rejected.
     pub fn encode_trade_payload(group: TradeGroup, holds_conflicts: bool) -> Bytes {
         let mut payload = encode(&Command::SubmitTrades(group));
         payload.extend(holds_conflicts.then_some(HOLD_CONFLICTS_FLAG));

@@ -30,9 +30,19 @@ fn build_network(limit: AgreementLimit) -> Network {
 
 /// Submits `T1` for `party`, with `amount` in place of 50.
 fn resubmit_trade(network: &mut Network, party: u16, amount: u64, holds_conflicts: bool) {
+    submit_under_id(network, b"T1", party, amount, holds_conflicts);
+}
+
+fn submit_under_id(
+    network: &mut Network,
+    trade_id: &[u8],
+    party: u16,
+    amount: u64,
+    holds_conflicts: bool,
+) {
     let trade = build_purchase(1, BOND, 5, amount).to_trade(MemberId(0), FIRST_TRADE);
     let group =
-        TradeGroup::pack(TRADE_DATE, [(&b"T1"[..], trade.to_terms(MemberId(party)))].into_iter());
+        TradeGroup::pack(TRADE_DATE, [(trade_id, trade.to_terms(MemberId(party)))].into_iter());
     let (signer, payload) = (
         Principal::Member(MemberId(party)),
         SignedCommand::encode_trade_payload(group, holds_conflicts),
@@ -126,7 +136,10 @@ fn a_trade_id_conflicts_exactly_if_the_trades_share_a_party() {
         assert!(matches!(kind, FalseRepeat { .. }), "{kind:?}");
     }
     let padded = TradeAck::Rejected(TradeRejection::PaddedTradeId);
-    assert_last_ack(submit_again("T1 ", 0, 1), padded, SECOND_ACCEPTED);
+    assert_last_ack(submit_again("T1 ", 0, 1), SECOND_ACCEPTED, padded);
+    let mut network = build_network(AgreementLimit::Unlimited);
+    submit_under_id(&mut network, b"T1 ", 0, 50, true);
+    assert_last_ack(network, padded, SECOND_ACCEPTED);
 }
 
 #[test]

@@ -17,8 +17,8 @@ use std::{
 
 use kairn_protocol::{
     Agreement, CertificateChain, Command, Genesis, HistoryEpoch, IndexChecksum, LogIndex, MemberId,
-    NetworkView, Outcome, PipelineState, Principal, RULES_4, Rejection, TradeDate, TradeKey,
-    TradeRecord,
+    NetworkView, Outcome, PipelineState, Principal, RULES_4, Receipt, Rejection, TradeDate,
+    TradeKey, TradeRecord,
 };
 
 use self::{
@@ -28,6 +28,7 @@ use self::{
     nodes::MemberNode,
     order::CommandOrder,
     signers::{Signers, StoredResult},
+    trades::StoredAcks,
 };
 use crate::{
     Directory, InvalidGenesis,
@@ -164,8 +165,13 @@ impl Admission {
                 Err(rejection) => Some(Outcome::Rejected(rejection)),
                 Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
                 Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
-                Ok(Some(StoredResult::Trades(acks))) => {
-                    Some(self.restore_acks(acks, &command, index))
+                Ok(Some(StoredResult::Trades(acks))) => Some(Outcome::Applied(Receipt::Trades(
+                    self.restore_acks(acks, &command, index),
+                ))),
+                Ok(Some(StoredResult::ConflictingTrades(acks))) => {
+                    let action =
+                        Action::RepeatedConflicts(self.restore_acks(acks, &command, index));
+                    return admit(command.signed, action);
                 }
                 Ok(None) => self.find_refusal(&command).map(Outcome::Refused),
             };
@@ -188,6 +194,9 @@ impl Admission {
             Action::Decided(outcome, _) => {
                 reply(outcome.clone());
                 StoredResult::from_outcome(outcome)
+            }
+            Action::Conflicts(group) => {
+                StoredResult::ConflictingTrades(StoredAcks::new(&group.acks))
             }
             _ => StoredResult::Deferred,
         };

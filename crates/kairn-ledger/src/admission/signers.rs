@@ -16,6 +16,8 @@ pub(super) enum StoredResult {
     Trades(StoredAcks),
     /// `Settlement` stores the outcome.
     Deferred,
+    /// `Settlement` stores which of the conflicts held a trade.
+    ConflictingTrades(StoredAcks),
 }
 
 impl StoredResult {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Admission, entry_index::EntryIndex, exposure::Exposure};
 use crate::{
     Directory,
-    admitted::{Action, Effect, Request},
+    admitted::{Action, ConflictingGroup, Effect},
     index_keys::is_party,
     prepare::{Payload, PreparedCommand, PreparedGroup, PreparedRow},
 };
@@ -90,6 +90,7 @@ impl Admission {
         let mut submission = Submission {
             submitter,
             has_rules_4: self.get_active_rules() >= RULES_4,
+            rejects_padded_ids: group.holds_conflicts,
             directory: &self.directory,
             exposure: Arc::make_mut(&mut self.exposures[submitter.to_index()]),
             index,
@@ -106,7 +107,7 @@ impl Admission {
                     && let (Err(TradeRejection::ConflictingTerms), Some(row)) = (ack, row)
                     && let Some(number) = submission.find_trade_of_same_parties(row)
                 {
-                    conflicts.push((exceptions.len(), number));
+                    conflicts.push((exceptions.len() as u16, number));
                 }
                 exceptions.push((row_index, ack.unwrap_or_else(TradeAck::Rejected)));
             }
@@ -122,18 +123,17 @@ impl Admission {
                 Effect::Trades(submitter, group),
             )
         } else {
-            // Only `Settlement` knows whether a trade can still be held.
-            Action::Deferred(Request::ConflictingTrades { submitter, group, acks, conflicts })
+            Action::Conflicts(ConflictingGroup { submitter, group, acks, conflicts })
         }
     }
 
-    /// Returns the first outcome of a repeated group.
+    /// Returns the first answer of this stage to a repeated group.
     pub(super) fn restore_acks(
         &self,
         stored: &StoredAcks,
         command: &PreparedCommand,
         index: &EntryIndex,
-    ) -> Outcome {
+    ) -> TradeAcks {
         let (Ok(Payload::Trades(group)), Principal::Member(submitter)) =
             (&command.payload, command.signed.signer)
         else {
@@ -160,11 +160,11 @@ impl Admission {
             };
             Some((row_index, ack))
         });
-        Outcome::Applied(Receipt::Trades(TradeAcks {
+        TradeAcks {
             first_number: stored.first_number,
             row_count: group.rows.len() as u32,
             exceptions: exceptions.collect(),
-        }))
+        }
     }
 }
 
@@ -176,6 +176,8 @@ fn compute_latest_date(time_ms: u64) -> TradeDate {
 /// The state that the rows of one group read and change.
 struct Submission<'a> {
     has_rules_4: bool,
+    /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
+    rejects_padded_ids: bool,
     submitter: MemberId,
     directory: &'a Directory,
     exposure: &'a mut Exposure,
@@ -202,7 +204,7 @@ impl Submission<'_> {
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
         }
-        if self.has_rules_4 && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
+        if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
             return Err(TradeRejection::PaddedTradeId);
         }
         if self.directory.is_suspended(self.submitter)

@@ -9,7 +9,7 @@ use kairn_protocol::{
 
 use super::{MemberState, Settlement, register::Account};
 use crate::{
-    admitted::{Action, AdmittedCommand, Effect, Reply, Request},
+    admitted::{Action, AdmittedCommand, ConflictingGroup, Effect, Reply, Request},
     prepare::PreparedGroup,
 };
 
@@ -54,13 +54,34 @@ impl Settlement {
                     .insert(sequence, outcome.clone());
                 let reply = command.build_reply(outcome.clone());
                 record_command(command.index_in_entry, command.signed, outcome, events);
-                if let Request::ConflictingTrades { submitter, group, acks, .. } = &request {
-                    self.collect_trades(*submitter, group, acks, events);
-                }
-                for (member, event) in notices {
-                    events.push(member.into(), &event);
-                }
+                push_notices(notices, events);
                 Some(reply)
+            }
+            Action::Conflicts(ConflictingGroup { submitter, group, acks, conflicts }) => {
+                let mut notices = Notices::new();
+                let held = conflicts.into_iter().filter(|(_, trade)| {
+                    self.hold_conflict(submitter, Some(sequence), *trade, &mut notices)
+                });
+                let held: Arc<[_]> = held.map(|(index, _)| index).collect();
+                let reply = command.build_reply(build_conflict_outcome(acks.clone(), &held));
+                Arc::make_mut(self.held_conflicts.entry(signer).or_default())
+                    .insert(sequence, held);
+                record_command(
+                    command.index_in_entry,
+                    command.signed,
+                    reply.outcome.clone(),
+                    events,
+                );
+                self.collect_trades(submitter, &group, &acks, events);
+                push_notices(notices, events);
+                Some(reply)
+            }
+            Action::RepeatedConflicts(acks) => {
+                let held = self.held_conflicts.get(&signer).and_then(|window| window.get(sequence));
+                Some(command.build_reply(build_conflict_outcome(
+                    acks,
+                    held.expect("the held conflicts are stored"),
+                )))
             }
         }
     }
@@ -147,16 +168,6 @@ impl Settlement {
             Request::RequireMatch(member, ref numbers) => {
                 notices.extend(self.require_match(member, numbers).into_notices(false));
             }
-            Request::ConflictingTrades { submitter, ref acks, ref conflicts, .. } => {
-                let mut acks = acks.clone();
-                for &(exception_index, trade) in conflicts {
-                    if self.hold_conflict(submitter, sequence, trade, notices) {
-                        acks.exceptions[exception_index].1 =
-                            TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
-                    }
-                }
-                return Ok(Receipt::Trades(acks));
-            }
         }
         Ok(Receipt::Done)
     }
@@ -212,6 +223,21 @@ impl Settlement {
             self.update_matches(submitter, group, acks, events);
         }
     }
+}
+
+fn build_conflict_outcome(mut acks: TradeAcks, held_indexes: &[u16]) -> Outcome {
+    for index in held_indexes {
+        acks.exceptions[usize::from(*index)].1 =
+            TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+    }
+    Outcome::Applied(Receipt::Trades(acks))
+}
+
+pub(super) fn push_notices(
+    notices: impl IntoIterator<Item = (MemberId, Event)>,
+    events: &mut EventBuffer,
+) {
+    notices.into_iter().for_each(|(member, event)| events.push(member.into(), &event));
 }
 
 fn record_command(

@@ -7,7 +7,7 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Settlement;
+use super::{Settlement, commands::push_notices};
 use crate::prepare::PreparedGroup;
 
 const BLOCK_TRADES: u64 = u64::BITS as u64;
@@ -117,9 +117,7 @@ impl Settlement {
                 _ => {}
             }
         }
-        for (party, event) in added.into_notices(false).chain(matched.into_notices(true)) {
-            events.push(party.into(), &event);
-        }
+        push_notices(added.into_notices(false).chain(matched.into_notices(true)), events);
     }
 
     pub(super) fn require_match(

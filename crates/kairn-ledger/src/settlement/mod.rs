@@ -114,6 +114,8 @@ pub struct Settlement {
     /// The outcomes of deferred commands. A signer's window here reaches back at least as far as
     /// its window in `Admission`, which holds all its commands.
     outcomes: BTreeMap<Principal, Arc<SequenceWindow<Outcome>>>,
+    /// In place of the outcome of a group with conflicts: the indexes of the exceptions that held a trade.
+    held_conflicts: BTreeMap<Principal, Arc<SequenceWindow<Arc<[u16]>>>>,
     collecting: Arc<TradeList>,
     prepared_freeze: Cache<PreparedFreeze>,
     /// The frozen batches whose funding has not closed, oldest first.
@@ -141,6 +143,7 @@ impl Settlement {
             members: Vec::new(),
             register: Register::default(),
             outcomes: BTreeMap::new(),
+            held_conflicts: BTreeMap::new(),
             collecting: Arc::default(),
             prepared_freeze: Cache::default(),
             open_batches: VecDeque::new(),

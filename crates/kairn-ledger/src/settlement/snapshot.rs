@@ -35,6 +35,7 @@ impl SettlementSnapshot {
         let mut sections = Sections::default();
         sections.insert("unmatched", &state.instructions.unmatched);
         sections.insert("hold_sequences", &state.instructions.hold_sequences);
+        sections.insert("held_conflicts", &state.held_conflicts);
         sections.insert("funding_switches", &state.funding_switches);
         sections.insert("authorisation_origins", &state.authorisation_origins);
         sections.insert("uncredited_references", &state.uncredited_references);
@@ -116,6 +117,7 @@ impl Settlement {
             instructions,
             accepted_trade_count,
             settled_trade_count,
+            held_conflicts: sections.take("held_conflicts")?,
             funding_switches: sections.take("funding_switches")?,
             authorisation_origins: sections.take("authorisation_origins")?,
             uncredited_references: sections.take("uncredited_references")?,

@@ -137,6 +137,8 @@ fn each_role_may_send_only_its_own_commands() {
         Command::Hold { trade },
         Command::Release { trade },
         Command::Cancel { trade },
+        Command::RequireMatch { trades: vec![trade] },
+        Command::ReportFundingEnabled { is_enabled: false },
     ];
     let operator_commands = vec![
         Command::AdmitMembers(vec![build_admission(2)]),
@@ -149,6 +151,8 @@ fn each_role_may_send_only_its_own_commands() {
         Command::AddReplica(build_replica(4)),
         Command::RemoveReplica { replica: ReplicaId(1) },
         Command::ActivateRules { version: 1, first_batch: BatchId(1) },
+        Command::SetPaused { is_paused: true },
+        Command::RewindClock,
     ];
     let roles = [
         (SIGNER, member_commands),
@@ -156,7 +160,10 @@ fn each_role_may_send_only_its_own_commands() {
         (Principal::Recovery(ALICE), vec![Command::RecoverKey { new_key }]),
         (
             CENTRAL_BANK,
-            vec![Command::Deposit(vec![Deposit { member: BOB, asset: CASH, amount: 1 }])],
+            vec![
+                Command::Deposit(vec![Deposit { member: BOB, asset: CASH, amount: 1 }]),
+                Command::DepositOnce(Vec::new()),
+            ],
         ),
         (Principal::Replica(ReplicaId(1)), vec![Command::ReportRules { version: 1 }]),
         (Principal::Auditor(AuditorId(0)), Vec::new()),
@@ -167,7 +174,13 @@ fn each_role_may_send_only_its_own_commands() {
             commands.iter().flat_map(|command| roles.iter().map(move |role| (command, role)))
         {
             let outcome = network.clone().execute(*signer, command.clone());
-            assert_eq!(outcome == not_permitted, signer != owner, "{signer} sent {command:?}");
+            let is_member_report =
+                *signer == SIGNER && matches!(command, Command::ReportRules { .. });
+            assert_eq!(
+                outcome != not_permitted,
+                signer == owner || is_member_report,
+                "{signer} sent {command:?}"
+            );
         }
     }
     assert_eq!(

@@ -181,7 +181,7 @@ fn batch_authorisation_binds_one_batch_and_one_call() {
     network.send(BOB, Command::AuthoriseBatch(BatchAuthorisation { delivery_caps, ..foreign }));
     network.authorise_batch(ALICE, 1, 500);
     network.finish_batch();
-    assert_eq!(network.find_roll_reason(BOB, trade), Some(RollReason::OwnSecurities));
+    assert_eq!(network.find_roll_reason(BOB, trade), Some(RollReason::OwnNotAuthorised));
     assert_eq!(network.find_roll_reason(ALICE, trade), Some(RollReason::CounterpartySecurities));
     assert_eq!(network.model.statements[&BOB].shortfalls, [(BOND, 2)]);
     assert_eq!(network.model.statements[&ALICE].shortfalls, []);

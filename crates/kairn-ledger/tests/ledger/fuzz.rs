@@ -1,6 +1,8 @@
 //! Seeded random entries. The model checks every one, and a twin that keeps restarting from its
 //! own snapshots, and never works ahead of a control entry, must produce the same bytes.
 
+use std::collections::BTreeMap;
+
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,9 +15,41 @@ const INSTRUMENT_COUNT: u32 = 3;
 struct Generator {
     rng: ChaCha8Rng,
     sent: Vec<SignedCommand>,
+    /// Each accepted trade, as the row with which its receiver would match it.
+    received: Vec<(MemberId, TradeDate, TradeId, TradeTerms)>,
 }
 
 impl Generator {
+    fn new(seed: u64) -> Self {
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new(), received: Vec::new() }
+    }
+
+    fn note_received_trades(&mut self, network: &Network) {
+        for member in (0..MEMBER_COUNT).map(MemberId) {
+            for event in network.list_events(member) {
+                if let Event::TradeReceived { trade_date, trade_id, terms, .. } = event {
+                    self.received.push((member, trade_date, trade_id, terms));
+                }
+            }
+        }
+    }
+
+    /// Uses a recent trade's id again: with equal terms, other terms, or other parties.
+    fn generate_repeated_id(&mut self) -> (Principal, Command) {
+        let index =
+            self.rng.random_range(self.received.len().saturating_sub(4)..self.received.len());
+        let (mut member, trade_date, trade_id, mut terms) = self.received[index];
+        match self.rng.random_range(0..4) {
+            0 => terms.amount = self.generate_amount(),
+            1 => {
+                (member, terms.counterparty) =
+                    (MemberId(member.0 ^ 2), MemberId(terms.counterparty.0 ^ 2))
+            }
+            _ => {}
+        }
+        (Principal::Member(member), build_group(trade_date, &[(trade_id.as_str(), terms)]))
+    }
+
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.rng.random_range(0..choices.len())]
     }
@@ -57,7 +91,8 @@ impl Generator {
         let pending = &network.model.pending;
         let trade = pending.values().nth(self.rng.random_range(0..=pending.len().min(4)));
         let Trade { number: trade, buyer, seller, .. } = trade.copied().unwrap_or_default();
-        let command = match self.rng.random_range(0..5) {
+        let command = match self.rng.random_range(0..6) {
+            5 => Command::RequireMatch { trades: vec![trade, TradeNumber(trade.0 + 1)] },
             0 => Command::Hold { trade },
             1 | 2 => Command::Release { trade },
             _ => Command::Cancel { trade },
@@ -66,13 +101,13 @@ impl Generator {
     }
 
     fn generate_operator_command(&mut self) -> Command {
-        match self.rng.random_range(0..9) {
+        match self.rng.random_range(0..11) {
             0 => Command::AdmitMembers(vec![build_admission(MEMBER_COUNT)]),
             1 => Command::SetSchedule { first_close_ms: self.pick(&[0, START_MS, u64::MAX]) },
             2 => Command::AddReplica(build_replica(self.rng.random_range(0..7))),
             3 => Command::RemoveReplica { replica: ReplicaId(self.rng.random_range(0..7)) },
             4 => Command::ActivateRules {
-                version: self.pick(&[0, 1, RULES_VERSION]),
+                version: self.pick(&[0, 1, 3, RULES_4]),
                 first_batch: BatchId(self.generate_amount()),
             },
             5 => Command::SetParameters(Parameters {
@@ -83,6 +118,8 @@ impl Generator {
                 max_clock_step_ms: self.pick(&[10_000, DAY_MS / 8]),
                 ..Parameters::default()
             }),
+            6 => Command::SetPaused { is_paused: self.rng.random() },
+            7 => Command::RewindClock,
             _ => Command::SetSuspended {
                 member: self.generate_member(),
                 is_suspended: self.rng.random_ratio(1, 5),
@@ -92,17 +129,22 @@ impl Generator {
 
     fn generate_command(&mut self, network: &Network) -> (Principal, Command) {
         let (member, item) = (self.generate_member(), self.generate_asset_amount());
-        let command = match self.rng.random_range(0..41) {
+        if network.ledger.admission().is_paused() && self.rng.random_ratio(1, 8) {
+            return (Principal::Operator, Command::SetPaused { is_paused: false });
+        }
+        let command = match self.rng.random_range(0..50) {
             0..10 => self.generate_group(),
             10..14 => Command::Authorise(vec![item, self.generate_asset_amount()]),
             14 => Command::Revoke { asset: item.asset },
             15 | 16 => Command::Withdraw(item),
             17 => Command::ReportReady,
-            18 => {
+            18 | 39 => {
                 let limits = [
                     AgreementLimit::Revoked,
                     AgreementLimit::Value(item.amount),
                     AgreementLimit::Unlimited,
+                    AgreementLimit::MatchedValue(item.amount),
+                    AgreementLimit::MatchedUnlimited,
                 ];
                 Command::SetAgreements(vec![Agreement {
                     submitter: self.generate_member(),
@@ -120,10 +162,13 @@ impl Generator {
             27..33 => return self.generate_instruction(network),
             33..38 => {
                 let deposit = Deposit { member, asset: item.asset, amount: item.amount };
-                return (
-                    if item.asset == CASH { CENTRAL_BANK } else { DEPOSITORY },
-                    Command::Deposit(vec![deposit]),
-                );
+                let reference = format!("{member}-{}", item.amount);
+                let command = if self.rng.random() {
+                    Command::Deposit(vec![deposit])
+                } else {
+                    Command::DepositOnce(vec![ReferencedDeposit { reference, deposit }])
+                };
+                return (if item.asset == CASH { CENTRAL_BANK } else { DEPOSITORY }, command);
             }
             38 if self.rng.random_ratio(1, 10) => {
                 // The member alternates between a key that signs nothing here and its usual one.
@@ -131,6 +176,14 @@ impl Generator {
                     self.pick(&[derive_key("spare").public_key(), build_admission(member.0).key]);
                 return (Principal::Recovery(member), Command::RecoverKey { new_key });
             }
+            40 => Command::ReportFundingEnabled { is_enabled: self.rng.random_ratio(2, 3) },
+            41 if self.rng.random() => Command::ClaimEpoch {
+                node: NodeId(1),
+                is_promoted: false,
+                nonce: self.rng.random(),
+            },
+            41 => Command::ReportRules { version: RULES_4 },
+            42..47 if !self.received.is_empty() => return self.generate_repeated_id(),
             _ => return (Principal::Operator, self.generate_operator_command()),
         };
         (Principal::Member(member), command)
@@ -141,8 +194,26 @@ impl Generator {
             return self.sent[self.rng.random_range(0..self.sent.len())].clone();
         }
         let (signer, command) = self.generate_command(network);
-        let sequence = network.ledger.admission().get_next_sequence(signer) + index_in_entry;
-        let mut signed = network.sign_at(signer, sequence, &command);
+        let next_sequence = network.ledger.admission().get_next_sequence(signer);
+        let sequence = match command {
+            Command::ClaimEpoch { .. } if self.rng.random_ratio(3, 4) => {
+                NodeEpoch::from_sequence(next_sequence).next().claim_sequence()
+            }
+            // A gap, which a later command fills out of order.
+            _ => (next_sequence + index_in_entry)
+                .saturating_add_signed(self.pick(&[0, 0, 10, 20, -9])),
+        };
+        let key = RequestKey::new(&[self.rng.random_range(0..50)], &self.rng.random::<bool>());
+        let payload = match command.clone() {
+            Command::SubmitTrades(group) => {
+                SignedCommand::encode_trade_payload(group, self.rng.random_ratio(1, 3))
+            }
+            Command::ClaimEpoch { .. } => SignedCommand::encode_payload(&command, None),
+            _ => {
+                SignedCommand::encode_payload(&command, self.rng.random_ratio(1, 4).then_some(key))
+            }
+        };
+        let mut signed = network.sign_payload(signer, sequence, payload);
         // A mutated replica key would be one that cannot sign here.
         if self.rng.random_ratio(1, 8) && !matches!(command, Command::AddReplica(_)) {
             let mut payload = signed.payload.to_vec();
@@ -163,6 +234,14 @@ impl Generator {
                 batch_id: pipeline.collecting_batch(),
                 time_ms: self.pick(&[0, START_MS, START_MS + DAY_MS, u64::MAX]),
             },
+            3 if network.ledger.admission().get_active_rules() >= RULES_4
+                && self.rng.random_ratio(1, 20) =>
+            {
+                Entry::BeginEpoch {
+                    id: HistoryEpochId(self.rng.random_range(0..9)),
+                    first_index: LogIndex::MAX,
+                }
+            }
             1 | 2 => {
                 let close = Entry::CloseFunding { batch_id: pipeline.last_closed.next() };
                 network.ledger.build_settle_entry().unwrap_or(close)
@@ -175,14 +254,38 @@ impl Generator {
     }
 }
 
-/// Returns the counts of the settled batches.
-fn run_seed(seed: u64) -> Vec<BatchCounts> {
-    let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new() };
-    let mut network = Network::new(MEMBER_COUNT, INSTRUMENT_COUNT as usize);
+/// The commands have no event that the model needs.
+fn activate_rules_4(network: &mut Network) {
+    let replicas = (1..7).map(|id| Principal::Replica(ReplicaId(id)));
+    for signer in replicas.chain((0..=MEMBER_COUNT).map(|id| Principal::Member(MemberId(id)))) {
+        network.ledger.execute(signer, &Command::ReportRules { version: RULES_4 });
+    }
+    let first_batch = network.get_pipeline().collecting_batch();
+    network
+        .ledger
+        .execute(Principal::Operator, &Command::ActivateRules { version: RULES_4, first_batch });
+}
+
+/// Returns the counts of the settled batches, and counts the words of each outcome's debug text.
+fn run_seed(seed: u64, word_counts: &mut BTreeMap<String, u64>) -> Vec<BatchCounts> {
+    let mut generator = Generator::new(seed);
+    // A quarter of the networks activate rules 4 during the run.
+    let mut network = Network::with_rules(
+        if seed.is_multiple_of(4) { 3 } else { RULES_4 },
+        MEMBER_COUNT,
+        INSTRUMENT_COUNT as usize,
+    );
+    // In a network without assets, a trade that must wait would roll anyway.
+    for member in (0..MEMBER_COUNT).map(MemberId).filter(|_| !seed.is_multiple_of(3)) {
+        (0..=INSTRUMENT_COUNT).for_each(|asset| network.fund(member, AssetId(asset), 50));
+    }
     let mut preparation_rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut twin = network.clone();
     let mut counts = Vec::new();
-    for _ in 0..400 {
+    for entry_index in 0..600 {
+        if entry_index == 150 {
+            [&mut network, &mut twin].into_iter().for_each(activate_rules_4);
+        }
         let entry = generator.generate_entry(&network);
         let command_count = if let Entry::Commands(commands) = &entry { commands.len() } else { 0 };
         let (output, twin_output) =
@@ -193,6 +296,16 @@ fn run_seed(seed: u64) -> Vec<BatchCounts> {
             (&twin_output.replies, &twin_output.progress)
         );
         assert_eq!(network.ledger.events(), twin.ledger.events(), "seed {seed}");
+        generator.note_received_trades(&network);
+        for reply in &output.replies {
+            let text = format!("{:?}", reply.outcome);
+            for word in text
+                .split(|it: char| !it.is_alphabetic())
+                .filter(|it| it.starts_with(char::is_uppercase))
+            {
+                *word_counts.entry(word.to_owned()).or_default() += 1;
+            }
+        }
         network.ledger.is_funding_ready();
         while preparation_rng.random_ratio(3, 4) && network.ledger.prepare_step() {}
         if generator.rng.random_ratio(1, 5)
@@ -212,7 +325,24 @@ fn run_seed(seed: u64) -> Vec<BatchCounts> {
 #[test]
 fn random_entries_keep_every_promise_across_restores() {
     let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(100, |count| count.parse().unwrap());
-    let counts: Vec<_> = (0..seed_count).flat_map(run_seed).collect();
+    let mut word_counts = BTreeMap::new();
+    let counts: Vec<_> =
+        (0..seed_count).flat_map(|seed| run_seed(seed, &mut word_counts)).collect();
+    for variant in [
+        "ConflictingTermsHeld",
+        "Duplicate",
+        "FundingStopped",
+        "ReferenceReused",
+        "RequestKeyReused",
+        "RequestRepeated",
+        "StaleEpoch",
+        "Superseded",
+    ] {
+        assert!(
+            word_counts.get(variant) > Some(&(seed_count / 4)),
+            "too few outcomes are {variant}: {word_counts:?}"
+        );
+    }
     let sum_counts = |get_count: fn(&BatchCounts) -> u64| counts.iter().map(get_count).sum::<u64>();
     // A run that settles, retries or cancels nothing proves nothing.
     assert!(sum_counts(|counts| counts.settled_count) > 10 * seed_count);

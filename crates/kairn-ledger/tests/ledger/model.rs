@@ -30,7 +30,23 @@ pub struct Model {
     suspended: BTreeSet<MemberId>,
     holds: BTreeSet<(TradeNumber, MemberId)>,
     cancellations: BTreeSet<(TradeNumber, MemberId)>,
-    trade_ids: BTreeSet<(TradeDate, String)>,
+    trade_ids: BTreeSet<(TradeDate, String, MemberId)>,
+    /// As `(grantor, submitter)`.
+    matched_agreements: BTreeSet<(MemberId, MemberId)>,
+    /// The party that has yet to submit each trade. It follows the commands, not `MatchChanged`.
+    unmatched: BTreeMap<TradeNumber, MemberId>,
+    /// The unmatched trades according to `MatchChanged`, for each party.
+    announced_unmatched: BTreeSet<(TradeNumber, MemberId)>,
+    /// The party that did not submit each trade first.
+    receivers: BTreeMap<TradeNumber, MemberId>,
+    rules_version: u32,
+    applied_keys: BTreeSet<(Principal, Digest)>,
+    node_epochs: BTreeMap<Principal, NodeEpoch>,
+    credited_references: BTreeSet<(Principal, String)>,
+    stopped: BTreeSet<MemberId>,
+    manual_authorisations: BTreeSet<(BatchId, MemberId)>,
+    /// The last applied sequence, by signer and by the name of a setting.
+    setting_sequences: BTreeMap<(Principal, String), u64>,
     batches: BTreeMap<BatchId, BTreeSet<TradeNumber>>,
     pub pending: BTreeMap<TradeNumber, Trade>,
     pub calls: BTreeMap<(BatchId, MemberId), FundingCall>,
@@ -70,6 +86,17 @@ impl Model {
             holds: BTreeSet::new(),
             cancellations: BTreeSet::new(),
             trade_ids: BTreeSet::new(),
+            matched_agreements: BTreeSet::new(),
+            unmatched: BTreeMap::new(),
+            announced_unmatched: BTreeSet::new(),
+            receivers: BTreeMap::new(),
+            rules_version: genesis.rules_version,
+            applied_keys: BTreeSet::new(),
+            node_epochs: BTreeMap::new(),
+            credited_references: BTreeSet::new(),
+            stopped: BTreeSet::new(),
+            manual_authorisations: BTreeSet::new(),
+            setting_sequences: BTreeMap::new(),
             batches: BTreeMap::new(),
             pending: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -115,12 +142,33 @@ impl Model {
     fn record_member_event(&mut self, member: MemberId, event: Event) {
         match event {
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
-                assert!(
-                    self.trade_ids.insert((trade_date, trade_id.to_string())),
-                    "accepted twice"
-                );
+                for party in [member, terms.counterparty] {
+                    assert!(
+                        self.trade_ids.insert((trade_date, trade_id.to_string(), party)),
+                        "accepted twice"
+                    );
+                }
+                self.receivers.insert(number, member);
+                if self.matched_agreements.contains(&(member, terms.counterparty)) {
+                    self.unmatched.insert(number, member);
+                }
                 assert!(self.pending.insert(number, terms.to_trade(member, number)).is_none());
             }
+            Event::MatchChanged { trades, is_matched: true } => {
+                assert!(
+                    trades.iter().all(|trade| self.announced_unmatched.remove(&(*trade, member)))
+                );
+            }
+            Event::MatchChanged { trades, is_matched: false } => {
+                assert!(
+                    trades.iter().all(|trade| self.announced_unmatched.insert((*trade, member)))
+                );
+            }
+            Event::ConflictHeld { trade } => {
+                assert_eq!(self.receivers[&trade], member, "a conflict held an own submission");
+                self.holds.insert((trade, member));
+            }
+            Event::RulesActivated { version } => self.rules_version = version,
             Event::Deposited(amounts) => self.record_movements(member, true, &amounts),
             Event::SuspensionChanged { is_suspended: true } => _ = self.suspended.insert(member),
             Event::SuspensionChanged { is_suspended: false } => _ = self.suspended.remove(&member),
@@ -149,7 +197,24 @@ impl Model {
 
     fn record_command(&mut self, member: MemberId, record: RecordedCommand) {
         let Outcome::Applied(receipt) = record.outcome else { return };
-        match (record.command.decode_command().unwrap(), receipt) {
+        let (command, request_key) = record.command.decode_payload().unwrap();
+        let signer = record.command.signer;
+        if self.rules_version >= RULES_4 {
+            self.check_order(signer, record.command.sequence, &command);
+            assert!(
+                request_key.is_none_or(|it| self.applied_keys.insert((signer, it.key))),
+                "a key applied twice"
+            );
+            self.record_funding_switch(member, &command, request_key.is_some());
+        }
+        self.record_matching(member, &command, &receipt);
+        match (command, receipt) {
+            (Command::DepositOnce(rows), Receipt::Deposits { duplicate_rows }) => {
+                for (index, row) in (0..).zip(rows) {
+                    let is_new = self.credited_references.insert((signer, row.reference));
+                    assert_ne!(is_new, duplicate_rows.contains(&index), "not credited once");
+                }
+            }
             (Command::Withdraw(withdrawal), _) => {
                 self.record_movements(member, false, &[withdrawal])
             }
@@ -177,6 +242,79 @@ impl Model {
         }
     }
 
+    fn check_order(&mut self, signer: Principal, sequence: u64, command: &Command) {
+        let epoch = self.node_epochs.entry(signer).or_default();
+        epoch.0 += u32::from(matches!(command, Command::ClaimEpoch { .. }));
+        assert_eq!(NodeEpoch::from_sequence(sequence), *epoch, "not the active epoch");
+        let settings = match command {
+            Command::Hold { trade } | Command::Release { trade } => vec![format!("hold {trade}")],
+            Command::AuthoriseBatch(it) => vec![format!("cap {}", it.batch_id)],
+            Command::SetAgreements(list) => {
+                list.iter().map(|it| format!("agreement {}", it.submitter)).collect()
+            }
+            Command::SetSuspended { member, .. } => vec![format!("suspension {member}")],
+            Command::ReportFundingEnabled { .. }
+            | Command::SetPaused { .. }
+            | Command::SetParameters(_)
+            | Command::SetSchedule { .. } => vec![format!("{:?}", std::mem::discriminant(command))],
+            _ => Vec::new(),
+        };
+        for setting in settings {
+            let previous = self.setting_sequences.insert((signer, setting), sequence);
+            assert!(previous <= Some(sequence), "a lower sequence overrode a higher one");
+        }
+    }
+
+    fn record_funding_switch(&mut self, member: MemberId, command: &Command, has_key: bool) {
+        match command {
+            Command::ReportFundingEnabled { is_enabled: true } => _ = self.stopped.remove(&member),
+            Command::ReportFundingEnabled { is_enabled: false } => {
+                self.stopped.insert(member);
+                let closed_batch = self.closing.as_ref().map(|_| self.chain.batch_id.next());
+                self.authorisations.retain(|key, _| {
+                    key.1 != member
+                        || Some(key.0) == closed_batch
+                        || self.manual_authorisations.contains(key)
+                });
+            }
+            Command::AuthoriseBatch(it) if has_key => {
+                _ = self.manual_authorisations.insert((it.batch_id, member))
+            }
+            Command::AuthoriseBatch(it) => {
+                assert!(!self.stopped.contains(&member), "authorised after a stop");
+                self.manual_authorisations.remove(&(it.batch_id, member));
+            }
+            _ => {}
+        }
+    }
+
+    fn record_matching(&mut self, member: MemberId, command: &Command, receipt: &Receipt) {
+        match (command, receipt) {
+            (Command::SetAgreements(agreements), _) => {
+                for Agreement { submitter, limit } in agreements {
+                    match limit.get_mode() {
+                        Some(AgreementMode::Matched) => {
+                            self.matched_agreements.insert((member, *submitter))
+                        }
+                        _ => self.matched_agreements.remove(&(member, *submitter)),
+                    };
+                }
+            }
+            (_, Receipt::Trades(acks)) => self.unmatched.retain(|number, awaited| {
+                *awaited != member || acks.iter().all(|ack| ack != TradeAck::Duplicate(*number))
+            }),
+            (Command::RequireMatch { trades }, _) => {
+                let received = trades.iter().filter(|it| self.receivers.get(it) == Some(&member));
+                self.unmatched.extend(received.map(|number| (*number, member)));
+            }
+            (Command::Cancel { trade }, _) => {
+                self.cancellations
+                    .extend(self.unmatched.get(trade).map(|awaited| (*trade, *awaited)));
+            }
+            _ => {}
+        }
+    }
+
     fn is_cancelled(&self, trade: &Trade) -> bool {
         [trade.buyer, trade.seller]
             .iter()
@@ -186,7 +324,10 @@ impl Model {
     fn is_withheld(&self, trade: &Trade) -> bool {
         let is_stopped_by =
             |party| self.suspended.contains(&party) || self.holds.contains(&(trade.number, party));
-        is_stopped_by(trade.buyer) || is_stopped_by(trade.seller) || self.is_cancelled(trade)
+        is_stopped_by(trade.buyer)
+            || is_stopped_by(trade.seller)
+            || self.is_cancelled(trade)
+            || self.unmatched.contains_key(&trade.number)
     }
 
     fn check_freeze(&mut self, batch_id: BatchId) {
@@ -247,6 +388,10 @@ impl Model {
         let nets = compute_nets(settled.iter());
         statements.iter().for_each(|statement| self.book_statement(statement, &nets, &closing));
         self.recovered.clear();
+        self.unmatched.retain(|number, _| self.pending.contains_key(number));
+        self.announced_unmatched.retain(|(number, _)| self.pending.contains_key(number));
+        let announced = self.list_bilateral_trades(&self.announced_unmatched);
+        assert!(announced.iter().eq(self.unmatched.keys()), "the events miss a change of matching");
     }
 
     /// Checks that exactly the two parties of each trade list it.
@@ -319,6 +464,24 @@ mod tests {
         let mut network = freeze_one_trade();
         network.model.standing_caps.clear();
         network.finish_batch();
+    }
+
+    #[test]
+    #[should_panic(expected = "closing.withheld")]
+    fn detects_an_unmatched_trade_that_settles() {
+        let mut network = freeze_one_trade();
+        network.model.unmatched = network.model.receivers.clone();
+        network.finish_batch();
+    }
+
+    #[test]
+    #[should_panic(expected = "a key applied twice")]
+    fn detects_a_request_that_applies_twice() {
+        let mut network = Network::with_rules(3, 1, 1);
+        network.model.rules_version = 4;
+        for _ in 0..2 {
+            network.send_with_key(ALICE, "key", &kairn_protocol::Command::ReportReady);
+        }
     }
 
     #[test]

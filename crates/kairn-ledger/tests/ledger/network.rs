@@ -1,5 +1,6 @@
 //! A small provisioned network, and shorthand for its commands.
 
+use bytes::Bytes;
 use kairn_ledger::{Ledger, Progress, SettlementOptions, SettlementOutput};
 use kairn_protocol::*;
 
@@ -45,7 +46,7 @@ pub fn build_replica(id: u64) -> ReplicaInfo {
 pub fn build_genesis() -> Genesis {
     Genesis {
         currency: "EUR".into(),
-        rules_version: RULES_VERSION,
+        rules_version: RULES_4,
         time_ms: START_MS,
         operator_key: derive_key(Principal::Operator).public_key(),
         central_bank_key: derive_key(CENTRAL_BANK).public_key(),
@@ -64,6 +65,14 @@ pub fn build_purchase(
     amount: u64,
 ) -> TradeTerms {
     TradeTerms { side: Side::Buy, counterparty: seller, instrument, quantity, amount }
+}
+
+pub fn build_sale(buyer: MemberId, instrument: AssetId, quantity: u64, amount: u64) -> TradeTerms {
+    TradeTerms { side: Side::Sell, ..build_purchase(buyer, instrument, quantity, amount) }
+}
+
+pub fn build_agreement(submitter: MemberId, limit: AgreementLimit) -> Command {
+    Command::SetAgreements(vec![Agreement { submitter, limit }])
 }
 
 pub fn build_group(trade_date: TradeDate, rows: &[(impl AsRef<str>, TradeTerms)]) -> Command {
@@ -106,7 +115,11 @@ impl Network {
 
     /// Returns a network that started under the rules of the first release.
     pub fn with_first_rules(member_count: u16, instrument_count: usize) -> Self {
-        let genesis = Genesis { rules_version: FIRST_RULES_VERSION, ..build_genesis() };
+        Self::with_rules(FIRST_RULES_VERSION, member_count, instrument_count)
+    }
+
+    pub fn with_rules(rules_version: u32, member_count: u16, instrument_count: usize) -> Self {
+        let genesis = Genesis { rules_version, ..build_genesis() };
         Self::from_genesis(genesis, member_count, instrument_count, SettlementOptions::default())
     }
 
@@ -144,6 +157,75 @@ impl Network {
 
     pub fn sign_at(&self, signer: Principal, sequence: u64, command: &Command) -> SignedCommand {
         SignedCommand::sign(self.get_network_id(), signer, sequence, command, &derive_key(signer))
+    }
+
+    pub fn sign_payload(&self, signer: Principal, sequence: u64, payload: Bytes) -> SignedCommand {
+        SignedCommand::sign_payload(
+            self.get_network_id(),
+            signer,
+            sequence,
+            payload,
+            &derive_key(signer),
+        )
+    }
+
+    pub fn get_next_sequence(&self, member: MemberId) -> u64 {
+        self.ledger.admission().get_next_sequence(Principal::Member(member))
+    }
+
+    pub fn send_payload(&mut self, member: MemberId, payload: Bytes) -> Outcome {
+        self.submit(&self.sign_payload(
+            Principal::Member(member),
+            self.get_next_sequence(member),
+            payload,
+        ))
+    }
+
+    pub fn send_with_key(&mut self, member: MemberId, key: &str, command: &Command) -> Outcome {
+        let key = RequestKey::new(key.as_bytes(), command);
+        self.send_payload(member, SignedCommand::encode_payload(command, Some(key)))
+    }
+
+    pub fn send_at(&mut self, member: MemberId, sequence: u64, command: &Command) -> Outcome {
+        self.submit(&self.sign_at(Principal::Member(member), sequence, command))
+    }
+
+    pub fn submit_row(
+        &mut self,
+        submitter: MemberId,
+        trade_date: TradeDate,
+        trade_id: &str,
+        terms: TradeTerms,
+    ) -> TradeAck {
+        list_acks(self.send(submitter, build_group(trade_date, &[(trade_id, terms)])))[0]
+    }
+
+    /// Sends a group with the conflict flag twice, and checks that the answers are equal.
+    pub fn submit_flagged_row(
+        &mut self,
+        member: MemberId,
+        trade_id: &str,
+        terms: TradeTerms,
+    ) -> TradeAck {
+        let group = TradeGroup::pack(TODAY, [(trade_id.as_bytes(), terms)].into_iter());
+        let payload = SignedCommand::encode_trade_payload(group, true);
+        let signed =
+            self.sign_payload(Principal::Member(member), self.get_next_sequence(member), payload);
+        let outcome = self.submit(&signed);
+        assert_eq!(self.submit(&signed), outcome);
+        list_acks(outcome)[0]
+    }
+
+    /// Returns the events of the last entry in the stream of `member`.
+    pub fn list_events(&self, member: MemberId) -> Vec<Event> {
+        let events = self.ledger.events().iter().filter(|(stream, _)| *stream == member.into());
+        events.map(|(_, bytes)| decode(bytes).unwrap()).collect()
+    }
+
+    pub fn report_replica_rules(&mut self, version: u32) {
+        for replica in self.ledger.admission().directory().list_replica_keys() {
+            self.execute(Principal::Replica(replica.id), Command::ReportRules { version });
+        }
     }
 
     pub fn get_network_id(&self) -> NetworkId {

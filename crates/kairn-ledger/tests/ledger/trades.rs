@@ -153,7 +153,7 @@ fn dates_follow_the_ledger_clock_and_the_floor_never_moves_back() {
     network.change_parameters(|parameters| parameters.retention_days = 30);
     network.run_batch();
     assert_eq!(list_acks(submit(&mut network, -5)), [Rejected(DateOutsideWindow)]);
-    assert_eq!(network.ledger.admission().index_checksums().len(), 2);
+    assert_eq!(network.ledger.admission().retention_floor(), TradeDate(TODAY.0 - 2));
 }
 
 #[test]

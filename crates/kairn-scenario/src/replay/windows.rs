@@ -1,8 +1,8 @@
 //! Cuts the rows of `trades.csv` into windows, and packs each into the groups of one log entry.
 
-use std::sync::mpsc::SyncSender;
+use std::{collections::BTreeMap, sync::mpsc::SyncSender};
 
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 use kairn_protocol::{BatchId, Command, MemberId, TradeGroup, encode, limits::MAX_GROUP_TRADES};
 
 use super::{ReplayError, send_to_stage, set_up::TRADE_DATE};
@@ -58,21 +58,27 @@ pub(super) fn read_windows(
     send_window(batch_id, rows, reader.get_byte_offset())
 }
 
-/// Groups the rows by submitter. Rows that repeat a trade id of the window follow all others, so
-/// that the first row of the file is also the first in the log.
+/// Groups the rows by submitter. Each repeat of a trade id of the window goes into a later round
+/// of groups, so that the rows with one id keep the order of the file.
 fn pack_groups(
     rows: &[TradeRecordRow],
     member_count: usize,
 ) -> (Vec<u32>, Vec<(MemberId, Vec<u8>)>) {
-    let mut buckets: Vec<Vec<(u32, &ScheduledTrade)>> = vec![Vec::new(); 2 * member_count];
-    let mut trade_ids = HashSet::with_capacity(rows.len());
+    let mut buckets: Vec<Vec<(u32, &ScheduledTrade)>> = vec![Vec::new(); member_count];
+    let mut repeats = BTreeMap::<_, Vec<_>>::new();
+    let mut occurrence_counts = HashMap::<_, u32>::with_capacity(rows.len());
     for (row_index, row) in (0..).zip(rows) {
         if let TradeRecordRow::Valid(trade) = row {
-            let is_repeat = !trade_ids.insert(trade.trade_id.as_bytes());
-            let bucket = usize::from(is_repeat) * member_count + trade.submitter.to_index();
-            buckets[bucket].push((row_index, trade));
+            let count = occurrence_counts.entry(trade.trade_id.as_bytes()).or_default();
+            *count += 1;
+            let bucket = match *count {
+                1 => &mut buckets[trade.submitter.to_index()],
+                round => repeats.entry((round, trade.submitter)).or_default(),
+            };
+            bucket.push((row_index, trade));
         }
     }
+    buckets.extend(repeats.into_values());
     let groups = buckets.iter().flat_map(|bucket| bucket.chunks(MAX_GROUP_TRADES)).map(|rows| {
         let trades = rows.iter().map(|(_, trade)| (trade.trade_id.as_bytes(), trade.terms));
         (rows[0].1.submitter, encode(&Command::SubmitTrades(TradeGroup::pack(TRADE_DATE, trades))))
