@@ -22,7 +22,11 @@ impl Clock {
         Self {
             time_ms: genesis.time_ms,
             retention_floor,
-            index_floor: retention_floor,
+            index_floor: if genesis.rules_version >= RULES_4 {
+                TradeDate(0)
+            } else {
+                retention_floor
+            },
             traded_dates: BTreeSet::new(),
             is_rewind_due: false,
         }

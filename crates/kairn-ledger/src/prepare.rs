@@ -307,6 +307,7 @@ impl LookupTable {
         }
     }
 
+    #[inline(always)]
     fn insert(&mut self, trade_date: TradeDate, key: TradeKey) -> u32 {
         let Self { lookups, indexes, hasher, has_repeats } = self;
         let lookup = (trade_date, key);

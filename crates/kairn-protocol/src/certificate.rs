@@ -69,9 +69,17 @@ impl<'de> Deserialize<'de> for BatchResult {
         if deserializer.is_human_readable() {
             Self::deserialize(deserializer)
         } else {
-            deserializer.deserialize_tuple(2, BinaryResultVisitor)
+            deserializer.deserialize_tuple(RESULT_FIELD_COUNT, BinaryResultVisitor)
         }
     }
+}
+
+const RESULT_FIELD_COUNT: usize = 10;
+
+fn read_field<'de, A: de::SeqAccess<'de>, T: Deserialize<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| de::Error::custom("a batch result lacks a field"))
 }
 
 /// Reads [`BatchResult::context`] only if `rules_version` has it.
@@ -84,32 +92,23 @@ impl<'de> de::Visitor<'de> for BinaryResultVisitor {
         formatter.write_str("a batch result")
     }
 
-    fn visit_seq<A: de::SeqAccess<'de>>(self, mut parts: A) -> Result<BatchResult, A::Error> {
-        let (
-            network_id,
-            batch_id,
-            previous_digest,
-            rules_version,
-            close_time_ms,
-            positions_digest,
-            statements_root,
-            backlog_digest,
-            next_signers,
-        ) = parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
-        let context =
-            if rules_version >= crate::RULES_4 { parts.next_element()?.flatten() } else { None };
-        Ok(BatchResult {
-            network_id,
-            batch_id,
-            previous_digest,
-            rules_version,
-            close_time_ms,
-            positions_digest,
-            statements_root,
-            backlog_digest,
-            next_signers,
-            context,
-        })
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<BatchResult, A::Error> {
+        let mut result = BatchResult {
+            network_id: read_field(&mut fields)?,
+            batch_id: read_field(&mut fields)?,
+            previous_digest: read_field(&mut fields)?,
+            rules_version: read_field(&mut fields)?,
+            close_time_ms: read_field(&mut fields)?,
+            positions_digest: read_field(&mut fields)?,
+            statements_root: read_field(&mut fields)?,
+            backlog_digest: read_field(&mut fields)?,
+            next_signers: read_field(&mut fields)?,
+            context: None,
+        };
+        if result.rules_version >= crate::RULES_4 {
+            result.context = read_field(&mut fields)?;
+        }
+        Ok(result)
     }
 }
 

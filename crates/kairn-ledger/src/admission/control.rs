@@ -30,7 +30,7 @@ impl Default for History {
 /// What lets the clock go back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ClockState {
-    /// `None`, which stands for the retention floor, until the first `Freeze` of rules 4.
+    /// `None`, which stands for the retention floor, before rules 4.
     pub index_floor: Option<TradeDate>,
     pub is_rewind_due: bool,
 }

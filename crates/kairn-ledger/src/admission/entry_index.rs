@@ -104,7 +104,7 @@ impl EntryIndex {
     }
 
     /// Neither party of `record` may have a trade with this id.
-    #[inline]
+    #[inline(always)]
     pub fn insert_trade(&mut self, lookup_index: u32, record: TradeRecord) {
         if self.find_first_trade(lookup_index).is_none() {
             self.insert_record(lookup_index, record);

@@ -79,7 +79,10 @@ impl Admission {
             order: CommandOrder::default(),
             nodes: BTreeMap::new(),
             history: History::default(),
-            clock: ClockState::default(),
+            clock: ClockState {
+                index_floor: (genesis.rules_version >= RULES_4).then_some(TradeDate(0)),
+                is_rewind_due: false,
+            },
         })
     }
 

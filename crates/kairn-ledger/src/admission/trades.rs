@@ -231,7 +231,7 @@ impl Submission<'_> {
         Ok(TradeAck::Accepted(number))
     }
 
-    #[inline]
+    #[inline(always)]
     fn create_record(&self, row: &PreparedRow, number: TradeNumber) -> TradeRecord {
         let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
         // The hash follows the rules that were active when the trade was accepted.

@@ -60,3 +60,13 @@ fn one_freeze_with_a_wrong_time_dates_no_batch_ahead() {
         network.settle();
     }
 }
+
+#[test]
+fn rewind_corrects_a_genesis_time_that_is_ahead() {
+    let genesis = Genesis { time_ms: START_MS + 365 * DAY_MS, ..build_genesis() };
+    let mut network = Network::from_genesis(genesis, 2, 1, Default::default());
+    assert_eq!(submit_on(&mut network, 0, "T1"), TOO_OLD);
+    network.operate(Command::RewindClock);
+    run_batch_at(&mut network, START_MS);
+    assert!(matches!(submit_on(&mut network, 0, "T1"), TradeAck::Accepted(_)));
+}
