@@ -27,3 +27,8 @@ Two index entries per trade, one for each party, would double the largest file s
 between two other members gets one per party. Those keys are looked up in a second round, only for ids that occur with more than one pair.
 
 A member can still learn that its counterparty has used an id with somebody else, because that trade must be rejected. It is the last rule, so each wrong guess is an accepted trade that the counterparty sees.
+
+## The cost for ordinary trades
+
+Under cachegrind, the second batch of `ledger_cost` (400,000 trades; the generator included) takes 6,456 million instructions under rules 4, and 6,393 million
+in release 0.4.0: about 160 more a trade. Wall times on a busy machine varied by 25% between runs, so they could not show a difference of that size.
