@@ -1,6 +1,7 @@
 """A test network on loopback, in which each node can run another `kairn` executable."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -36,6 +37,12 @@ class LocalNetwork:
 
     def get_config_path(self, node: str) -> Path:
         return self.directory / "network" / node / f"{get_role(node)}.toml"
+
+    def set_option(self, node: str, key: str, value: str) -> None:
+        path = self.get_config_path(node)
+        config, match_count = re.subn(f"(?m)^{key} = .*", f"{key} = {value}", path.read_text())
+        check_equal(f"the occurrences of {key} in {path}", match_count, 1)
+        path.write_text(config)
 
     def run_command(self, *arguments: object, executable: Path | None = None) -> Any:
         """Return the command's JSON output."""
@@ -120,6 +127,16 @@ class LocalNetwork:
 
     def get_settled_batch(self) -> int:
         return int(max(status["pipeline"]["last_settled"] for status in self.list_statuses()))
+
+    def wait_for_snapshots(self) -> None:
+        """Wait until each replica has a new snapshot, and so agrees with a majority's state."""
+        applied_index = max(status["applied_index"] for status in self.list_statuses())
+
+        def check_snapshots() -> None:
+            indexes = [status["snapshot_index"] for status in self.list_statuses()]
+            check_equal("the oldest snapshot_index", min(*indexes, applied_index), applied_index)
+
+        self.wait_for_check(check_snapshots)
 
     def wait_for_batches(self, batch_count: int) -> None:
         last_batch = self.get_settled_batch() + batch_count

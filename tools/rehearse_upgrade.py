@@ -80,9 +80,10 @@ class Rehearsal:
             f"--first-port={10_000 + os.getpid() % 500 * 40}",
         )
         network.provision_ledger()
-        config_path = network.get_config_path(f"members/{OWN_RECORD_MEMBER}")
-        config = config_path.read_text()
-        config_path.write_text(config.replace("own_record = false", "own_record = true"))
+        network.set_option(f"members/{OWN_RECORD_MEMBER}", "requires_own_record", "true")
+        for node in self.replicas:
+            # Both releases must then sign and read each other's snapshots.
+            network.set_option(node, "snapshot_interval_batches", "2")
         for node in self.replicas + [f"members/{bic}" for bic in MEMBERS]:
             network.start_node(node, self.old_executable)
         network.wait_for_replicas(len(self.replicas))
@@ -191,6 +192,7 @@ class Rehearsal:
             for bic in MEMBERS:
                 self.wait_for_member(bic)
             self.check_settlement(node)
+            self.network.wait_for_snapshots()
             self.check_old_state()
         self.network.executable = self.new_executable
 
