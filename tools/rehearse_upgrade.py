@@ -185,19 +185,26 @@ class Rehearsal:
             if node == members[-1]:
                 self.check_activation_refused(MEMBERS[-1])
                 self.network.run_command("audit", executable=self.old_executable)
-            self.print_step(f"upgrading {node}")
-            self.network.stop_node(node)
-            self.network.start_node(node, self.new_executable)
-            self.network.wait_for_replicas(len(self.replicas))
-            for bic in MEMBERS:
-                self.wait_for_member(bic)
-            self.check_settlement(node)
-            self.network.wait_for_snapshots()
-            self.check_old_state()
+            if node == self.replicas[0]:
+                self.install_release(node, self.new_executable)
+                self.install_release(node, self.old_executable)
+            self.install_release(node, self.new_executable)
         self.network.executable = self.new_executable
 
-    def check_settlement(self, name: str) -> None:
+    def install_release(self, node: str, executable: Path) -> None:
+        self.print_step(f"restarting {node} with {executable}")
+        self.network.stop_node(node)
+        self.network.start_node(node, executable)
+        self.network.wait_for_replicas(len(self.replicas))
+        for bic in MEMBERS:
+            self.wait_for_member(bic)
+        self.check_settlement()
+        self.network.wait_for_snapshots()
+        self.check_old_state()
+
+    def check_settlement(self) -> None:
         """Check that each member that funds, whatever its release, settles a new trade."""
+        name = f"CHECK-{len(self.offices.trades)}"
         sellers = (SELLER, THIRD_MEMBER, OWN_RECORD_MEMBER)
         trades = [
             self.offices.build_trade(f"{name}-{seller}", BUYER, seller, FUNDED_ISIN)
@@ -233,7 +240,7 @@ class Rehearsal:
 
         network.wait_for_check(lambda: network.run_command("operator", "activate-rules", version))
         network.wait_for_check(check_certified_rules)
-        self.check_settlement("activated")
+        self.check_settlement()
 
     def rebuild_members(self) -> None:
         for bic in (BUYER, OWN_RECORD_MEMBER, STOPPED_MEMBER):
@@ -243,7 +250,7 @@ class Rehearsal:
             shutil.rmtree(self.network.get_config_path(node).with_name("data"))
             self.network.start_node(node, self.new_executable)
             self.wait_for_member(bic)
-        self.check_settlement("rebuilt")
+        self.check_settlement()
         self.check_old_state()
 
     def unblock_trades(self) -> None:
@@ -314,7 +321,7 @@ def main() -> int:
         "--early-members",
         type=int,
         choices=range(len(MEMBERS)),
-        default=0,
+        default=1,
         help="the number of member nodes that upgrade before the replicas",
     )
     arguments = parser.parse_args()
