@@ -31,7 +31,7 @@ class LocalNetwork:
 
     def __init__(self, directory: Path, executable: Path) -> None:
         self.directory = directory
-        # Runs the commands for which the caller names no executable.
+        # Runs the commands of the operator, the issuers and the auditor.
         self.executable = executable
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -44,9 +44,9 @@ class LocalNetwork:
         check_equal(f"the occurrences of {key} in {path}", match_count, 1)
         path.write_text(config)
 
-    def run_command(self, *arguments: object, executable: Path | None = None) -> Any:
+    def run_command(self, *arguments: object) -> Any:
         """Return the command's JSON output."""
-        command = [str(part) for part in (executable or self.executable, *arguments, "--json")]
+        command = [str(part) for part in (self.executable, *arguments, "--json")]
         result = subprocess.run(
             command,
             cwd=self.directory,

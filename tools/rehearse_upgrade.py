@@ -176,6 +176,9 @@ class Rehearsal:
             self.offices.book_events(bic)
 
     def upgrade_nodes(self) -> None:
+        self.network.executable = self.new_executable
+        self.network.run_command("audit")
+        self.network.run_command("backup", "second-backup")
         members = [f"members/{bic}" for bic in MEMBERS]
         nodes = members[: self.early_member_count] + self.replicas
         nodes += members[self.early_member_count :]
@@ -184,12 +187,10 @@ class Rehearsal:
                 self.check_activation_refused("replica")
             if node == members[-1]:
                 self.check_activation_refused(MEMBERS[-1])
-                self.network.run_command("audit", executable=self.old_executable)
             if node == self.replicas[0]:
                 self.install_release(node, self.new_executable)
                 self.install_release(node, self.old_executable)
             self.install_release(node, self.new_executable)
-        self.network.executable = self.new_executable
 
     def install_release(self, node: str, executable: Path) -> None:
         self.print_step(f"restarting {node} with {executable}")
@@ -217,9 +218,8 @@ class Rehearsal:
 
     def check_activation_refused(self, expected_text: str) -> None:
         def check_error() -> None:
-            arguments = ("operator", "activate-rules", self.rules_version)
             try:
-                self.network.run_command(*arguments, executable=self.new_executable)
+                self.network.run_command("operator", "activate-rules", self.rules_version)
             except CommandError as error:
                 if expected_text not in str(error):
                     raise
