@@ -51,7 +51,7 @@ statement from every replica and stops; it never books a wrong balance.
 | Sync, then send | Not built for trades. It adds a sync to every acknowledgement, and up to 50 syncs a second per member. |
 | Send at once; sync within 250 ms, or when someone waits for it | Chosen. An acknowledgement already means a majority's disks, and trade ids make a resubmission harmless. The API says `queued` only after a sync. |
 
-Other commands are synced first, since a withdrawal has no identity but its sequence.
+Other commands were synced first until the ledger kept their keys; [standby.md](standby.md) says why they are no longer stored.
 
 A resent command can get `SequenceOutsideWindow` or `SequenceReused`, and the first does not say
 whether it applied. Dropping it can lose a queued trade, and signing it again can withdraw twice.

@@ -120,8 +120,8 @@ impl Client {
     }
 
     /// Avoids `replica` for a minute, unless all others fail. For a replica that served wrong data.
-    pub fn shun_replica(&self, replica: ReplicaId) {
-        self.shared.replicas.shun_replica(replica);
+    pub fn ban_replica(&self, replica: ReplicaId) {
+        self.shared.replicas.ban_replica(replica);
     }
 
     /// Queues `command` at once, and sends it until it is applied or rejected. At the timeout the

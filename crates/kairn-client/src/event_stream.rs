@@ -61,12 +61,6 @@ impl EventStream {
         Self { excluded: Some(replica), subscription: None, ..self }
     }
 
-    /// Shuns `replica`, which served bad data, and reads again after `cursor`.
-    pub fn reject_page(&mut self, replica: ReplicaId, cursor: LogIndex) {
-        self.client.shun_replica(replica);
-        (self.subscription, self.cursor) = (None, cursor);
-    }
-
     /// Returns the log index through which pages have been delivered.
     pub fn cursor(&self) -> LogIndex {
         self.cursor

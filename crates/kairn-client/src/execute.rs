@@ -1,6 +1,6 @@
 //! Commands that the client signs.
 
-use kairn_protocol::{Command, Outcome, Receipt, Rejection, SignedCommand, limits};
+use kairn_protocol::{Command, Outcome, Principal, Receipt, Rejection, SignedCommand, limits};
 
 use crate::{Client, ClientError};
 
@@ -28,9 +28,14 @@ impl Client {
     /// Returns the first of `count` consecutive sequences that this client has not used.
     pub async fn reserve_sequences(&self, count: u64) -> Result<u64, ClientError> {
         let mut next_sequence = self.shared.next_sequence.lock().await;
-        let first = match *next_sequence {
-            Some(sequence) => sequence,
-            None => self.get_identity().await?.next_sequence + self.draw_sequence_gap(),
+        let first = match (*next_sequence, self.shared.principal.get()) {
+            // Each start of a member's node begins an epoch, and invalidates the earlier sequences.
+            (cached, Some(Principal::Member(_))) | (cached @ None, _) => {
+                let free = self.get_identity().await?.next_sequence;
+                let cached = cached.filter(|sequence| *sequence >= free);
+                cached.unwrap_or_else(|| free + self.draw_sequence_gap())
+            }
+            (Some(sequence), _) => sequence,
         };
         *next_sequence = Some(first + count);
         Ok(first)
@@ -62,7 +67,7 @@ impl Client {
         }
         Err(match rejection {
             // An earlier copy may have applied before its result left the window.
-            Rejection::SequenceOutsideWindow { .. } => {
+            Rejection::SequenceOutsideWindow { .. } | Rejection::StaleEpoch { .. } => {
                 ClientError::OutcomeUnknown { sequence, cause: rejection.to_string() }
             }
             rejection => ClientError::Rejected(rejection),

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kairn_api::proto::{QueryRequest, ReadHistoryRequest};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    AccountView, Answer, BatchId, BatchView, DirectoryView, Identity, MemberId, Principal, Query,
-    ReplicaStatus, StatementView, StreamId, TradeDate, TradeId, TradeView, decode, encode,
+    AccountView, Answer, BatchId, BatchView, Digest, DirectoryView, Identity, MemberId,
+    NetworkView, NodeView, Principal, Query, ReplicaStatus, RequestView, StatementView, StreamId,
+    TradeDate, TradeId, TradeView, decode, encode,
 };
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
@@ -60,6 +61,21 @@ impl Client {
         first_instrument: u32,
     ) -> Result<DirectoryView, ClientError> {
         Ok(send_typed_query!(self, Directory { first_member, first_instrument }))
+    }
+
+    /// Returns the active rules, the pause and the history epochs. Linearizable.
+    pub async fn get_network(&self) -> Result<NetworkView, ClientError> {
+        Ok(send_typed_query!(self, Network { is_linearizable: true }))
+    }
+
+    /// Returns the active node and the funding switch of `member`. Linearizable.
+    pub async fn get_node(&self, member: MemberId) -> Result<NodeView, ClientError> {
+        Ok(send_typed_query!(self, Node { member }))
+    }
+
+    /// Returns the client's first command with this [`kairn_protocol::RequestKey::key`]. Linearizable.
+    pub async fn get_request(&self, key: Digest) -> Result<Option<RequestView>, ClientError> {
+        Ok(send_typed_query!(self, Request { key }))
     }
 
     /// Returns the state of whichever replica answers; see [`Self::with_replica`].

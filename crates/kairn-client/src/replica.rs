@@ -14,7 +14,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a replica that failed, or was busy, ranks below the others.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(30);
 const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
-const SHUN_DURATION: Duration = Duration::from_secs(60);
+const BAN_DURATION: Duration = Duration::from_secs(60);
 /// How long commands avoid a replica that lagged. It doubles while the lag recurs.
 const FIRST_LAG_DURATION: Duration = Duration::from_secs(2);
 const MAX_LAG_DURATION: Duration = Duration::from_secs(64);
@@ -26,7 +26,7 @@ pub(crate) type Penalty = (bool, bool, bool);
 /// The order of choice among replicas. Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Preference {
-    pub is_shunned: bool,
+    pub is_banned: bool,
     /// The oldest recent failure goes first, so that every replica is tried in turn.
     failure_time: Option<Instant>,
     pub is_busy: bool,
@@ -36,7 +36,7 @@ pub(crate) struct Preference {
 
 pub(crate) struct Replica {
     pub info: ReplicaInfo,
-    /// Notified when the replica goes silent or is shunned, so that event streams leave it.
+    /// Notified when the replica goes silent or is banned, so that event streams leave it.
     pub abandoned: Notify,
     /// A rendezvous hash with the client's key. It spreads clients evenly over the replicas, and the
     /// clients of a lost replica evenly over the others.
@@ -50,7 +50,7 @@ struct ReplicaState {
     channel: Option<(Channel, Instant)>,
     /// Expires, because only an open `Submit` stream reports a change of role.
     busy_until: Option<Instant>,
-    shunned_until: Option<Instant>,
+    banned_until: Option<Instant>,
     /// Until when the replica counts as lagging, and for how long it last did.
     lag: Option<(Instant, Duration)>,
     failure: Option<Failure>,
@@ -79,8 +79,8 @@ impl Replica {
         self.start_backoff(FIRST_BACKOFF, is_denial, environment);
     }
 
-    pub fn shun(&self, environment: &Environment) {
-        self.state.lock().shunned_until = Some(Instant::now() + SHUN_DURATION);
+    pub fn ban(&self, environment: &Environment) {
+        self.state.lock().banned_until = Some(Instant::now() + BAN_DURATION);
         self.start_backoff(MAX_BACKOFF, false, environment);
         self.abandoned.notify_waiters();
     }
@@ -126,23 +126,23 @@ impl Replica {
         self.state.lock().lag.is_some_and(|(end, _)| end > Instant::now())
     }
 
-    /// Returns why a working replica is still a poor choice: whether it is shunned, is busy, and
+    /// Returns why a working replica is still a poor choice: whether it is banned, is busy, and
     /// lags persistently. Lower is better. Members on the leader would slow every other member.
     pub fn get_penalty(&self) -> Penalty {
         let state = self.state.lock();
         let is_current = |end: Option<Instant>| end.is_some_and(|end| end > Instant::now());
         let persistent_lag = state.lag.filter(|(_, duration)| *duration >= PERSISTENT_LAG_DURATION);
         let lag_end = persistent_lag.map(|(end, _)| end);
-        (is_current(state.shunned_until), is_current(state.busy_until), is_current(lag_end))
+        (is_current(state.banned_until), is_current(state.busy_until), is_current(lag_end))
     }
 
     /// Returns `None` during a back-off.
     pub fn get_preference(&self) -> Option<Preference> {
-        let (is_shunned, is_busy, is_slow) = self.get_penalty();
+        let (is_banned, is_busy, is_slow) = self.get_penalty();
         let (state, now) = (self.state.lock(), Instant::now());
         let failure = state.failure.as_ref().filter(|it| now < it.time + OBSERVATION_LIFETIME);
         let failure_time = failure.map(|failure| failure.time);
-        let preference = Preference { is_shunned, failure_time, is_busy, is_slow, rank: self.rank };
+        let preference = Preference { is_banned, failure_time, is_busy, is_slow, rank: self.rank };
         failure.is_none_or(|failure| failure.retry_time <= now).then_some(preference)
     }
 

@@ -84,7 +84,7 @@ impl ReplicaSet {
 
     /// Like [`Self::choose_replica`], but a follower that failed lately ranks above the leader.
     pub fn choose_follower(&self, excluded: Option<ReplicaId>) -> Option<Arc<Replica>> {
-        self.find_best_replica(excluded, |it| (it.is_shunned, it.is_busy, it))
+        self.find_best_replica(excluded, |it| (it.is_banned, it.is_busy, it))
     }
 
     fn find_best_replica<K: Ord>(
@@ -143,9 +143,9 @@ impl ReplicaSet {
         replica.record_failure(false, &self.environment);
     }
 
-    pub fn shun_replica(&self, id: ReplicaId) {
+    pub fn ban_replica(&self, id: ReplicaId) {
         if let Ok(replica) = self.get_replica(id) {
-            replica.shun(&self.environment);
+            replica.ban(&self.environment);
         }
     }
 

@@ -20,8 +20,8 @@ use crate::{
 
 const STATEMENTS_DIRECTORY: &str = "statements";
 
-fn get_checkpoint_file() -> ValueFile {
-    ValueFile::new("checkpoint", b"KAIRNMCP")
+pub(crate) fn get_checkpoint_file() -> ValueFile {
+    ValueFile::new("checkpoint", b"KAIRNMCP").with_version(2)
 }
 
 fn get_day_directory(date: TradeDate) -> PathBuf {
@@ -44,7 +44,9 @@ pub(crate) struct HeldCertificate {
 }
 
 /// Treats a corrupt file as absent, for data that the stream can rebuild.
-fn ignore_corruption<T>(result: Result<Option<T>, MemberError>) -> Result<Option<T>, MemberError> {
+pub(crate) fn ignore_corruption<T>(
+    result: Result<Option<T>, MemberError>,
+) -> Result<Option<T>, MemberError> {
     match result {
         Err(MemberError::Storage(error)) if error.is_corrupt() => {
             tracing::warn!(%error, "ignoring a corrupt file of the books");

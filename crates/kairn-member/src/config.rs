@@ -7,7 +7,7 @@ use kairn_http::ServerConfig;
 use kairn_protocol::limits::MAX_AMOUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::FundingPolicy;
+use crate::{FundingPolicy, NodeOptions};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,10 +15,20 @@ pub struct MemberConfig {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
+    /// See [`NodeOptions::is_standby`].
+    #[serde(default)]
+    pub standby: bool,
+    /// See [`NodeOptions::holds_conflicts`].
+    #[serde(default = "get_default_holds_conflicts")]
+    pub holds_conflicts: bool,
     #[serde(default)]
     pub funding: FundingPolicy,
     /// The back-office API, which is off if absent.
     pub api: Option<ApiConfig>,
+}
+
+fn get_default_holds_conflicts() -> bool {
+    NodeOptions::default().holds_conflicts
 }
 
 pub type ApiConfig = ServerConfig<7300>;
@@ -30,6 +40,8 @@ impl MemberConfig {
             network_file,
             key_file,
             data_directory,
+            standby: false,
+            holds_conflicts: get_default_holds_conflicts(),
             funding: FundingPolicy::default(),
             api: None,
         }

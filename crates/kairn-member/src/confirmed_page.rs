@@ -34,7 +34,7 @@ pub async fn read_confirmed_page(
             return Ok(page);
         } else if is_last || !unconfirmed.starts_with(&other.frames) {
             let replicas = [page.replica, other.replica];
-            replicas.iter().for_each(|replica| client.shun_replica(*replica));
+            replicas.iter().for_each(|replica| client.ban_replica(*replica));
             let cause =
                 format!("replicas {} and {} serve different events", replicas[0], replicas[1]);
             return Err(ClientError::Unavailable { cause });

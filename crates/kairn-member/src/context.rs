@@ -5,12 +5,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use bytes::Bytes;
 use kairn_client::Client;
-use kairn_protocol::{
-    BatchId, Command, Identity, LogIndex, MemberId, Receipt, Rejection, RequestKey, SignedCommand,
-    limits::MAX_COMMAND_BYTES,
-};
+use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
 
@@ -18,9 +14,10 @@ use crate::{
     Books, MemberError, Observer,
     archive::HeldCertificate,
     disk::Disk,
-    funding::HoldOwners,
+    funding::FundingSwitch,
     metrics::Metrics,
-    outbox::{CommandRequest, Fence, Message, OutboxLog},
+    outbox::{Message, OutboxLog},
+    role::{NodeRole, SharedRole},
 };
 
 /// How far the books have come.
@@ -35,6 +32,11 @@ pub(crate) struct Progress {
     pub held: HeldCertificate,
     /// See [`Books::is_funding_enabled`].
     pub is_funding_enabled: bool,
+    /// The sequence of the command that last set the funding switch, or 0.
+    pub switch_sequence: u64,
+    pub has_policy_holds: bool,
+    /// The newest history epoch that the stream has shown.
+    pub history_epoch: HistoryEpochId,
 }
 
 impl Progress {
@@ -50,6 +52,9 @@ impl Progress {
             settled_batch,
             held: held.unwrap_or(HeldCertificate { batch_id: settled_batch, digest }),
             is_funding_enabled: books.is_funding_enabled(),
+            switch_sequence: books.switch_sequence(),
+            has_policy_holds: books.has_policy_holds(),
+            history_epoch: books.history_epoch(),
         }
     }
 
@@ -72,10 +77,18 @@ pub(crate) struct Context {
     pub archived_batch: watch::Sender<BatchId>,
     /// The newest answer of [`crate::continuity::check_continuity`].
     pub identity: Mutex<Identity>,
-    pub fence: Fence,
-    /// Notified when a batch freezes or closes, funding is switched on, or the fence is placed.
+    /// The history epoch in which the node started.
+    pub start_epoch: HistoryEpochId,
+    pub role: SharedRole,
+    /// Notified when a batch freezes or closes, or the funding switch, an agreement or the role changes.
     pub funding_changed: Notify,
-    pub hold_owners: Arc<HoldOwners>,
+    pub funding_switch: Arc<FundingSwitch>,
+    /// See [`Self::exclude_back_office`].
+    pub back_office_lock: Arc<RwLock<()>>,
+    /// Serialises the requests with an idempotency key before rules 4.
+    pub fence_lock: tokio::sync::Mutex<()>,
+    /// Above every sequence that this process has signed.
+    pub next_sequence: AtomicU64,
     pub messages: mpsc::UnboundedSender<Message>,
     /// The highest sequence that the network has confirmed.
     pub applied_sequence: AtomicU64,
@@ -90,50 +103,56 @@ impl Context {
         self.messages.send(message).map_err(|_| MemberError::Stopped)
     }
 
-    /// Stores and executes a command of the back office.
-    pub async fn execute_back_office_command(
+    /// Sends the message that `create_message` returns, and waits for the reply.
+    pub async fn ask_sender<T>(
         &self,
-        command: Command,
-        key: Option<RequestKey>,
-    ) -> Result<Receipt, MemberError> {
-        self.hold_owners.note_request(&command).await;
-        self.execute_command(command, key, true).await
-    }
-
-    /// Sends `command` ahead of all queued trades, and waits for its final outcome.
-    pub async fn execute_command(
-        &self,
-        command: Command,
-        key: Option<RequestKey>,
-        is_durable: bool,
-    ) -> Result<Receipt, MemberError> {
-        self.execute_payload(SignedCommand::encode_payload(&command, key), key, is_durable).await
-    }
-
-    pub async fn execute_payload(
-        &self,
-        payload: Bytes,
-        key: Option<RequestKey>,
-        is_durable: bool,
-    ) -> Result<Receipt, MemberError> {
-        // The client cannot send such a command, so it would stay in the outbox for ever.
-        if payload.len() > MAX_COMMAND_BYTES {
-            return Err(
-                Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")).into()
-            );
-        }
+        create_message: impl FnOnce(oneshot::Sender<T>) -> Message,
+    ) -> Result<T, MemberError> {
         let (reply, receiver) = oneshot::channel();
-        let request = CommandRequest { payload, key, is_durable, reply };
-        self.send_message(Message::Command(Box::new(request)))?;
-        receiver.await.map_err(|_| MemberError::Stopped)?
+        self.send_message(create_message(reply))?;
+        receiver.await.map_err(|_| MemberError::Stopped)
     }
 
-    /// Makes the effects of all earlier messages on the outbox durable.
+    /// Makes the effects of all earlier messages on the outbox durable. It fails if this node will not
+    /// send the outbox.
     pub async fn flush_outbox(&self) -> Result<(), MemberError> {
-        let (reply, receiver) = oneshot::channel();
-        self.send_message(Message::Barrier(reply))?;
-        receiver.await.map_err(|_| MemberError::Stopped)?;
+        self.store_outbox().await?;
+        self.role.check_active()
+    }
+
+    /// Like [`Self::flush_outbox`], in any role.
+    pub async fn store_outbox(&self) -> Result<(), MemberError> {
+        self.ask_sender(Message::Barrier).await?;
         self.outbox.flush().await
+    }
+
+    pub fn is_funding_enabled(&self) -> bool {
+        let progress = *self.progress.borrow();
+        self.funding_switch.is_enabled(&progress)
+    }
+
+    /// Returns whether the node is active, and its books show all that earlier processes did.
+    pub fn is_acting(&self) -> bool {
+        let (state, progress) = (self.role.get_state(), *self.progress.borrow());
+        state.role == NodeRole::Active
+            && progress.is_current()
+            && progress.cursor >= state.claim_index
+    }
+
+    pub async fn wait_until_acting(&self) {
+        self.wait_until(|| self.is_acting()).await;
+    }
+
+    /// Waits for a condition on the role and the progress.
+    pub async fn wait_until(&self, is_reached: impl Fn() -> bool) {
+        let (mut role, mut progress) = (self.role.state.subscribe(), self.progress.subscribe());
+        while !is_reached() {
+            tokio::select! {
+                biased;
+                _ = role.changed() => {}
+                _ = progress.changed() => {}
+            }
+        }
     }
 
     /// Runs `read`, which may take long, without blocking the runtime.

@@ -3,7 +3,10 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use kairn_client::{Client, ClientError};
-use kairn_protocol::{BatchId, Certificate, Identity};
+use kairn_protocol::{
+    BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NetworkView, NodeEpoch,
+    is_in_history,
+};
 
 use crate::{
     MemberError, Rollback,
@@ -15,9 +18,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Retries for as long as the cluster is unavailable.
-pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, ClientError> {
+pub(crate) async fn retry_query<T, F: Future<Output = Result<T, ClientError>>>(
+    query: impl Fn() -> F,
+) -> Result<T, ClientError> {
     loop {
-        match client.get_identity().await {
+        match query().await {
             Err(error @ (ClientError::Unavailable { .. } | ClientError::InvalidResponse(_))) => {
                 tracing::warn!(%error, "waiting for the cluster");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -25,6 +30,33 @@ pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, Clien
             result => return result,
         }
     }
+}
+
+pub(crate) async fn wait_for_identity(client: &Client) -> Result<Identity, ClientError> {
+    retry_query(|| client.get_identity()).await
+}
+
+/// Returns `None` if the answering replica does not know the query, and so does not implement rules 4.
+pub(crate) async fn wait_for_network(client: &Client) -> Result<Option<NetworkView>, ClientError> {
+    match retry_query(|| client.get_network()).await {
+        Err(ClientError::InvalidRequest(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the history epochs, oldest first. There is at least one.
+pub(crate) async fn wait_for_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
+    let epochs = wait_for_network(client).await?.map(|network| network.epochs);
+    Ok(epochs.filter(|epochs| !epochs.is_empty()).unwrap_or_else(|| vec![HistoryEpoch::default()]))
+}
+
+/// Checks that the log through `held`, as the member read it in `epoch`, is part of the history.
+pub(crate) fn check_epoch(
+    epochs: &[HistoryEpoch],
+    epoch: HistoryEpochId,
+    held: LogIndex,
+) -> Result<(), Rollback> {
+    is_in_history(epochs, epoch, held).then_some(()).ok_or(Rollback::Restored { epoch, held })
 }
 
 /// Compares the linearizable `identity` with what the member held before it asked.
@@ -55,6 +87,11 @@ pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberErro
     let applied_sequence = context.applied_sequence.load(Ordering::Relaxed);
     let identity = wait_for_identity(&context.client).await?;
     check_identity(&identity, &progress, applied_sequence)?;
+    let epoch = progress.history_epoch.max(context.start_epoch);
+    check_epoch(&wait_for_epochs(&context.client).await?, epoch, progress.cursor)?;
+    if NodeEpoch::from_sequence(identity.next_sequence) != context.role.get_state().epoch {
+        context.role.check_requested.notify_one();
+    }
     *context.identity.lock() = identity;
     let held = progress.held;
     if held.batch_id == BatchId(0)

@@ -22,6 +22,11 @@ impl ValueFile {
     pub fn new(path: impl Into<PathBuf>, magic: &[u8; 8]) -> Self {
         Self { path: path.into(), format: Format { magic: *magic, version: 1 } }
     }
+
+    pub fn with_version(mut self, version: u32) -> Self {
+        self.format.version = version;
+        self
+    }
 }
 
 pub(crate) struct Disk {
@@ -71,6 +76,15 @@ impl Disk {
 
     pub fn read<T: DeserializeOwned>(&self, file: &ValueFile) -> Result<Option<T>, MemberError> {
         Ok(read_value(&self.environment, &self.resolve(&file.path), file.format)?)
+    }
+
+    /// Removes `file` durably, if it exists.
+    pub fn remove(&self, file: &ValueFile) -> Result<(), MemberError> {
+        let file_system = &self.environment.file_system;
+        match file_system.remove_file(&self.resolve(&file.path)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result.and_then(|()| file_system.sync_directory(&self.directory))?),
+        }
     }
 
     /// Replaces `file`, atomically and durably.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kairn_client::ClientError;
-use kairn_protocol::{BatchId, LogIndex, Principal, Rejection};
+use kairn_protocol::{BatchId, HistoryEpochId, LogIndex, NodeEpoch, Principal, Rejection};
 use kairn_storage::StorageError;
 
 use crate::BooksError;
@@ -17,6 +17,15 @@ pub enum MemberError {
     IdempotencyKeyReused,
     #[error("the member node has stopped; the outcome of a waiting request is unknown")]
     Stopped,
+    #[error("this node is a standby: send the request to the active node, or promote this one")]
+    Standby,
+    #[error(
+        "another node of this member has taken over, with node epoch {active_epoch}, and this one signs \
+         nothing: repeat unanswered requests and queued trades at the active node"
+    )]
+    Superseded { active_epoch: NodeEpoch },
+    #[error("the request needs rules {0}, which the operator has not activated")]
+    RulesTooOld(u32),
     #[error("the key belongs to {0}, not to a member")]
     NotMember(Principal),
     #[error("data_directory holds the data of another member or network")]
@@ -39,6 +48,10 @@ pub enum MemberError {
 /// Evidence that the cluster has lost something that it confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rollback {
+    #[error(
+        "a restore abandoned log index {held} of history epoch {epoch}, which the member has read"
+    )]
+    Restored { epoch: HistoryEpochId, held: LogIndex },
     #[error("the member holds the certificate of batch {held}, but the last settled is {settled}")]
     SettledBatch { held: BatchId, settled: BatchId },
     #[error("the member holds a certificate that contradicts that of batch {0}")]

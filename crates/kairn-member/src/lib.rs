@@ -8,25 +8,30 @@
 //! ```
 //!
 //! The outbox, the books and the funder are separate tasks, so that verifying a large batch delays
-//! no acknowledgement, and no queue of trades delays an authorisation.
+//! no acknowledgement, and no queue of trades delays an authorisation. Of a member's nodes only the
+//! active one signs; see [`NodeRole`].
 
 pub mod api;
 mod archive;
 mod books;
+mod commands;
 mod config;
 mod confirmed_page;
 mod context;
 mod continuity;
 mod disk;
+mod early_rules;
 mod error;
-mod follower;
+mod event_consumer;
 mod funding;
 mod metrics;
+mod migration;
 mod node;
 mod observer;
 mod outbox;
 mod process;
 mod rebuild;
+mod role;
 mod signers;
 mod statement;
 
@@ -37,12 +42,11 @@ pub use books::{
 pub use config::{ApiConfig, MemberConfig};
 pub use confirmed_page::read_confirmed_page;
 pub use error::{MemberError, Rollback};
-pub use funding::{FundingDecision, FundingPolicy, FundingRule, MAX_POLICY_HOLDS};
+pub use funding::{FundingDecision, FundingPolicy, FundingRule};
 pub use kairn_http::TlsConfig;
-pub use node::{MemberNode, NodeConfig};
+pub use node::{MemberNode, NodeConfig, NodeOptions};
 pub use observer::Observer;
-pub use outbox::{
-    MAX_IDEMPOTENCY_KEYS, MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress,
-};
+pub use outbox::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
 pub use process::{run_member, run_process};
+pub use role::NodeRole;
 pub use statement::{VerificationError, VerificationReport, format_csv, verify_daily_statement};

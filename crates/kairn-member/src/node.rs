@@ -13,11 +13,12 @@ use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
 use kairn_platform::Environment;
 use kairn_protocol::{
-    BatchId, Command, Genesis, MemberId, NetworkId, Principal, Receipt, RequestKey, SecretKey,
+    BatchId, Command, Genesis, HistoryEpoch, MemberId, NetworkId, NodeEpoch, Principal, Receipt,
+    RequestKey, SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, Semaphore, mpsc, watch},
+    sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch},
     task::JoinSet,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -26,12 +27,17 @@ use crate::{
     Books, FundingPolicy, FundingRule, MAX_QUEUED_TRADES, MemberError, NewTrade, Observer,
     Submission,
     context::{Context, Progress},
-    continuity::{check_identity, monitor_continuity, wait_for_identity},
+    continuity::{
+        check_epoch, check_identity, monitor_continuity, wait_for_epochs, wait_for_identity,
+    },
     disk::{Disk, ValueFile},
-    follower::{archive_batches, follow_stream},
-    funding::{Funder, FundingSwitch, HoldOwners},
+    early_rules::release_matched_holds,
+    event_consumer::{archive_batches, consume_events},
+    funding::{Funder, FundingSwitch},
     metrics::Metrics,
-    outbox::{Fence, Message, OutboxLog, QueuedTrades, Sender, place_fence},
+    migration::migrate_directory,
+    outbox::{Message, OutboxLog, QueuedTrades, Sender},
+    role::{NodeRole, PromotionReply, RoleManager, report_rules},
 };
 
 /// The longest time for which a record that nobody waits for stays off the disk.
@@ -47,6 +53,21 @@ pub struct NodeConfig {
     pub funding_rule: Option<FundingRule>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct NodeOptions {
+    /// Whether the node waits for [`MemberNode::promote`]. Once promoted, it stays active across
+    /// restarts until another node takes over.
+    pub is_standby: bool,
+    /// Whether a submission whose terms conflict with the counterparty's holds that party's trade.
+    pub holds_conflicts: bool,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self { is_standby: false, holds_conflicts: true }
+    }
+}
+
 /// A handle on a running member node. Dropping the last clone ends its tasks, as a crash would.
 #[derive(Clone)]
 pub struct MemberNode(Arc<Node>);
@@ -54,8 +75,9 @@ pub struct MemberNode(Arc<Node>);
 struct Node {
     context: Arc<Context>,
     queue_permits: Arc<Semaphore>,
-    funding_switch: Arc<FundingSwitch>,
+    promotions: mpsc::UnboundedSender<PromotionReply>,
     requires_own_record: bool,
+    holds_conflicts: bool,
     stop_request: CancellationToken,
     /// Set once all tasks have ended.
     failure: watch::Receiver<Option<MemberError>>,
@@ -63,9 +85,23 @@ struct Node {
 }
 
 impl MemberNode {
-    /// Recovers `config.data_directory`, and waits for as long as the cluster is unavailable.
+    /// [`Self::start_with_options`] with the default options.
     pub async fn start(
         config: NodeConfig,
+        key: SecretKey,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+        observer: Option<Arc<dyn Observer>>,
+    ) -> Result<Self, MemberError> {
+        let options = NodeOptions::default();
+        Self::start_with_options(config, options, key, environment, connector, observer).await
+    }
+
+    /// Recovers `config.data_directory` and takes a [`NodeRole`]. It waits for as long as the cluster is
+    /// unavailable.
+    pub async fn start_with_options(
+        config: NodeConfig,
+        options: NodeOptions,
         key: SecretKey,
         environment: Environment,
         connector: Arc<dyn Connector>,
@@ -79,19 +115,20 @@ impl MemberNode {
         };
         client.open_submit_streams();
         let network_id = client.network_id();
-        let recovery = disk.run(move |disk| {
-            claim_directory(disk, network_id, member)?;
-            Ok((disk.open_archive()?, FundingSwitch::load(disk)?, HoldOwners::read_stored(disk)?))
-        });
-        let ((checkpoint, held), funding_switch, policy_holds) = recovery.await?;
+        disk.run(move |disk| claim_directory(disk, network_id, member)).await?;
+        let (outbox, mut recovered) = OutboxLog::open(&disk).await?;
+        migrate_directory(&disk, &client, &mut recovered).await?;
+        let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
+        let ((checkpoint, held), funding_switch) = recovery.await?;
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
-        let (outbox, recovered) = OutboxLog::open(&disk, books.settled_batch()).await?;
+        let checkpoint = books.checkpoint();
+        if (checkpoint.signers.network_id, checkpoint.member) != (network_id, member) {
+            return Err(MemberError::ForeignDataDirectory);
+        }
+        let checkpoint_epoch = checkpoint.history_epoch();
+        let epochs = wait_for_epochs(&client).await?;
         let progress = Progress::new(&books, held, identity.log_index);
-        let rules_version = config.network.genesis.rules_version;
-        let fence =
-            Fence::open(&disk, progress.checkpoint_cursor, identity.next_sequence, rules_version)
-                .await?;
         let (messages, message_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             member,
@@ -104,26 +141,31 @@ impl MemberNode {
             progress: watch::Sender::new(progress),
             archived_batch: watch::Sender::new(progress.settled_batch),
             identity: Mutex::new(identity),
-            fence,
+            start_epoch: epochs[epochs.len() - 1].id,
+            role: Default::default(),
             funding_changed: Notify::new(),
-            hold_owners: HoldOwners::new(policy_holds, recovered.list_requested_holds()),
+            funding_switch,
+            back_office_lock: Arc::default(),
+            fence_lock: Default::default(),
+            next_sequence: AtomicU64::new(identity.next_sequence),
             messages,
             applied_sequence: AtomicU64::new(0),
         });
-        let sender = Sender::new(context.clone(), recovered, identity.next_sequence);
+        let sender = Sender::new(context.clone(), recovered);
         check_identity(&identity, &progress, context.applied_sequence.load(Ordering::Relaxed))?;
+        if let Some(epoch) = checkpoint_epoch {
+            check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
+        }
+        let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
 
         let requires_own_record = config.funding.requires_own_record;
-        let funder = Funder::new(
-            context.clone(),
-            config.funding,
-            config.funding_rule,
-            funding_switch.clone(),
-        );
+        let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
         let mut tasks = JoinSet::new();
         tasks.spawn(sender.run(message_receiver));
         tasks.spawn(funder.run());
-        tasks.spawn(funding_switch.clone().report_settings(context.clone()));
+        let (promotions, promotion_receiver) = mpsc::unbounded_channel();
+        tasks.spawn(role_manager.run(promotion_receiver));
+        tasks.spawn(send_policy_commands(context.clone()));
         tasks.spawn(maintain_books(context.clone(), config.network.genesis));
         let queue_permits = Arc::new(Semaphore::new(MAX_QUEUED_TRADES));
         let stop_request = CancellationToken::new();
@@ -133,8 +175,9 @@ impl MemberNode {
         Ok(Self(Arc::new(Node {
             context,
             queue_permits,
-            funding_switch,
+            promotions,
             requires_own_record,
+            holds_conflicts: options.holds_conflicts,
             stop_request,
             failure,
             _supervisor,
@@ -156,16 +199,59 @@ impl MemberNode {
     /// Queues `trades` behind all earlier ones. It waits only while [`MAX_QUEUED_TRADES`] are
     /// queued.
     pub async fn submit_trades(&self, trades: Vec<NewTrade>) -> Result<Submission, MemberError> {
+        self.submit_trades_with_flag(trades, None).await
+    }
+
+    /// Like [`Self::submit_trades`]. `holds_conflicts` overrides [`NodeOptions::holds_conflicts`].
+    pub async fn submit_trades_with_flag(
+        &self,
+        trades: Vec<NewTrade>,
+        holds_conflicts: Option<bool>,
+    ) -> Result<Submission, MemberError> {
+        self.0.context.role.check_active()?;
+        let holds_conflicts = holds_conflicts.unwrap_or(self.0.holds_conflicts);
         let permit_count = trades.len().min(MAX_QUEUED_TRADES) as u32;
         let permit = self.0.queue_permits.clone().acquire_many_owned(permit_count).await;
-        let (queued, submission) =
-            QueuedTrades::new(trades, permit.map_err(|_| MemberError::Stopped)?);
+        let (queued, submission) = QueuedTrades::new(
+            trades,
+            holds_conflicts,
+            Some(permit.map_err(|_| MemberError::Stopped)?),
+        );
         self.0.context.send_message(Message::Trades(queued))?;
         Ok(submission)
     }
 
-    /// Stores `command`, and sends it until it has a final outcome, also across a restart. A later
-    /// call with the same `idempotency_key` gets the first one's result.
+    /// Returns the trades in the outbox that have no answer. On a node that is not active, they are those
+    /// that the back office must submit to the active one.
+    pub async fn list_queued_trades(&self) -> Result<Vec<NewTrade>, MemberError> {
+        self.0.context.ask_sender(Message::ListQueuedTrades).await
+    }
+
+    pub fn role(&self) -> NodeRole {
+        self.0.context.role.get_state().role
+    }
+
+    /// Returns the member's active node epoch, which is 0 before rules 4.
+    pub fn node_epoch(&self) -> NodeEpoch {
+        self.0.context.role.get_state().epoch
+    }
+
+    /// Makes this node the active one, unless it is, and returns its epoch. No command of another node
+    /// can apply afterwards.
+    pub async fn promote(&self) -> Result<NodeEpoch, MemberError> {
+        let (reply, receiver) = oneshot::channel();
+        self.0.promotions.send(reply).map_err(|_| MemberError::Stopped)?;
+        receiver.await.map_err(|_| MemberError::Stopped)?
+    }
+
+    /// Asks the cluster for its history epochs, oldest first; see [`kairn_protocol::is_in_history`].
+    /// It waits for as long as the cluster is unavailable.
+    pub async fn list_history_epochs(&self) -> Result<Vec<HistoryEpoch>, MemberError> {
+        Ok(wait_for_epochs(self.client()).await?)
+    }
+
+    /// Sends `command` until it has a final outcome. A later call with the same `idempotency_key`, on any
+    /// node of the member, gets the first one's result.
     pub async fn execute_command(
         &self,
         command: Command,
@@ -180,17 +266,17 @@ impl MemberNode {
     }
 
     pub fn is_funding_enabled(&self) -> bool {
-        self.0.funding_switch.is_enabled() && self.0.context.progress.borrow().is_funding_enabled
+        self.0.context.is_funding_enabled()
     }
 
-    /// Stops or resumes answering funding calls. Authorisations already given stay.
+    /// Stops or resumes answering funding calls. Standing caps and manual authorisations stay.
     ///
-    /// It returns once the network has recorded the setting, which then survives a lost disk. A stop
-    /// applies on this node at once, also without a network.
+    /// It returns once the ledger has the setting and, for a stop, once no automatic payment can follow.
+    /// A stop applies on this node at once, also without a network.
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), MemberError> {
         tokio::select! {
             biased;
-            result = self.0.funding_switch.set_enabled(&self.0.context, is_enabled) => result,
+            result = self.0.context.funding_switch.set_enabled(&self.0.context, is_enabled) => result,
             _ = self.wait_for_failure() => Err(MemberError::Stopped),
         }
     }
@@ -255,13 +341,17 @@ fn claim_directory(
 async fn maintain_books(context: Arc<Context>, genesis: Genesis) -> Result<(), MemberError> {
     let (job_sender, job_receiver) = mpsc::channel(MAX_ARCHIVE_JOBS);
     let result = tokio::try_join!(
-        follow_stream(&context, &genesis, job_sender),
+        consume_events(&context, &genesis, job_sender),
         archive_batches(&context, job_receiver),
         monitor_continuity(&context),
-        place_fence(&context),
         flush_outbox_periodically(&context),
     );
     result.map(drop)
+}
+
+async fn send_policy_commands(context: Arc<Context>) -> Result<(), MemberError> {
+    let settings = context.funding_switch.send_settings(&context);
+    tokio::try_join!(settings, report_rules(&context), release_matched_holds(&context)).map(drop)
 }
 
 async fn flush_outbox_periodically(context: &Context) -> Result<(), MemberError> {

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    MemberConfig, MemberError, MemberNode, NodeConfig,
+    MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions,
     api::{self, ApiState, RotationReply},
     continuity::wait_for_identity,
 };
@@ -103,6 +103,10 @@ impl Process<'_> {
     ) {
         loop {
             *rotation = rotations.recv().await;
+            if let Err(error) = node.context().role.check_active() {
+                rotation.take().map(|reply| reply.send(Err(error)));
+                continue;
+            }
             let path = self.get_next_key_file();
             let new_key =
                 match if path.exists() { load_key(&path) } else { generate_key_file(&path) } {
@@ -113,8 +117,7 @@ impl Process<'_> {
                         continue;
                     }
                 };
-            match node.context().execute_command(Command::RotateKey { new_key }, None, false).await
-            {
+            match node.execute_command(Command::RotateKey { new_key }, None).await {
                 Ok(_) => return,
                 Err(MemberError::Stopped) => return std::future::pending().await,
                 Err(error) => drop(rotation.take().map(|reply| reply.send(Err(error)))),
@@ -165,9 +168,20 @@ impl Process<'_> {
             funding: self.config.funding.clone(),
             funding_rule: None,
         };
-        let node =
-            MemberNode::start(config, key, self.environment.clone(), connector, None).await?;
-        tracing::info!(member = %node.member_id(), "the member node has started");
+        let options = NodeOptions {
+            is_standby: self.config.standby,
+            holds_conflicts: self.config.holds_conflicts,
+        };
+        let node = MemberNode::start_with_options(
+            config,
+            options,
+            key,
+            self.environment.clone(),
+            connector,
+            None,
+        )
+        .await?;
+        tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");
         *self.state.node.lock() = Some(node.clone());
         Ok(node)
     }

@@ -5,11 +5,7 @@
 //! that nets to zero, the group looks lost. The node stops for either only once the whole stream of
 //! every replica has given the same result.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kairn_client::EventPage;
 use kairn_protocol::{
@@ -83,7 +79,6 @@ impl<'a> Rebuilder<'a> {
         let end_index = context.identity.lock().log_index;
         let mut books = Books::new(self.genesis, context.member);
         let mut stream = context.client.with_replica(source).subscribe(context.member.into(), 0);
-        let mut hold_changes = BTreeMap::new();
         while books.settled_batch() < target.settled_batch {
             if books.cursor() >= end_index {
                 return Ok(None);
@@ -94,17 +89,13 @@ impl<'a> Rebuilder<'a> {
                 let update = apply_through_batch(&mut books, &page, changes, target.settled_batch);
                 update.map(|update| (books, update))
             });
-            let Ok((advanced, BooksUpdate { recorded, holds, .. })) = applied.await else {
+            let Ok((advanced, BooksUpdate { recorded, .. })) = applied.await else {
                 return Ok(None);
             };
             books = advanced;
-            hold_changes.extend(holds);
             // The outbox must not take the books for current until they are replaced.
             context.send_message(Message::Stream { recorded, cursor: 0 })?;
         }
-        // This stream may omit a hold by the back office, so it gives the policy no trade.
-        let changes = hold_changes.into_iter().filter(|(_, is_policy_hold)| !is_policy_hold);
-        context.hold_owners.apply_changes(changes);
         books.rewind();
         Ok((books.checkpoint().settled_digest == target.settled_digest).then_some(books))
     }

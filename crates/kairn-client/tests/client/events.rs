@@ -33,13 +33,13 @@ async fn delivers_each_event_once_through_failovers_and_cancelled_calls() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_a_rejected_page_again_from_another_replica() {
+async fn reads_a_page_again_from_another_replica_after_a_ban() {
     let fixture = Fixture::start().await;
     fixture.state.lock().last_log_index = 10;
-    let mut stream = fixture.create_client().subscribe(StreamId::NETWORK, 0);
-    let rejected = stream.next_page().await.unwrap();
-    stream.reject_page(rejected.replica, 0);
-    let page = stream.next_page().await.unwrap();
+    let client = fixture.create_client();
+    let rejected = client.subscribe(StreamId::NETWORK, 0).next_page().await.unwrap();
+    client.ban_replica(rejected.replica);
+    let page = client.subscribe(StreamId::NETWORK, 0).next_page().await.unwrap();
     assert!(page.replica != rejected.replica && page.frames == rejected.frames);
 }
 

@@ -98,6 +98,9 @@ impl From<MemberError> for ApiError {
             MemberError::IdempotencyKeyReused => {
                 Self::new(StatusCode::CONFLICT, "idempotency_key_reused", error)
             }
+            MemberError::Standby | MemberError::Superseded { .. } | MemberError::RulesTooOld(_) => {
+                Self::unavailable(error)
+            }
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),
             _ => Self::internal(error),

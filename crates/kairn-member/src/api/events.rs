@@ -99,7 +99,7 @@ async fn read_page(
     let state = state.clone();
     let check = move || check_events(&state, &signers, member, &frames);
     let events = node.context().disk.environment.run_blocking(check).await.map_err(|error| {
-        node.client().shun_replica(replica);
+        node.client().ban_replica(replica);
         ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
     })?;
     Ok((events, through_index))

@@ -1,14 +1,17 @@
 //! Everything in the books but trades, as a fold over [`AccountChange`] values.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kairn_protocol::{
     AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Command, Digest, Instruction,
-    MemberId, PublicKey, TradeNumber, extend_movements_digest,
+    LogIndex, MemberId, PublicKey, RequestKey, TradeNumber, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Amounts, BooksError};
+use super::{Amounts, BooksError, POLICY_HOLD_KEY};
 
 /// The deposits of one issuer's command, or one withdrawal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,10 +53,40 @@ pub(crate) enum AccountChange {
     Admitted(PublicKey),
     Deposited(Movement),
     /// An applied command of the member or its recovery key, other than a trade group.
-    CommandApplied(Command),
-    CounterpartyInstruction(TradeNumber, Instruction),
+    CommandApplied(Command, CommandOrigin),
+    /// An instruction that no command of the member states.
+    Instructed {
+        trade: TradeNumber,
+        instruction: Instruction,
+        is_own: bool,
+    },
+    ConflictHeld(TradeNumber),
+    Rules4Activated,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommandOrigin {
+    pub sequence: u64,
+    pub request_key: Option<RequestKey>,
+    /// The checkpoint's cursor when the command applied.
+    pub checkpoint_cursor: LogIndex,
+}
+
+/// The fields that format 2 added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AccountExtension {
+    /// Whether commands follow rules 4 or later.
+    pub(super) has_rules_4: bool,
+    /// The sequence of the command that last set the funding switch.
+    pub(super) switch_sequence: u64,
+    /// The batches of `authorisations` that the funding policy authorised.
+    pub(super) automatic_batches: BTreeSet<BatchId>,
+    /// The trades that only the funding policy holds, each with a log index before its arrival.
+    pub(super) policy_holds: BTreeMap<TradeNumber, LogIndex>,
+    /// The trades that a conflicting submission of the member has held since their last release.
+    pub(super) conflict_holds: BTreeSet<TradeNumber>,
 }
 
 /// What a verified statement does to the account.
@@ -64,7 +97,7 @@ pub(crate) struct BatchEffects {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Account {
+pub(crate) struct Account<E = AccountExtension> {
     /// `None` before admission.
     pub signing_key: Option<PublicKey>,
     pub is_suspended: bool,
@@ -87,10 +120,11 @@ pub(crate) struct Account {
     /// A statement describes the account at `FundingClosed`, so its effects apply at that change.
     /// The verified account is at the batch's freeze, which is earlier, and keeps them here.
     pub deferred_effects: BTreeMap<BatchId, Arc<BatchEffects>>,
+    pub extension: E,
 }
 
 impl Account {
-    pub fn new() -> Self {
+    pub fn new(has_rules_4: bool) -> Self {
         Self {
             signing_key: None,
             is_suspended: false,
@@ -105,6 +139,7 @@ impl Account {
             closed_movements_digest: Digest::ZERO,
             movements_digest: None,
             deferred_effects: BTreeMap::new(),
+            extension: AccountExtension { has_rules_4, ..AccountExtension::default() },
         }
     }
 
@@ -112,10 +147,17 @@ impl Account {
         match change {
             AccountChange::Admitted(key) => self.signing_key = Some(*key),
             AccountChange::Deposited(movement) => self.apply_movement(movement.clone())?,
-            AccountChange::CommandApplied(command) => self.apply_command(command)?,
-            AccountChange::CounterpartyInstruction(trade, instruction) => {
-                self.apply_instruction(*trade, *instruction, false);
+            AccountChange::CommandApplied(command, origin) => {
+                self.apply_command(command, origin)?
             }
+            AccountChange::Instructed { trade, instruction, is_own } => {
+                self.apply_instruction(*trade, *instruction, *is_own);
+            }
+            AccountChange::ConflictHeld(trade) => {
+                self.apply_instruction(*trade, Instruction::Hold, true);
+                self.extension.conflict_holds.insert(*trade);
+            }
+            AccountChange::Rules4Activated => self.activate_rules_4(),
             AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
             AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
         }
@@ -136,7 +178,11 @@ impl Account {
         Ok(())
     }
 
-    fn apply_command(&mut self, command: &Command) -> Result<(), BooksError> {
+    fn apply_command(
+        &mut self,
+        command: &Command,
+        origin: &CommandOrigin,
+    ) -> Result<(), BooksError> {
         match command {
             Command::SetAgreements(agreements) => {
                 self.agreements.extend(agreements.iter().map(|item| (item.submitter, item.limit)));
@@ -149,16 +195,30 @@ impl Account {
             Command::Revoke { asset } => self.standing_caps.set(*asset, 0),
             Command::AuthoriseBatch(authorisation) => {
                 self.authorisations.insert(authorisation.batch_id, authorisation.clone());
+                match origin.request_key {
+                    None => self.extension.automatic_batches.insert(authorisation.batch_id),
+                    Some(_) => self.extension.automatic_batches.remove(&authorisation.batch_id),
+                };
             }
             Command::Withdraw(amount) => {
                 self.apply_movement(Movement { is_deposit: false, amounts: vec![*amount] })?;
+            }
+            Command::Hold { trade } if origin.request_key == Some(POLICY_HOLD_KEY) => {
+                let is_held = &mut self.instructions.entry(*trade).or_default().own.is_held;
+                if !std::mem::replace(is_held, true) {
+                    self.extension.policy_holds.insert(*trade, origin.checkpoint_cursor);
+                }
             }
             Command::Hold { trade } => self.apply_instruction(*trade, Instruction::Hold, true),
             Command::Release { trade } => {
                 self.apply_instruction(*trade, Instruction::Release, true)
             }
             Command::Cancel { trade } => self.apply_instruction(*trade, Instruction::Cancel, true),
-            Command::ReportFundingEnabled { is_enabled } => self.is_funding_enabled = *is_enabled,
+            Command::ReportFundingEnabled { is_enabled } => {
+                self.set_funding_switch(*is_enabled, origin.sequence)
+            }
+            // A member that was admitted after the activation has no other sign of it.
+            Command::ClaimEpoch { .. } => self.activate_rules_4(),
             Command::RotateKey { new_key } => self.signing_key = Some(*new_key),
             Command::RecoverKey { new_key } => {
                 self.signing_key = Some(*new_key);
@@ -170,7 +230,28 @@ impl Account {
         Ok(())
     }
 
+    /// The ledger treats every earlier authorisation as automatic.
+    fn activate_rules_4(&mut self) {
+        if !std::mem::replace(&mut self.extension.has_rules_4, true) {
+            self.extension.automatic_batches.extend(self.authorisations.keys());
+        }
+    }
+
+    fn set_funding_switch(&mut self, is_enabled: bool, sequence: u64) {
+        (self.is_funding_enabled, self.extension.switch_sequence) = (is_enabled, sequence);
+        if !is_enabled && self.extension.has_rules_4 {
+            let withdrawn = std::mem::take(&mut self.extension.automatic_batches);
+            self.authorisations.retain(|batch_id, _| !withdrawn.contains(batch_id));
+        }
+    }
+
     fn apply_instruction(&mut self, trade: TradeNumber, instruction: Instruction, is_own: bool) {
+        if is_own && instruction != Instruction::Cancel {
+            self.extension.policy_holds.remove(&trade);
+        }
+        if is_own && instruction == Instruction::Release {
+            self.extension.conflict_holds.remove(&trade);
+        }
         let instructions = self.instructions.entry(trade).or_default();
         let party = if is_own { &mut instructions.own } else { &mut instructions.counterparty };
         match instruction {
@@ -182,6 +263,7 @@ impl Account {
 
     fn close_funding(&mut self, batch_id: BatchId) -> Result<(), BooksError> {
         self.missed_batch = self.authorisations.remove(&batch_id).is_none().then_some(batch_id);
+        self.extension.automatic_batches.remove(&batch_id);
         self.closed_movements_digest = self.compute_movements_digest();
         self.movements.clear();
         let Some(effects) = self.deferred_effects.remove(&batch_id) else { return Ok(()) };

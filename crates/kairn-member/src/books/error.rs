@@ -41,4 +41,6 @@ pub enum BooksError {
     BalanceOutOfRange(AssetId),
     #[error("trade {0} settled despite the member's hold, or was cancelled without its consent")]
     InstructionIgnored(TradeNumber),
+    #[error("trade {0} settled although the member had not matched it")]
+    UnmatchedTradeSettled(TradeNumber),
 }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    BatchId, Command, Event, FundingCall, LogIndex, Outcome, Principal, Receipt, RecordedCommand,
-    RequestKey, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+    BatchId, Command, Event, FundingCall, Instruction, LogIndex, Outcome, Principal, RULES_4,
+    Receipt, RecordedCommand, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId,
     compute_call_digest, decode_events,
 };
 
 use super::{
-    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FrozenBatch, Movement, Net,
-    POLICY_HOLD_KEY, RecordedOutcome, RetriedTrades, add_positions,
+    AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FinishedRequest, FrozenBatch,
+    Movement, Net, RetriedTrades, account::CommandOrigin, add_positions,
 };
 use crate::Observer;
 
@@ -50,30 +50,24 @@ impl Books {
             return Err(BooksError::UnexpectedEvent("a stream has one admission, at its start"));
         }
         match event {
-            Event::RulesActivated { .. }
-            | Event::MatchChanged { .. }
-            | Event::ConflictHeld { .. }
-            | Event::PauseChanged { .. }
-            | Event::EpochBegan(_) => {
-                return Err(BooksError::UnexpectedEvent("the event needs rules 4"));
-            }
             Event::TradeReceived { number, trade_date, trade_id, terms } => {
                 let trade =
                     BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false };
                 self.add_trade(&trade)?;
+                self.apply_agreement_mode(log_index, &trade);
                 observer.inspect(|observer| observer.on_trade_received(log_index, &trade));
             }
             Event::CommandRecorded(recorded) => {
-                let was_funding_enabled = self.account.is_funding_enabled;
-                self.apply_recorded_command(&recorded, update)?;
-                update.has_funding_changed |=
-                    self.account.is_funding_enabled != was_funding_enabled;
+                self.apply_recorded_command(log_index, &recorded, update)?;
                 observer.inspect(|observer| observer.on_command_recorded(log_index, &recorded));
-                let RecordedCommand { command, outcome, .. } = *recorded;
-                let SignedCommand { signer, sequence, signature, .. } = command;
                 // The recovery key has its own sequences.
-                if signer == Principal::Member(self.checkpoint.member) {
-                    update.recorded.push(RecordedOutcome { sequence, signature, outcome });
+                if recorded.command.signer == Principal::Member(self.checkpoint.member) {
+                    if !self.has_rules_4()
+                        && let Some(request) = FinishedRequest::from_recorded(&recorded)
+                    {
+                        self.checkpoint.extension.early_requests.insert_request(log_index, request);
+                    }
+                    update.recorded.push(*recorded);
                 }
             }
             Event::Deposited(amounts) => {
@@ -81,8 +75,31 @@ impl Books {
                 self.add_change(AccountChange::Deposited(Movement { is_deposit: true, amounts }))?;
             }
             Event::CounterpartyInstruction { trade, instruction } => {
-                self.add_change(AccountChange::CounterpartyInstruction(trade, instruction))?;
+                self.add_change(AccountChange::Instructed { trade, instruction, is_own: false })?;
+                if instruction == Instruction::Cancel {
+                    self.apply_sole_cancellation(trade, false)?;
+                }
             }
+            Event::ConflictHeld { trade } => {
+                self.add_change(AccountChange::ConflictHeld(trade))?;
+            }
+            Event::MatchChanged { trades, is_matched } => {
+                trades
+                    .into_iter()
+                    .for_each(|it| self.apply_match_change(log_index, it, is_matched));
+            }
+            Event::RulesActivated { version } if version >= RULES_4 => {
+                self.add_change(AccountChange::Rules4Activated)?;
+                update.has_epoch_changed = true;
+            }
+            Event::EpochBegan(epoch) => {
+                // Books that read past the end of the previous epoch stay in it, and fail its check.
+                if self.cursor < epoch.first_index {
+                    self.tail_epoch = Some(epoch.id);
+                }
+                update.has_epoch_changed = true;
+            }
+            Event::RulesActivated { .. } | Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
             }
@@ -116,7 +133,7 @@ impl Books {
         Ok(())
     }
 
-    fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
+    pub(super) fn add_change(&mut self, change: AccountChange) -> Result<(), BooksError> {
         self.account.apply_change(&change)?;
         self.collecting.changes.push(change);
         Ok(())
@@ -136,72 +153,50 @@ impl Books {
 
     fn apply_recorded_command(
         &mut self,
+        log_index: LogIndex,
         recorded: &RecordedCommand,
         update: &mut BooksUpdate,
     ) -> Result<(), BooksError> {
-        let Outcome::Applied(receipt) = &recorded.outcome else { return Ok(()) };
-        let (command, request_key) = recorded.command.decode_payload()?;
-        let hold = self.find_hold_change(&command, request_key);
-        self.apply_command(&recorded.command, command, receipt)?;
-        update.has_funding_changed |= hold.is_some();
-        update.holds.extend(hold);
-        Ok(())
-    }
-
-    /// See [`BooksUpdate::holds`].
-    fn find_hold_change(
-        &self,
-        command: &Command,
-        request_key: Option<RequestKey>,
-    ) -> Option<(TradeNumber, bool)> {
-        match *command {
-            Command::Release { trade } => Some((trade, false)),
-            Command::Hold { trade } => {
-                match (request_key, self.get_instructions(trade).own.is_held) {
-                    (Some(POLICY_HOLD_KEY), is_held) => (!is_held).then_some((trade, true)),
-                    // The policy of release 0.1.0 did not mark its holds; only its file lists them.
-                    (None, false) => None,
-                    _ => Some((trade, false)),
-                }
-            }
-            _ => None,
-        }
-    }
-
-    fn apply_command(
-        &mut self,
-        signed: &SignedCommand,
-        command: Command,
-        receipt: &Receipt,
-    ) -> Result<(), BooksError> {
-        let member = self.checkpoint.member;
-        match (command, receipt) {
+        let RecordedCommand { command: signed, outcome: Outcome::Applied(receipt), .. } = recorded
+        else {
+            return Ok(());
+        };
+        let SignedCommand { signer, sequence, ref signature, .. } = *signed;
+        let (command, request_key) = signed.decode_payload()?;
+        let is_recovery = signer == Principal::Recovery(self.checkpoint.member);
+        match (&command, receipt) {
             // The signature of a group is not verified: the certified call digest covers its
             // trades.
             (Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-                self.add_group(&group, acks, signed.sequence)
+                return self.add_group(log_index, group, acks, sequence);
             }
-            (Command::SubmitTrades(_), _) => Err(BooksError::OutcomeMismatch(signed.sequence)),
+            (Command::SubmitTrades(_), _) => return Err(BooksError::OutcomeMismatch(sequence)),
             // The node does not know the recovery key. `RecoverKey` only reduces authorisations.
-            (command, _) if signed.signer == Principal::Recovery(member) => match command {
-                Command::RecoverKey { .. } => {
-                    self.add_change(AccountChange::CommandApplied(command))
-                }
-                _ => Ok(()),
-            },
-            (command, _) => {
+            (Command::RecoverKey { .. }, _) if is_recovery => {}
+            _ if is_recovery => return Ok(()),
+            _ => {
                 let digest = signed.compute_digest(self.checkpoint.signers.network_id);
-                let key = self.account.signing_key;
-                if !key.is_some_and(|key| key.verify(&digest, &signed.signature)) {
-                    return Err(BooksError::ForeignCommand(signed.sequence));
+                if !self.account.signing_key.is_some_and(|key| key.verify(&digest, signature)) {
+                    return Err(BooksError::ForeignCommand(sequence));
                 }
-                self.add_change(AccountChange::CommandApplied(command))
             }
         }
+        match command {
+            Command::Cancel { trade } => self.apply_sole_cancellation(trade, true)?,
+            Command::ClaimEpoch { .. } => update.has_epoch_changed = true,
+            Command::ReportFundingEnabled { .. } | Command::SetAgreements(_) => {
+                update.has_funding_changed = true
+            }
+            _ => {}
+        }
+        let origin =
+            CommandOrigin { sequence, request_key, checkpoint_cursor: self.checkpoint.cursor };
+        self.add_change(AccountChange::CommandApplied(command, origin))
     }
 
     fn add_group(
         &mut self,
+        log_index: LogIndex,
         group: &TradeGroup,
         acks: &TradeAcks,
         sequence: u64,
@@ -219,20 +214,10 @@ impl Books {
             };
             match ack {
                 TradeAck::Accepted(_) => self.add_trade(&trade)?,
-                _ => self.mark_own_record(&trade),
+                _ => self.mark_own_record(log_index, &trade),
             }
         }
         Ok(())
-    }
-
-    /// Notes that the member submitted `record`, a duplicate of a trade that may still be pending.
-    fn mark_own_record(&mut self, record: &BookedTrade) {
-        let Some(table) = self.get_table_mut(record.number.batch_id()) else { return };
-        let Some(index) = table.find_pending(record.number, 0) else { return };
-        let first = table.get_pending(index).trade;
-        if (BookedTrade { is_own_submission: true, ..first }) == *record {
-            table.mark_own_record(index);
-        }
     }
 
     fn freeze_batch(

@@ -15,10 +15,13 @@
 
 mod account;
 mod amounts;
+mod checkpoint;
 mod error;
 mod events;
+mod matching;
 mod net;
 mod outcomes;
+mod requests;
 mod settlement;
 mod trade_table;
 mod verification;
@@ -32,12 +35,15 @@ use std::{
 pub(crate) use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
 pub(crate) use amounts::Amounts;
+pub use checkpoint::Checkpoint;
+pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    AssetId, BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, Outcome, Position, RequestKey, Signature, TradeDate, TradeNumber,
+    BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, HistoryEpochId,
+    LogIndex, MemberId, Position, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
+pub(crate) use requests::{FinishedRequest, to_final_result};
 use serde::{Deserialize, Serialize};
 pub use trade_table::{BookedTrade, PendingTrade};
 pub(crate) use verification::sum_transfers;
@@ -48,7 +54,6 @@ use self::{
     net::{Net, add_positions},
     trade_table::TradeTable,
 };
-use crate::signers::SignerHistory;
 
 /// The rolled trades, by the batch that acknowledged them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,25 +63,6 @@ impl Backlog {
     pub fn iter_pending(&self) -> impl Iterator<Item = PendingTrade> + '_ {
         self.0.values().flat_map(|table| table.iter_pending(TradeNumber(0)))
     }
-}
-
-/// The verified part of the books.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub(crate) member: MemberId,
-    /// The log index of the freeze of `settled_batch`.
-    pub(crate) cursor: LogIndex,
-    /// The last verified batch, or 0 before the member's first statement.
-    pub(crate) settled_batch: BatchId,
-    pub(crate) settled_digest: Digest,
-    pub(crate) signers: SignerHistory,
-    /// The date of `settled_batch`: that of its close, and never earlier than the one before it.
-    pub(crate) date: TradeDate,
-    pub(crate) backlog: Backlog,
-    /// The sum of the net cash debits of the batches of `date`.
-    daily_cash_paid: u64,
-    shortfalls: Vec<(AssetId, u128)>,
-    account: Account,
 }
 
 /// The member's events from one freeze to the next.
@@ -120,29 +106,24 @@ pub struct Books {
     collecting: Period,
     /// The checkpoint's account with the changes of the tail.
     account: Account,
+    /// The epoch of the last `EpochBegan` in the tail.
+    tail_epoch: Option<HistoryEpochId>,
 }
 
 /// What some pages of events changed, for the node's other tasks.
 #[derive(Debug, Default)]
 pub struct BooksUpdate {
-    pub(crate) recorded: Vec<RecordedOutcome>,
+    pub(crate) recorded: Vec<RecordedCommand>,
     pub(crate) statements: Vec<StatementRecord>,
     pub(crate) days: Vec<DayOpening>,
-    /// For each hold or release that decides it, whether only the funding policy holds the trade.
-    pub(crate) holds: Vec<(TradeNumber, bool)>,
+    /// Whether the rules, the history epoch or the member's node epoch changed.
+    pub(crate) has_epoch_changed: bool,
     pub(crate) has_funding_changed: bool,
 }
 
 /// Follows the funding policy's `Hold` commands in their payload. No idempotency key has this digest.
 pub(crate) const POLICY_HOLD_KEY: RequestKey =
     RequestKey { key: Digest::ZERO, request: Digest::ZERO };
-
-#[derive(Debug)]
-pub(crate) struct RecordedOutcome {
-    pub sequence: u64,
-    pub signature: Signature,
-    pub outcome: Outcome,
-}
 
 /// A verified statement, with the movements since the previous one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,28 +144,19 @@ pub(crate) struct DayOpening {
 
 impl Books {
     pub fn new(genesis: &Genesis, member: MemberId) -> Self {
-        Self::from_checkpoint(Checkpoint {
-            member,
-            cursor: 0,
-            settled_batch: BatchId(0),
-            settled_digest: Digest::ZERO,
-            signers: SignerHistory::new(genesis),
-            date: TradeDate(0),
-            backlog: Backlog::default(),
-            daily_cash_paid: 0,
-            shortfalls: Vec::new(),
-            account: Account::new(),
-        })
+        Self::from_checkpoint(Checkpoint::new(genesis, member))
     }
 
     /// Returns books that continue with the events after [`Self::cursor`].
-    pub fn from_checkpoint(checkpoint: Checkpoint) -> Self {
+    pub fn from_checkpoint(mut checkpoint: Checkpoint) -> Self {
+        checkpoint.undo_tail();
         Self {
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),
             collecting_batch: checkpoint.settled_batch.next(),
             collecting: Period::default(),
             account: checkpoint.account.clone(),
+            tail_epoch: None,
             checkpoint,
         }
     }

@@ -1,6 +1,6 @@
 //! Books a certified statement.
 
-use kairn_protocol::{BatchId, CertifiedStatement, LogIndex};
+use kairn_protocol::{BatchId, CertifiedStatement, LogIndex, TradeDate};
 
 use super::{
     Books, BooksError, BooksUpdate, StatementRecord, TradeTable,
@@ -35,12 +35,22 @@ impl Books {
         let batch = self.frozen.pop_front().expect("the batch was verified");
         self.update_backlog(batch.call.batch_id, batch.period.trades, &verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
+            account.extension.conflict_holds.retain(|number| self.find_pending(*number).is_some());
             account.instructions.retain(|number, _| self.find_pending(*number).is_some());
+            account.extension.policy_holds.retain(|number, _| self.find_pending(*number).is_some());
         }
         self.account = verified.account;
-        let paid_earlier = self.get_daily_cash_paid(verified.date);
         let checkpoint = &mut self.checkpoint;
-        checkpoint.daily_cash_paid = paid_earlier.saturating_add(verified.cash_paid);
+        let (result, extension) = (&certified.certificate.result, &mut checkpoint.extension);
+        if verified.cash_paid > 0 {
+            let paid = extension
+                .cash_paid
+                .entry(TradeDate::from_time_ms(result.close_time_ms))
+                .or_default();
+            *paid = paid.saturating_add(verified.cash_paid);
+        }
+        extension.history_epoch = result.context.map(|context| context.epoch);
+        extension.match_undo_log.retain(|(log_index, ..)| *log_index > batch.freeze_index);
         checkpoint.date = verified.date;
         checkpoint.account = verified.frozen_account;
         checkpoint.cursor = batch.freeze_index;

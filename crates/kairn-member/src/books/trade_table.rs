@@ -23,6 +23,27 @@ pub struct PendingTrade {
     pub roll_reason: Option<RollReason>,
     /// Whether the member submitted the trade too, before or after its counterparty.
     pub has_own_record: bool,
+    /// Whether the trade cannot settle until the party that did not submit it first does so.
+    pub is_unmatched: bool,
+}
+
+/// Format 1 stored a boolean, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MatchState {
+    NoRecord,
+    OwnRecord,
+    Unmatched,
+    UnmatchedWithOwnRecord,
+}
+
+impl MatchState {
+    pub fn has_own_record(self) -> bool {
+        matches!(self, Self::OwnRecord | Self::UnmatchedWithOwnRecord)
+    }
+
+    pub fn is_unmatched(self) -> bool {
+        matches!(self, Self::Unmatched | Self::UnmatchedWithOwnRecord)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -60,7 +81,7 @@ impl Rows {
 struct RowState {
     is_pending: bool,
     roll_reason: Option<RollReason>,
-    has_own_record: bool,
+    match_state: MatchState,
 }
 
 /// Clones share the rows, so a checkpoint of a large backlog copies three bytes per trade.
@@ -80,8 +101,9 @@ impl TradeTable {
         trade_ids.extend_from_slice(trade.trade_id.as_bytes());
         let id_end = trade_ids.len() as u64;
         rows.push(Row { number, terms, id_end, trade_date, is_own_submission });
-        let has_own_record = is_own_submission;
-        self.states.push(RowState { is_pending: true, roll_reason: None, has_own_record });
+        let match_state =
+            if is_own_submission { MatchState::OwnRecord } else { MatchState::NoRecord };
+        self.states.push(RowState { is_pending: true, roll_reason: None, match_state });
         self.pending_count += 1;
     }
 
@@ -121,8 +143,15 @@ impl TradeTable {
 
     #[inline]
     pub fn get_pending(&self, index: usize) -> PendingTrade {
-        let RowState { roll_reason, has_own_record, .. } = self.states[index];
-        PendingTrade { trade: self.rows.get_trade(index), roll_reason, has_own_record }
+        let RowState { roll_reason, match_state, .. } = self.states[index];
+        let (has_own_record, is_unmatched) =
+            (match_state.has_own_record(), match_state.is_unmatched());
+        PendingTrade {
+            trade: self.rows.get_trade(index),
+            roll_reason,
+            has_own_record,
+            is_unmatched,
+        }
     }
 
     pub fn share_rows(&self) -> Arc<Rows> {
@@ -137,18 +166,24 @@ impl TradeTable {
             .map(|index| self.get_pending(index))
     }
 
-    pub fn iter_without_own_record(&self) -> impl Iterator<Item = TradeNumber> + '_ {
-        let rows = self.rows.rows.iter().zip(&self.states);
-        rows.filter(|(_, state)| state.is_pending && !state.has_own_record)
-            .map(|(row, _)| row.number)
+    /// Returns the ascending indexes of the pending trades whose state `is_selected` accepts.
+    pub fn iter_indexes(
+        &self,
+        is_selected: impl Fn(MatchState) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        let states = self.states.iter().enumerate();
+        states
+            .filter(move |(_, it)| it.is_pending && is_selected(it.match_state))
+            .map(|(index, _)| index)
     }
 
-    pub fn has_own_record(&self, index: usize) -> bool {
-        self.states[index].has_own_record
+    #[inline]
+    pub fn get_match_state(&self, index: usize) -> MatchState {
+        self.states[index].match_state
     }
 
-    pub fn mark_own_record(&mut self, index: usize) {
-        self.states[index].has_own_record = true;
+    pub fn set_match_state(&mut self, index: usize, state: MatchState) {
+        self.states[index].match_state = state;
     }
 
     /// Records the outcome of a pending trade: it rolled for `roll_reason`, or is final if `None`.

@@ -9,7 +9,7 @@ use kairn_protocol::{
 
 use super::{
     Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net,
-    TradeLocation,
+    TradeLocation, TradeTable,
     account::BatchEffects,
     add_positions,
     outcomes::{Outcomes, TradeOutcome},
@@ -104,6 +104,7 @@ impl Books {
         }
         verify_account(&account, batch, &statement, &nets)?;
         self.verify_instructions(&account, &statement, &outcomes)?;
+        self.verify_matches(batch, &outcomes)?;
 
         let date = TradeDate::from_time_ms(result.close_time_ms).max(self.checkpoint.date);
         let is_new_day = date > self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
@@ -246,6 +247,26 @@ impl Books {
         };
         let unrequested = statement.cancelled.iter().find(is_unrequested);
         unrequested.map_or(Ok(()), |number| Err(BooksError::InstructionIgnored(number)))
+    }
+
+    /// Checks that no trade settled while it waited for the member's submission.
+    fn verify_matches(&self, batch: &FrozenBatch, outcomes: &Outcomes) -> Result<(), BooksError> {
+        let check_settled = |table: &TradeTable, index: usize| {
+            let trade =
+                table.get_match_state(index).is_unmatched().then(|| table.get_pending(index).trade);
+            let trade = trade.filter(|trade| !trade.is_own_submission);
+            trade.map_or(Ok(()), |trade| Err(BooksError::UnmatchedTradeSettled(trade.number)))
+        };
+        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
+            let table = self.get_table(rows[0].0).expect("the table was located");
+            let mut settled = rows.iter().filter(|row| row.2 == TradeOutcome::Settled);
+            settled.try_for_each(|row| check_settled(table, row.1))?;
+        }
+        let table = &batch.period.trades;
+        let is_settled =
+            |index: &usize| outcomes.new_rolled.binary_search_by_key(index, |it| it.0).is_err();
+        let mut settled = table.iter_indexes(|state| state.is_unmatched()).filter(is_settled);
+        settled.try_for_each(|index| check_settled(table, index))
     }
 
     /// `account` is at the close of funding of `first_batch`, which is not yet booked.

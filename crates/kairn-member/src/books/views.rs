@@ -3,10 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AssetId, BatchId, Digest, FundingCall, Holding, LogIndex, TradeDate, TradeNumber,
+    Agreement, AssetId, BatchId, Digest, FundingCall, HistoryEpochId, Holding, LogIndex,
+    RequestKey, TradeDate, TradeNumber,
 };
 
-use super::{Books, PendingTrade, TradeInstructions, TradeTable};
+use super::{Books, FinishedRequest, PendingTrade, TradeInstructions, TradeTable};
 
 /// The funding call of an unsettled batch, whose positions equal the member's own net.
 #[derive(Clone, Debug)]
@@ -48,6 +49,32 @@ impl Books {
         self.account.is_funding_enabled
     }
 
+    pub(crate) fn switch_sequence(&self) -> u64 {
+        self.account.extension.switch_sequence
+    }
+
+    /// Returns the last unsettled batch that a stop of funding comes too late for.
+    pub(crate) fn find_last_automatic_batch(&self) -> Option<BatchId> {
+        let is_automatic = |batch_id| self.account.extension.automatic_batches.contains(&batch_id);
+        let mut calls = self.list_calls().into_iter().filter(|it| it.authorised_cash.is_some());
+        calls.rfind(|it| !it.is_open || is_automatic(it.call.batch_id)).map(|it| it.call.batch_id)
+    }
+
+    /// Returns whether commands follow rules 4 or later at [`Self::cursor`].
+    pub(crate) fn has_rules_4(&self) -> bool {
+        self.account.extension.has_rules_4
+    }
+
+    /// Returns the first request with the idempotency key of `key` from before rules 4.
+    pub(crate) fn find_early_request(&self, key: RequestKey) -> Option<&FinishedRequest> {
+        self.checkpoint.extension.early_requests.find_request(key)
+    }
+
+    /// Returns the newest history epoch that the stream has shown.
+    pub(crate) fn history_epoch(&self) -> HistoryEpochId {
+        self.tail_epoch.max(self.checkpoint.history_epoch()).unwrap_or_default()
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.account.is_suspended
     }
@@ -63,9 +90,9 @@ impl Books {
         &self.checkpoint.shortfalls
     }
 
-    /// Returns the sum of the net cash debits of the settled batches of `date`, if it is current.
+    /// Returns the sum of the net cash debits of the settled batches of `date`.
     pub fn get_daily_cash_paid(&self, date: TradeDate) -> u64 {
-        if date == self.checkpoint.date { self.checkpoint.daily_cash_paid } else { 0 }
+        self.checkpoint.extension.cash_paid.get(&date).copied().unwrap_or(0)
     }
 
     /// Returns the non-zero holdings in ascending order of asset. `reserved` is always 0: the books
@@ -89,9 +116,8 @@ impl Books {
 
     /// Returns the funding calls of the unsettled batches, oldest first.
     pub fn list_calls(&self) -> Vec<CallState> {
-        let mut date = self.checkpoint.date;
         let calls = self.frozen.iter().map(|batch| {
-            date = date.max(TradeDate::from_time_ms(batch.call.close_time_ms));
+            let date = TradeDate::from_time_ms(batch.call.close_time_ms);
             let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
             CallState {
                 call: batch.call.clone(),
@@ -107,7 +133,7 @@ impl Books {
         calls.collect()
     }
 
-    fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
+    pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
         self.checkpoint.backlog.0.values().chain(frozen).chain([&self.collecting.trades])
     }
@@ -126,21 +152,12 @@ impl Books {
         Some(table.get_pending(table.find_pending(number, 0)?))
     }
 
-    pub fn get_instructions(&self, number: TradeNumber) -> TradeInstructions {
-        self.account.instructions.get(&number).copied().unwrap_or_default()
+    /// Returns whether the member holds the trade because it submitted other terms for it.
+    pub fn is_conflict_held(&self, number: TradeNumber) -> bool {
+        self.account.extension.conflict_holds.contains(&number)
     }
 
-    /// Returns the trades of the frozen batch `batch_id` that only the counterparty submitted, and
-    /// that the member does not hold.
-    pub fn iter_unmatched(&self, batch_id: BatchId) -> impl Iterator<Item = TradeNumber> {
-        let batch = self.frozen.iter().find(move |batch| batch.call.batch_id == batch_id);
-        let numbers = batch.into_iter().flat_map(|batch| {
-            let retried = self.locate_trades(batch.call.retried.iter()).flatten();
-            retried
-                .filter(|location| !location.table.has_own_record(location.index))
-                .map(|location| location.number)
-                .chain(batch.period.trades.iter_without_own_record())
-        });
-        numbers.filter(|number| !self.get_instructions(*number).own.is_held)
+    pub fn get_instructions(&self, number: TradeNumber) -> TradeInstructions {
+        self.account.instructions.get(&number).copied().unwrap_or_default()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{AssetAmount, FundingCall, MemberId, limits::MAX_AMOUNT};
+use kairn_protocol::{AssetAmount, FundingCall, MemberId, TradeDate, limits::MAX_AMOUNT};
 use serde::{Deserialize, Serialize};
 
 /// The default policy never answers, so a new node authorises nothing by itself.
@@ -13,7 +13,8 @@ pub struct FundingPolicy {
     pub batch_cash_limit: Option<u64>,
     /// The most that the authorisations of one UTC day may let the network debit, net per batch.
     pub daily_cash_limit: Option<u64>,
-    /// Whether to hold each trade of a counterparty until the back office has submitted it too.
+    /// Whether every trade of a counterparty waits until the back office has submitted it too. The node
+    /// then changes each trusted agreement to a matched one.
     pub requires_own_record: bool,
 }
 
@@ -26,6 +27,17 @@ pub struct FundingDecision {
 
 /// A pure function that replaces the cash limits of a [`FundingPolicy`]. `None` declines the call.
 pub type FundingRule = Arc<dyn Fn(MemberId, &FundingCall) -> Option<FundingDecision> + Send + Sync>;
+
+/// Around midnight, a batch may count against the other date if it closed within this time of the
+/// node's clock.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 60_000;
+
+/// Returns whether the node's clock confirms the date of a batch. If it does not, either clock may be
+/// wrong, and the node cannot tell which day's limit the batch draws on.
+pub(super) fn is_date_confirmed(close_time_ms: u64, own_time_ms: u64) -> bool {
+    TradeDate::from_time_ms(close_time_ms) == TradeDate::from_time_ms(own_time_ms)
+        || close_time_ms.abs_diff(own_time_ms) <= MAX_CLOCK_DIFFERENCE_MS
+}
 
 impl FundingPolicy {
     /// Returns the authorisation for a batch in which the member's purchases sum to `gross_cash`.

@@ -1,11 +1,12 @@
 //! Whether the node answers funding calls.
 //!
-//! A file keeps the setting across a restart, and the member's stream across a lost or old disk. The
-//! node answers only while both allow it, and confirms a setting only once both have it.
+//! The ledger holds the switch. A stop also applies on this node at once, as a *local stop*: the
+//! node's next sequence at the time. The first setting that the stream records from that sequence on
+//! replaces it, so an old copy of its file has no effect.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
 
-use kairn_protocol::Command;
+use kairn_protocol::{Command, NodeEpoch};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -15,85 +16,135 @@ use crate::{
     disk::{Disk, ValueFile},
 };
 
-/// The time that the stream has to show a report, before a stop is reported again.
-const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-
-fn get_switch_file() -> ValueFile {
-    ValueFile::new("funding-switch", b"KAIRNMFS")
+pub(crate) fn get_stop_file() -> ValueFile {
+    ValueFile::new("funding-stop", b"KAIRNMFL")
 }
 
-#[derive(Clone, Copy)]
-struct Setting {
+#[derive(Clone, Copy, Default)]
+struct Request {
     is_enabled: bool,
     /// The number of requests since the start.
     revision: u64,
+    /// The sequence of the last local stop, or 0.
+    stop_sequence: u64,
 }
 
 pub(crate) struct FundingSwitch {
-    setting: watch::Sender<Setting>,
+    request: watch::Sender<Request>,
     recorded_revision: watch::Sender<u64>,
-    write_lock: Mutex<()>,
+    /// The contents of the file. It is locked during a write.
+    stored_sequence: Mutex<u64>,
+    /// Held from the last check of the switch until the answer to a funding call has an outcome.
+    pub answer_lock: tokio::sync::Mutex<()>,
 }
 
 impl FundingSwitch {
     pub fn load(disk: &Disk) -> Result<Arc<Self>, MemberError> {
-        let is_enabled = disk.read(&get_switch_file())?.unwrap_or(true);
+        let stop_sequence = disk.read(&get_stop_file())?.unwrap_or(0);
         Ok(Arc::new(Self {
-            setting: watch::Sender::new(Setting { is_enabled, revision: 0 }),
+            request: watch::Sender::new(Request { stop_sequence, ..Request::default() }),
             recorded_revision: watch::Sender::new(0),
-            write_lock: Mutex::new(()),
+            stored_sequence: Mutex::new(stop_sequence),
+            answer_lock: Default::default(),
         }))
     }
 
-    pub fn is_enabled(&self) -> bool {
-        self.setting.borrow().is_enabled
+    pub fn is_enabled(&self, progress: &Progress) -> bool {
+        progress.is_funding_enabled && !self.has_local_stop(progress)
     }
 
-    /// Returns once the file and the network have this setting, or a later one.
+    fn has_local_stop(&self, progress: &Progress) -> bool {
+        progress.switch_sequence < self.request.borrow().stop_sequence
+    }
+
+    async fn store_local_stop(self: &Arc<Self>, context: &Context) -> Result<(), MemberError> {
+        let switch = self.clone();
+        let store = move |disk: &Disk| {
+            let mut stored_sequence = switch.stored_sequence.lock();
+            let stop_sequence = switch.request.borrow().stop_sequence;
+            if stop_sequence != *stored_sequence {
+                disk.write(&get_stop_file(), &stop_sequence)?;
+                *stored_sequence = stop_sequence;
+            }
+            Ok(())
+        };
+        context.disk.run(store).await
+    }
+
+    pub async fn discard_local_stop(
+        self: &Arc<Self>,
+        context: &Context,
+    ) -> Result<(), MemberError> {
+        self.request.send_modify(|request| request.stop_sequence = 0);
+        self.store_local_stop(context).await
+    }
+
+    /// Returns once the books show this setting or a later one. After a stop, no automatic
+    /// authorisation can be drawn any more.
     pub async fn set_enabled(
         self: &Arc<Self>,
         context: &Context,
         is_enabled: bool,
     ) -> Result<(), MemberError> {
-        self.setting.send_modify(|setting| {
-            *setting = Setting { is_enabled, revision: setting.revision + 1 }
+        context.role.check_active()?;
+        let next_sequence = context.next_sequence.load(Ordering::Relaxed);
+        let next_sequence = next_sequence.max(context.role.get_state().epoch.claim_sequence());
+        self.request.send_modify(|request| {
+            let limit = if is_enabled { request.stop_sequence } else { u64::MAX };
+            let (revision, stop_sequence) = (request.revision + 1, next_sequence.min(limit));
+            *request = Request { is_enabled, revision, stop_sequence };
         });
-        let revision = self.setting.borrow().revision;
-        context.funding_changed.notify_one();
-        let switch = self.clone();
-        let save = move |disk: &Disk| {
-            let _guard = switch.write_lock.lock();
-            disk.write(&get_switch_file(), &switch.is_enabled())
-        };
-        context.disk.run(save).await?;
+        let revision = self.request.borrow().revision;
+        self.store_local_stop(context).await?;
         let mut recorded_revision = self.recorded_revision.subscribe();
-        let recorded = recorded_revision.wait_for(|recorded| *recorded >= revision).await;
-        recorded.map(drop).map_err(|_| MemberError::Stopped)
+        drop(recorded_revision.wait_for(|recorded| *recorded >= revision).await);
+        context.role.check_active()?;
+        drop(self.answer_lock.lock().await);
+        context.wait_for_books().await?;
+        let last_batch = context.books.read().await.find_last_automatic_batch();
+        if let Some(batch_id) = last_batch.filter(|_| !is_enabled) {
+            context.wait_for_progress(|progress| progress.settled_batch >= batch_id).await;
+        }
+        Ok(())
     }
 
-    /// Reports each request, one at a time, since the ledger may apply concurrent commands in any
-    /// order. It also reports a stop that the stream lacks, as after a restart.
-    pub async fn report_settings(
-        self: Arc<Self>,
-        context: Arc<Context>,
-    ) -> Result<(), MemberError> {
-        let mut settings = self.setting.subscribe();
-        let mut reported = Setting { revision: 0, ..*settings.borrow() };
+    /// Sends each request, one at a time. It also sends a stop that the ledger lacks: a local stop from
+    /// before a restart, or one that was recorded before rules 4.
+    pub async fn send_settings(&self, context: &Context) -> Result<(), MemberError> {
+        let mut requests = self.request.subscribe();
+        let mut sent_epoch = None;
         loop {
-            let stop_missing = async {
-                tokio::time::sleep(REPORT_INTERVAL).await;
-                let is_enabled = |it: &Progress| it.is_current() && it.is_funding_enabled;
-                context.wait_for_progress(is_enabled).await;
+            let recorded_revision = *self.recorded_revision.borrow();
+            let is_stop_missing = || {
+                let (progress, epoch) =
+                    (*context.progress.borrow(), context.role.get_state().epoch);
+                let is_early = NodeEpoch::from_sequence(progress.switch_sequence) == NodeEpoch(0);
+                let is_missing = self.has_local_stop(&progress)
+                    || (!progress.is_funding_enabled && is_early && epoch > NodeEpoch(0));
+                is_missing && sent_epoch < Some(epoch) && context.is_acting()
             };
             tokio::select! {
                 biased;
-                _ = settings.wait_for(|setting| setting.revision > reported.revision) => {}
-                () = stop_missing, if !reported.is_enabled => {}
+                _ = requests.wait_for(|request| request.revision > recorded_revision) => {}
+                () = context.wait_until(is_stop_missing) => {}
             }
-            reported = *settings.borrow();
-            let command = Command::ReportFundingEnabled { is_enabled: reported.is_enabled };
-            context.execute_command(command, None, false).await?;
-            self.recorded_revision.send_replace(reported.revision);
+            let request = *requests.borrow();
+            let is_enabled = request.is_enabled && request.revision > recorded_revision;
+            let epoch = context.role.get_state().epoch;
+            let command = Command::ReportFundingEnabled { is_enabled };
+            // The ledger rejects it only if another program has set the switch with a later sequence.
+            while !context.send_policy_command(command.clone(), None).await?
+                && context.role.check_active().is_ok()
+            {
+                context.wait_for_books().await?;
+            }
+            sent_epoch = Some(epoch);
+            self.recorded_revision.send_replace(request.revision);
+            tokio::select! {
+                biased;
+                _ = requests.wait_for(|newer| newer.revision > request.revision) => {}
+                result = context.wait_for_books() => result?,
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use kairn_protocol::{Identity, LogIndex, Outcome, Receipt, SignedCommand};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedRwLockReadGuard, oneshot};
 
 use super::{log::StoredCommand, queue::GroupWaiters};
 use crate::{MemberError, context::Context, continuity::wait_for_identity};
@@ -20,12 +20,11 @@ pub(super) enum Attempt {
     Sending(#[expect(dead_code, reason = "held for its Drop")] AbortGuard),
     /// Not being sent, so that a funding command can pass the end of the sequence window.
     Displaced,
-    /// The sequence was rejected. Once the books have read this log index without finding the
+    /// The sequence is invalid. Once the books have read this log index without finding the
     /// command, it is known not to have applied.
     AwaitingStream(LogIndex),
-    /// An earlier process may have applied the command, or another with its idempotency key. It is
-    /// signed again after the fence, unless the stream shows that by then.
-    AwaitingFence,
+    /// Not being sent, because the node has no valid epoch.
+    Suspended,
 }
 
 pub(super) struct AbortGuard(AbortHandle);
@@ -38,11 +37,12 @@ impl Drop for AbortGuard {
 
 pub(super) struct OpenCommand {
     pub stored: StoredCommand,
-    /// `None` for a command that is not durable.
+    /// `None` for a command other than a trade group.
     pub record_index: Option<u64>,
     pub attempt: Attempt,
-    /// Whether an earlier process stored the command.
-    pub is_recovered: bool,
+    /// Whether the command must not be signed under another sequence.
+    pub has_fixed_sequence: bool,
+    pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
     /// Set for a group that this process signed.
     pub signed_at: Option<tokio::time::Instant>,
     pub group_waiters: GroupWaiters,
@@ -62,8 +62,9 @@ impl OpenCommand {
         Self {
             stored,
             record_index,
-            attempt: Attempt::Displaced,
-            is_recovered: false,
+            attempt: Attempt::Suspended,
+            has_fixed_sequence: false,
+            back_office_guard: None,
             signed_at: None,
             group_waiters,
             replies,
@@ -79,8 +80,7 @@ impl OpenCommand {
         let sequence = command.sequence;
         // A group that is signed again is stored first too, or a restart would sign it a third
         // time.
-        let is_stored_first = self.record_index.is_some()
-            && (!command.is_trade_group() || sequence != self.stored.id);
+        let is_stored_first = self.record_index.is_some() && sequence != self.stored.id;
         let attempt = run_attempt(context.clone(), command, is_stored_first);
         let (abort_handle, registration) = AbortHandle::new_pair();
         let attempt = attempt.map(move |result| (sequence, result)).boxed();

@@ -1,18 +1,14 @@
-//! The outbox on disk: a log of signed commands and their completions, with group commit.
+//! The outbox on disk: a log of signed trade groups and their completions, with group commit.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{BatchId, Command, RequestKey, SignedCommand, TradeNumber, decode, encode};
+use kairn_protocol::{BatchId, RequestKey, SignedCommand, decode, encode};
 use kairn_storage::{Log, LogOptions, StorageError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::requests::{FinishedRequest, RequestTable};
-use crate::{MemberError, disk::Disk};
+use crate::{MemberError, books::FinishedRequest, disk::Disk};
 
 const RECOVERY_READ_BYTES: usize = 8 << 20;
 
@@ -31,15 +27,16 @@ pub(super) enum Record {
     Completed {
         id: u64,
         batch_id: Option<BatchId>,
+        /// Only format 1 has one.
         request: Option<FinishedRequest>,
     },
-    /// All remembered idempotency keys, so that earlier records can be purged.
+    /// Format 1: all remembered idempotency keys.
     Requests(Vec<FinishedRequest>),
-    /// A request that the stream records, and that this outbox did not send.
+    /// Format 1: a request that the stream records, and that this outbox did not send.
     RecordedRequest(FinishedRequest),
 }
 
-/// A stored command that has no outcome, or whose trades `batch_id` acknowledged.
+/// A stored group that has no outcome, or whose trades `batch_id` acknowledged.
 pub(super) struct RecoveredCommand {
     pub stored: StoredCommand,
     pub record_index: u64,
@@ -49,40 +46,35 @@ pub(super) struct RecoveredCommand {
 #[derive(Default)]
 pub(crate) struct RecoveredOutbox {
     pub(super) commands: BTreeMap<u64, RecoveredCommand>,
-    pub(super) requests: RequestTable,
-    pub(super) highest_sequence: u64,
+    pub format_1_requests: Vec<FinishedRequest>,
+    pub highest_sequence: u64,
 }
 
 impl RecoveredOutbox {
-    /// Returns the trades of the `Hold` commands that have no outcome.
-    pub fn list_requested_holds(&self) -> BTreeSet<TradeNumber> {
-        let commands = self.commands.values().map(|recovered| &recovered.stored.command);
-        let holds = commands.filter_map(|command| match command.decode_command() {
-            Ok(Command::Hold { trade }) => Some(trade),
-            _ => None,
-        });
-        holds.collect()
-    }
-
-    fn apply_record(&mut self, record_index: u64, record: Record, settled_batch: BatchId) {
+    fn apply_record(&mut self, record_index: u64, record: Record) {
         match record {
             Record::Signed(stored) => {
                 self.highest_sequence = self.highest_sequence.max(stored.command.sequence);
-                self.commands
-                    .insert(stored.id, RecoveredCommand { stored, record_index, batch_id: None });
+                // Format 1 also stored other commands. Their callers got no answer, and repeat them.
+                if stored.command.is_trade_group() {
+                    self.commands.insert(
+                        stored.id,
+                        RecoveredCommand { stored, record_index, batch_id: None },
+                    );
+                }
             }
             Record::Completed { id, batch_id, request } => {
                 match self.commands.get_mut(&id) {
-                    Some(command) if batch_id > Some(settled_batch) => command.batch_id = batch_id,
+                    Some(group) if batch_id.is_some() => {
+                        group.batch_id = batch_id;
+                        group.stored.command.payload = Default::default();
+                    }
                     _ => drop(self.commands.remove(&id)),
                 }
-                request.into_iter().for_each(|request| self.requests.insert(request));
+                self.format_1_requests.extend(request);
             }
-            Record::RecordedRequest(request) => self.requests.insert(request),
-            Record::Requests(requests) => {
-                self.requests = RequestTable::default();
-                requests.into_iter().for_each(|request| self.requests.insert(request));
-            }
+            Record::RecordedRequest(request) => self.format_1_requests.push(request),
+            Record::Requests(requests) => self.format_1_requests = requests,
         }
     }
 }
@@ -103,11 +95,7 @@ pub(crate) struct OutboxLog {
 }
 
 impl OutboxLog {
-    /// Opens the log, and drops the acknowledged trades of `settled_batch` and earlier batches.
-    pub async fn open(
-        disk: &Arc<Disk>,
-        settled_batch: BatchId,
-    ) -> Result<(Arc<Self>, RecoveredOutbox), MemberError> {
+    pub async fn open(disk: &Arc<Disk>) -> Result<(Arc<Self>, RecoveredOutbox), MemberError> {
         let recover = move |disk: &Disk| {
             let directory = disk.resolve("outbox");
             let log = Log::open(&disk.environment, &directory, LogOptions::SMALL)?;
@@ -119,7 +107,7 @@ impl OutboxLog {
                         path: directory.clone(),
                         reason: error.to_string(),
                     })?;
-                    recovered.apply_record(unread.start, record, settled_batch);
+                    recovered.apply_record(unread.start, record);
                     unread.start += 1;
                 }
             }
@@ -143,17 +131,14 @@ impl OutboxLog {
     }
 
     /// Schedules the removal of the records before `oldest_needed`, or of all if it is `None`. It
-    /// waits until there are enough of them to justify writing the idempotency keys again.
-    pub(super) fn purge(&self, oldest_needed: Option<u64>, requests: &RequestTable) {
-        const MIN_PURGED_RECORDS: usize = 256;
-        let (before_index, purged_count) = {
-            let buffer = self.buffer.lock();
-            let before_index = oldest_needed.unwrap_or(buffer.next_index);
-            (before_index, before_index.saturating_sub(buffer.purge_before))
-        };
-        if purged_count as usize >= MIN_PURGED_RECORDS.max(requests.count() / 16) {
-            self.append(Record::Requests(requests.list()));
-            self.buffer.lock().purge_before = before_index;
+    /// waits until there are enough of them to justify the sync that it costs.
+    pub(super) fn purge(&self, oldest_needed: Option<u64>) {
+        const MIN_PURGED_RECORDS: u64 = 256;
+        let mut buffer = self.buffer.lock();
+        let before_index = oldest_needed.unwrap_or(buffer.next_index);
+        assert!(before_index >= buffer.purge_before, "the needed record {before_index} was purged");
+        if before_index - buffer.purge_before >= MIN_PURGED_RECORDS {
+            buffer.purge_before = before_index;
         }
     }
 

@@ -59,17 +59,25 @@ impl Submission {
 
 pub(crate) struct QueuedTrades {
     trades: Vec<NewTrade>,
+    holds_conflicts: bool,
     signed_count: usize,
     progress: watch::Sender<SubmissionProgress>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl QueuedTrades {
-    pub fn new(trades: Vec<NewTrade>, permit: OwnedSemaphorePermit) -> (Self, Submission) {
+    pub fn new(
+        trades: Vec<NewTrade>,
+        holds_conflicts: bool,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> (Self, Submission) {
         let acks = vec![None; trades.len()];
         let (progress, receiver) =
             watch::channel(SubmissionProgress { acks, ..Default::default() });
-        (Self { trades, signed_count: 0, progress, _permit: permit }, Submission(receiver))
+        (
+            Self { trades, holds_conflicts, signed_count: 0, progress, _permit: permit },
+            Submission(receiver),
+        )
     }
 
     fn get_unsigned(&self) -> &[NewTrade] {
@@ -115,10 +123,13 @@ impl TradeQueue {
         self.trade_count
     }
 
-    /// Packs the longest run of the oldest trades that fits one group.
-    pub fn take_group(&mut self) -> Option<(TradeGroup, GroupWaiters)> {
+    /// Packs the longest run of the oldest trades that fits one group, and returns its conflict flag too.
+    pub fn take_group(&mut self) -> Option<(TradeGroup, bool, GroupWaiters)> {
         let trade_date = self.submissions.front()?.get_unsigned()[0].trade_date;
-        let trades = self.submissions.iter().flat_map(QueuedTrades::get_unsigned);
+        let holds_conflicts = self.submissions[0].holds_conflicts;
+        let submissions =
+            self.submissions.iter().take_while(|it| it.holds_conflicts == holds_conflicts);
+        let trades = submissions.flat_map(QueuedTrades::get_unsigned);
         let trades =
             trades.take(MAX_GROUP_TRADES).take_while(|trade| trade.trade_date == trade_date);
         let mut remaining_count = trades.clone().count();
@@ -141,6 +152,6 @@ impl TradeQueue {
                 self.submissions.pop_front();
             }
         }
-        Some((group, waiters))
+        Some((group, holds_conflicts, waiters))
     }
 }

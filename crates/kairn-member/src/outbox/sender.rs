@@ -1,12 +1,15 @@
 //! The task that owns the member's sequence numbers and its unfinished commands.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::Abortable, stream::FuturesUnordered};
 use kairn_protocol::{
-    BatchId, Command, LogIndex, Outcome, Principal, Receipt, Rejection, RequestKey, SignedCommand,
-    TradeAcks,
+    BatchId, Command, LogIndex, NodeEpoch, Outcome, Principal, Receipt, RecordedCommand, Rejection,
+    SignedCommand, TradeAcks, limits::MAX_SEQUENCE_GAP,
 };
 use tokio::{
     sync::{mpsc, oneshot},
@@ -16,56 +19,66 @@ use tokio::{
 use super::{
     CommandRequest, Message, RecoveredOutbox,
     acknowledged::{AcknowledgedGroups, get_accepted_batch},
-    attempt::{Attempt, AttemptFuture, AttemptResult, OpenCommand},
+    attempt::{Attempt, AttemptFuture, AttemptResult, CommandReply, OpenCommand},
     log::{Record, StoredCommand},
     pacing::Pacer,
     queue::TradeQueue,
-    requests::{FinishedRequest, RequestTable},
+    unanswered::UnansweredTrades,
     window::{OpenCommands, Sequences, displace_groups, has_room_for_group, list_resumable},
 };
-use crate::{MemberError, books::RecordedOutcome, context::Context};
+use crate::{MemberError, books::to_final_result, context::Context, role::RoleState};
+
+/// A client sends at most one window past its oldest unanswered command, so no process comes near
+/// this distance from its highest applied sequence.
+const MAX_UNAPPLIED_SEQUENCES: u64 = 1 << 12;
 
 pub(crate) struct Sender {
     context: Arc<Context>,
+    role: RoleState,
+    /// Whether the node is not active, or its epoch is about to change.
+    is_suspended: bool,
     queue: TradeQueue,
     pacer: Pacer,
     sequences: Sequences,
     cursor: LogIndex,
     open: OpenCommands,
     acknowledged: AcknowledgedGroups,
-    requests: RequestTable,
-    is_fenced: bool,
-    /// The answered commands with an idempotency key that the stream has not shown yet.
+    unanswered: UnansweredTrades,
+    /// The answered commands, other than trade groups, that the stream has not shown yet.
     unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     attempts: FuturesUnordered<Abortable<AttemptFuture>>,
 }
 
 impl Sender {
-    pub fn new(context: Arc<Context>, recovered: RecoveredOutbox, next_sequence: u64) -> Self {
+    pub fn new(context: Arc<Context>, recovered: RecoveredOutbox) -> Self {
+        let settled_batch = context.progress.borrow().settled_batch;
         let mut sender = Self {
+            sequences: Sequences::new(context.next_sequence.load(Ordering::Relaxed)),
             context,
+            role: RoleState::default(),
+            is_suspended: true,
             queue: TradeQueue::default(),
             pacer: Pacer::default(),
-            sequences: Sequences::new(next_sequence.max(recovered.highest_sequence + 1)),
             cursor: 0,
             open: OpenCommands::new(),
             acknowledged: AcknowledgedGroups::default(),
-            requests: recovered.requests,
-            is_fenced: false,
+            unanswered: UnansweredTrades::default(),
             unbooked: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
         };
-        for command in recovered.commands.into_values() {
-            let sequence = command.stored.command.sequence;
-            let record_index = Some(command.record_index);
-            if let Some(batch_id) = command.batch_id {
-                sender.acknowledged.insert_group(sequence, batch_id, record_index, None);
-                sender.context.note_applied_sequence(sequence);
-            } else {
-                let mut open = OpenCommand::new(command.stored, record_index);
-                open.is_recovered = true;
-                sender.defer_until_fenced(&mut open);
-                sender.open.insert(sequence, open);
+        sender.skip_sequences(recovered.highest_sequence + 1);
+        for group in recovered.commands.into_values() {
+            let (sequence, record_index) =
+                (group.stored.command.sequence, Some(group.record_index));
+            match group.batch_id {
+                None => {
+                    _ = sender.open.insert(sequence, OpenCommand::new(group.stored, record_index))
+                }
+                Some(batch_id) if batch_id > settled_batch => {
+                    sender.acknowledged.insert_group(sequence, batch_id, record_index, None);
+                    sender.context.note_applied_sequence(sequence);
+                }
+                Some(_) => {}
             }
         }
         sender
@@ -99,28 +112,29 @@ impl Sender {
 
     fn handle_message(&mut self, message: Message) {
         match message {
+            Message::Trades(_) if self.role.check_active().is_err() => {}
             Message::Trades(trades) => {
                 self.queue.push(trades);
                 if self.queue.trade_count() > 0 {
                     self.pacer.note_trades_queued(Instant::now());
                 }
             }
-            Message::Command(request) => self.handle_request(*request),
+            Message::Command(request, reply) => self.handle_request(*request, reply),
             Message::Stream { recorded, cursor } => {
                 recorded.iter().for_each(|recorded| self.handle_recorded(recorded));
                 self.cursor = cursor;
                 self.sign_rejected_again();
             }
             Message::Settled(batch_id, reply) => _ = reply.send(self.release_settled(batch_id)),
-            Message::SkipToSequence(sequence) => self.sequences.skip_to(sequence),
-            Message::Confirmed(commands) => {
-                commands
-                    .into_iter()
-                    .for_each(|(recorded, key)| self.handle_confirmed(recorded, key));
+            Message::Suspend => self.suspend(),
+            Message::RoleChanged(role) => self.change_role(role),
+            Message::ReserveFence(reply) => {
+                let sequence = self.sequences.peek_next() + MAX_UNAPPLIED_SEQUENCES;
+                self.sequences.skip_to(sequence + 2);
+                _ = reply.send(sequence);
             }
-            Message::Fenced => {
-                self.is_fenced = true;
-                self.sign_rejected_again();
+            Message::ListQueuedTrades(reply) => {
+                _ = reply.send(self.unanswered.list_trades(&self.open))
             }
             Message::Barrier(reply) => drop(reply.send(())),
             Message::BooksBarrier(barrier) => {
@@ -129,125 +143,172 @@ impl Sender {
         }
     }
 
+    fn suspend(&mut self) {
+        self.is_suspended = true;
+        self.open.values_mut().for_each(|open| open.attempt = Attempt::Suspended);
+    }
+
+    fn change_role(&mut self, role: RoleState) {
+        self.role = role;
+        if let Err(error) = role.check_active() {
+            return self.fail_requests(&error);
+        }
+        (self.is_suspended, self.unanswered) = (false, UnansweredTrades::default());
+        self.sequences.skip_to(role.epoch.claim_sequence() + 1);
+        for (sequence, open) in &mut self.open {
+            let is_valid = NodeEpoch::from_sequence(*sequence) == role.epoch;
+            open.attempt = if is_valid {
+                Attempt::Displaced
+            } else {
+                Attempt::AwaitingStream(role.claim_index)
+            };
+        }
+        self.sign_rejected_again();
+    }
+
+    /// Ends every caller's wait. The stored groups stay, for a later promotion.
+    fn fail_requests(&mut self, error: &MemberError) {
+        self.suspend();
+        (self.queue, self.pacer) = Default::default();
+        self.open.retain(|_, open| {
+            open.replies.drain(..).for_each(|reply| drop(reply.send(Err(error.clone()))));
+            (open.group_waiters, open.signed_at) = Default::default();
+            open.record_index.is_some()
+        });
+        if !self.open.is_empty() {
+            let trade_count = self.unanswered.list_trades(&self.open).len();
+            tracing::error!(
+                trade_count,
+                "this node will not send its queued trades: submit them to the active node"
+            );
+        }
+    }
+
+    /// Continues from `next_sequence`, unless it is of another node's epoch.
+    fn skip_sequences(&mut self, next_sequence: u64) {
+        if NodeEpoch::from_sequence(next_sequence) == self.role.epoch {
+            self.sequences.skip_to(next_sequence);
+            self.context.next_sequence.fetch_max(next_sequence, Ordering::Relaxed);
+        }
+    }
+
     /// Returns when the next group is due, if there is one and the sequence window has room.
     fn get_group_deadline(&self) -> Option<Instant> {
         let mut sending = self.open.values().filter(|it| matches!(it.attempt, Attempt::Sending(_)));
         self.pacer
             .get_deadline(self.queue.trade_count(), sending.find_map(|open| open.signed_at))
-            .filter(|_| has_room_for_group(&self.open, &self.sequences))
+            .filter(|_| !self.is_suspended && has_room_for_group(&self.open, &self.sequences))
     }
 
     fn sign_groups(&mut self) {
         let now = Instant::now();
         while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
-            let Some((group, group_waiters)) = self.queue.take_group() else { return };
-            let payload = SignedCommand::encode_payload(&Command::SubmitTrades(group), None);
-            let open = self.open_command(payload, None, true);
+            let Some((group, holds_conflicts, group_waiters)) = self.queue.take_group() else {
+                return;
+            };
+            let holds_conflicts = holds_conflicts && self.role.has_rules_4();
+            let payload = SignedCommand::encode_trade_payload(group, holds_conflicts);
+            let mut open = self.create_command(payload, None);
             (open.group_waiters, open.signed_at) = (group_waiters, Some(now));
+            self.store_and_send(open, true);
             self.pacer.note_group_signed(self.queue.trade_count(), now);
         }
     }
 
-    fn handle_request(&mut self, request: CommandRequest) {
-        let CommandRequest { payload, key, is_durable, reply } = request;
-        if let Some(key) = key {
-            if let Some(result) = self.requests.find_result(key) {
-                return drop(reply.send(result));
-            }
-            let has_key = |open: &&mut OpenCommand| {
-                open.stored.request_key.is_some_and(|other| other.key == key.key)
-            };
-            match self.open.values_mut().find(has_key) {
-                Some(open) if open.stored.request_key == Some(key) => {
-                    open.replies.retain(|reply| !reply.is_closed());
-                    return open.replies.push(reply);
-                }
-                Some(_) => return drop(reply.send(Err(MemberError::IdempotencyKeyReused))),
-                None => {}
-            }
+    fn handle_request(&mut self, request: CommandRequest, reply: CommandReply) {
+        if let Err(error) = self.role.check_active() {
+            return drop(reply.send(Err(error)));
         }
-        self.open_command(payload, key, is_durable).replies.push(reply);
+        let CommandRequest { payload, key, sequence, back_office_guard } = request;
+        if sequence.is_some_and(|sequence| NodeEpoch::from_sequence(sequence) != self.role.epoch) {
+            return self.reject_sequence(vec![reply]);
+        }
+        let has_key = |open: &&mut OpenCommand| key.is_some() && open.stored.request_key == key;
+        if let Some(open) = self.open.values_mut().find(has_key) {
+            open.replies.retain(|reply| !reply.is_closed());
+            return open.replies.push(reply);
+        }
+        let mut open = self.create_command(payload, sequence);
+        (open.stored.request_key, open.replies) = (key, vec![reply]);
+        (open.has_fixed_sequence, open.back_office_guard) = (sequence.is_some(), back_office_guard);
+        self.store_and_send(open, false);
     }
 
-    /// Returns whether `open` has to wait for the fence, and if so requests that.
-    fn defer_until_fenced(&self, open: &mut OpenCommand) -> bool {
-        let is_deferred = open.stored.request_key.is_some() && !self.is_fenced;
-        if is_deferred {
-            open.attempt = Attempt::AwaitingFence;
-            self.context.fence.request_placement();
-        }
-        is_deferred
+    fn reject_sequence(&self, replies: Vec<CommandReply>) {
+        let rejection =
+            Rejection::SequenceOutsideWindow { next_sequence: self.sequences.peek_next() };
+        replies.into_iter().for_each(|reply| drop(reply.send(Err(rejection.clone().into()))));
     }
 
-    fn sign_next(&mut self, payload: Bytes) -> SignedCommand {
-        let sequence = self.sequences.take_next();
-        let Context { client, member, .. } = &*self.context;
+    fn sign_payload(&mut self, payload: Bytes, sequence: Option<u64>) -> SignedCommand {
+        let mut sequence = sequence.unwrap_or_else(|| self.sequences.take_next());
+        while self.open.contains_key(&sequence) {
+            sequence = self.sequences.take_next();
+        }
+        let is_allowed = self.role.check_active().is_ok()
+            && NodeEpoch::from_sequence(sequence) == self.role.epoch;
+        assert!(is_allowed, "signing sequence {sequence} as {:?}", self.role);
+        let Context { client, member, next_sequence, .. } = &*self.context;
+        next_sequence.fetch_max(sequence + 1, Ordering::Relaxed);
         let signer = Principal::Member(*member);
         SignedCommand::sign_payload(client.network_id(), signer, sequence, payload, client.key())
     }
 
-    fn open_command(
-        &mut self,
-        payload: Bytes,
-        request_key: Option<RequestKey>,
-        is_durable: bool,
-    ) -> &mut OpenCommand {
-        let command = self.sign_next(payload);
-        let stored = StoredCommand { id: command.sequence, request_key, command };
-        self.store_and_send(OpenCommand::new(stored, None), is_durable)
+    fn create_command(&mut self, payload: Bytes, sequence: Option<u64>) -> OpenCommand {
+        let command = self.sign_payload(payload, sequence);
+        OpenCommand::new(StoredCommand { id: command.sequence, request_key: None, command }, None)
     }
 
-    fn store_and_send(&mut self, mut open: OpenCommand, is_durable: bool) -> &mut OpenCommand {
+    fn store_and_send(&mut self, mut open: OpenCommand, is_durable: bool) {
         let sequence = open.stored.command.sequence;
         if is_durable {
             open.record_index =
                 Some(self.context.outbox.append(Record::Signed(open.stored.clone())));
         }
-        displace_groups(&mut self.open, sequence);
-        if !self.defer_until_fenced(&mut open) {
+        if !self.is_suspended {
+            displace_groups(&mut self.open, sequence);
             open.send(&self.context, &self.attempts);
         }
-        self.open.entry(sequence).insert_entry(open).into_mut()
+        self.open.insert(sequence, open);
     }
 
     fn handle_attempt(&mut self, sequence: u64, result: AttemptResult) {
         match result {
             AttemptResult::Final(outcome) => self.complete_command(sequence, &outcome, false),
             AttemptResult::SequenceRejected(identity) => {
-                self.sequences.skip_to(identity.next_sequence);
+                if NodeEpoch::from_sequence(identity.next_sequence) != self.role.epoch {
+                    self.context.role.check_requested.notify_one();
+                }
+                self.skip_sequences(identity.next_sequence);
                 if let Some(open) = self.open.get_mut(&sequence) {
                     open.attempt = Attempt::AwaitingStream(identity.log_index);
-                    // An earlier process may have applied it, and one replica's stream may omit that.
-                    if open.is_recovered && !open.stored.command.is_trade_group() && !self.is_fenced
-                    {
-                        open.attempt = Attempt::AwaitingFence;
-                        self.context.fence.request_placement();
-                    }
                 }
                 self.sign_rejected_again();
             }
         }
     }
 
-    fn handle_recorded(&mut self, recorded: &RecordedOutcome) {
-        let RecordedOutcome { sequence, signature, ref outcome } = *recorded;
+    fn handle_recorded(&mut self, recorded: &RecordedCommand) {
+        let RecordedCommand { command, outcome, .. } = recorded;
+        let SignedCommand { sequence, signature, .. } = *command;
         self.unbooked.remove(&sequence);
         self.sequences.note_recorded(sequence);
+        // The ledger orders a member's instructions by sequence, also those of other programs.
+        if sequence < self.sequences.peek_next() + MAX_SEQUENCE_GAP {
+            self.skip_sequences(sequence + 1);
+        }
         if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
             self.complete_command(sequence, outcome, true);
         }
         self.acknowledged.note_recorded(sequence, outcome);
-    }
-
-    fn handle_confirmed(&mut self, recorded: RecordedOutcome, request_key: Option<RequestKey>) {
-        self.handle_recorded(&recorded);
-        if let Some(key) = request_key
-            && self.requests.get(&key.key).is_none()
-            && let Some(result) = to_final_result(&recorded.outcome)
-        {
-            let request = FinishedRequest { key, result };
-            self.requests.insert(request.clone());
-            self.context.outbox.append(Record::RecordedRequest(request));
+        let epoch = NodeEpoch::from_sequence(sequence);
+        let is_from_successor = (epoch > self.role.epoch || self.role.check_active().is_err())
+            && self.open.keys().next_back().is_some_and(|last| *last < epoch.claim_sequence());
+        if is_from_successor && self.unanswered.remove_resubmitted(&self.open, command) {
+            for (_, group) in self.open.extract_if(.., |_, open| open.record_index.is_some()) {
+                let id = group.stored.id;
+                self.context.outbox.append(Record::Completed { id, batch_id: None, request: None });
+            }
         }
     }
 
@@ -259,23 +320,19 @@ impl Sender {
             Attempt::Displaced => {
                 open.stored.command.is_trade_group() && self.sequences.is_below_window(*sequence)
             }
-            Attempt::AwaitingFence => self.is_fenced,
-            Attempt::Sending(_) => false,
+            Attempt::Sending(_) | Attempt::Suspended => false,
         };
         let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
         for (_, mut open) in unapplied {
-            // An earlier process may have applied the request under another sequence.
-            if let Some(result) =
-                open.stored.request_key.and_then(|key| self.requests.find_result(key))
-            {
-                let id = open.stored.id;
-                self.context.outbox.append(Record::Completed { id, batch_id: None, request: None });
-                open.replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
-                continue;
-            }
-            open.stored.command = self.sign_next(open.stored.command.payload.clone());
             let is_durable = open.record_index.is_some();
-            self.store_and_send(open, is_durable);
+            // A caller that gave up may have sent another instruction, which this one would overtake.
+            let is_abandoned = !is_durable && open.replies.iter().all(CommandReply::is_closed);
+            if open.has_fixed_sequence || is_abandoned {
+                self.reject_sequence(open.replies);
+            } else {
+                open.stored.command = self.sign_payload(open.stored.command.payload.clone(), None);
+                self.store_and_send(open, is_durable);
+            }
         }
     }
 
@@ -287,13 +344,15 @@ impl Sender {
             .into_iter()
             .for_each(|start| self.pacer.note_round_trip(start.elapsed(), Instant::now()));
         let batch_id = get_accepted_batch(outcome);
-        let request = stored.request_key.map(|key| FinishedRequest { key, result: result.clone() });
-        request.iter().for_each(|request| self.requests.insert(request.clone()));
-        if request.is_some() && !is_in_stream {
+        if record_index.is_none() && !is_in_stream {
             self.unbooked.insert(sequence, Vec::new());
         }
         if record_index.is_some() {
-            self.context.outbox.append(Record::Completed { id: stored.id, batch_id, request });
+            self.context.outbox.append(Record::Completed {
+                id: stored.id,
+                batch_id,
+                request: None,
+            });
         }
         self.context.note_applied_sequence(sequence);
         if let Some(batch_id) = batch_id {
@@ -326,15 +385,7 @@ impl Sender {
         let missing_sequence = self.acknowledged.release_settled(settled_batch);
         let open = self.open.values().filter_map(|open| open.record_index);
         let oldest_needed = open.chain(self.acknowledged.list_record_indexes()).min();
-        self.context.outbox.purge(oldest_needed, &self.requests);
+        self.context.outbox.purge(oldest_needed);
         missing_sequence
-    }
-}
-
-fn to_final_result(outcome: &Outcome) -> Option<Result<Receipt, Rejection>> {
-    match outcome {
-        Outcome::Applied(receipt) => Some(Ok(receipt.clone())),
-        Outcome::Rejected(rejection) => Some(Err(rejection.clone())),
-        Outcome::Refused(_) => None,
     }
 }

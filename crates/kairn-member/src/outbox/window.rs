@@ -23,6 +23,10 @@ impl Sequences {
         Self { next, recorded: BTreeSet::new() }
     }
 
+    pub fn peek_next(&self) -> u64 {
+        self.next
+    }
+
     pub fn skip_to(&mut self, sequence: u64) {
         self.next = self.next.max(sequence);
     }
@@ -51,10 +55,10 @@ impl Sequences {
     }
 }
 
-/// A command that awaits the fence gets a new sequence before it is sent, so it does not count.
+/// A command that awaits the stream gets a new sequence before it is sent, so it does not count.
 pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences) -> bool {
-    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt, Attempt::AwaitingFence));
-    oldest.is_none_or(|(oldest, _)| sequences.next - oldest < TRADE_WINDOW)
+    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt, Attempt::AwaitingStream(_)));
+    oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
 }
 
 /// Stops sending the groups that would hold back `sequence`. The client does not send past the window

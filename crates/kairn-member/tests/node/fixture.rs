@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use kairn_api::NetworkConfig;
 use kairn_client::Client;
-use kairn_member::{FundingPolicy, MemberError, MemberNode, NewTrade, NodeConfig, Observer};
+use kairn_member::{
+    FundingPolicy, MemberError, MemberNode, NewTrade, NodeConfig, NodeOptions, Observer,
+};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use kairn_replica::testing::{MemoryCluster, START_TIME_MS, derive_key};
@@ -21,6 +23,8 @@ pub const UNLIMITED_FUNDING: FundingPolicy = FundingPolicy {
     daily_cash_limit: None,
     requires_own_record: false,
 };
+pub const OWN_RECORD_POLICY: FundingPolicy =
+    FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
 
 pub fn get_bic(member: MemberId) -> String {
     format!("BANKDEF{member}")
@@ -61,6 +65,13 @@ pub async fn provision_network(mut connect: impl FnMut(&str) -> Client, first_cl
     operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
 }
 
+pub fn support_rules_4(cluster: &mut MemoryCluster, replica: ReplicaId) {
+    cluster.set_faults(
+        replica,
+        &kairn_replica::Faults { rules_version: Some(RULES_4), ..Default::default() },
+    );
+}
+
 pub struct Fixture {
     pub cluster: MemoryCluster,
     /// The replicas that a member node is told about when it starts.
@@ -70,13 +81,14 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(seed: u64, parameters: Parameters) -> Self {
-        Self::start_with_rules(seed, parameters, RULES_VERSION).await
+        Self::start_with_rules(seed, parameters, RULES_4).await
     }
 
     pub async fn start_with_rules(seed: u64, parameters: Parameters, rules_version: u32) -> Self {
         let mut cluster = MemoryCluster::new(seed, 3, parameters);
         cluster.config.genesis.rules_version = rules_version;
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(3));
+        (1..=3).for_each(|id| support_rules_4(&mut cluster, ReplicaId(id)));
         cluster.start_all();
         let disks = (0..3).map(|index| MemoryFileSystem::new(seed + index)).collect();
         let mut fixture = Self { member_network: cluster.config.clone(), cluster, disks };
@@ -97,13 +109,52 @@ impl Fixture {
         funding: FundingPolicy,
         observer: Option<Arc<dyn Observer>>,
     ) -> Result<MemberNode, MemberError> {
+        let (host, disk) = (get_bic(member), self.disks[member.to_index()].clone());
+        self.try_start_on(member, (&host, &disk), NodeOptions::default(), funding, observer).await
+    }
+
+    /// Starts a node on `machine`, which is a host name and a disk.
+    pub async fn try_start_on(
+        &mut self,
+        member: MemberId,
+        machine: (&str, &MemoryFileSystem),
+        options: NodeOptions,
+        funding: FundingPolicy,
+        observer: Option<Arc<dyn Observer>>,
+    ) -> Result<MemberNode, MemberError> {
         let key = derive_key(&get_bic(member));
-        let connector = self.cluster.create_connector(&get_bic(member), &key);
-        let environment = self.cluster.create_environment(&self.disks[member.to_index()]);
+        let connector = self.cluster.create_connector(machine.0, &key);
+        let environment = self.cluster.create_environment(machine.1);
         let network = self.member_network.clone();
         let config =
             NodeConfig { network, data_directory: "/member".into(), funding, funding_rule: None };
-        MemberNode::start(config, key, environment, connector, observer).await
+        MemberNode::start_with_options(config, options, key, environment, connector, observer).await
+    }
+
+    /// Starts a further node of the buyer.
+    pub async fn start_buyer_on(&mut self, host: &str, disk: &MemoryFileSystem) -> MemberNode {
+        let options = NodeOptions::default();
+        self.try_start_on(BUYER, (host, disk), options, UNLIMITED_FUNDING, None).await.unwrap()
+    }
+
+    /// Activates rules 4 as soon as every replica and member has reported them.
+    pub async fn activate_rules_4(&mut self) {
+        let operator = self.connect("operator");
+        await_bounded(async {
+            loop {
+                let first_batch =
+                    BatchId(operator.get_identity().await.unwrap().settled_batch.0 + 3);
+                let command = Command::ActivateRules { version: RULES_4, first_batch };
+                if operator.execute(&command).await.is_ok() {
+                    break;
+                }
+                tokio::time::sleep(BATCH_INTERVAL).await;
+            }
+            while operator.get_network().await.unwrap().rules_version < RULES_4 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await
     }
 
     pub async fn start_node(&mut self, member: MemberId) -> MemberNode {
@@ -169,4 +220,13 @@ pub async fn assert_buyer_books(node: &MemberNode, spent_cash: u64, pending_coun
 
 pub fn create_withdrawal(amount: u64) -> Command {
     Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount })
+}
+
+pub async fn wait_for_open_call(node: &MemberNode) {
+    await_bounded(async {
+        while !node.read_books(|books| books.list_calls().iter().any(|call| call.is_open)).await {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await
 }

@@ -1,10 +1,15 @@
 //! Member nodes against real replicas.
 
 mod api;
+mod exactly_once;
 mod fixture;
 mod funding;
+mod matching;
 mod process_fixture;
 mod proxy;
 mod recovery;
+mod standby;
 mod statements;
+mod switch;
 mod trust;
+mod upgrade;

@@ -57,6 +57,7 @@ async fn resends_the_outbox_after_a_power_loss() {
     fixture.cut_power(buyer);
     fixture.set_isolated(BUYER, false);
     let buyer = fixture.start_node(BUYER).await;
+    await_bounded(buyer.execute_command(create_withdrawal(5), Some("first"))).await.unwrap();
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 1005, 0).await;
 }
@@ -174,8 +175,8 @@ async fn corrupt_checkpoint_is_rebuilt_and_a_failed_sync_stops_the_node() {
     assert_buyer_books(&buyer, 30, 0).await;
     sleep(BATCH_INTERVAL / 2).await;
     fixture.disks[0].fail_next_sync();
+    assert!(matches!(await_bounded(buyer.wait_for_failure()).await, MemberError::Storage(_)));
     assert!(buyer.execute_command(create_withdrawal(1), None).await.is_err());
-    assert!(matches!(buyer.wait_for_failure().await, MemberError::Storage(_)));
     assert_buyer_books(&buyer, 30, 0).await;
 }
 
@@ -275,7 +276,7 @@ async fn retried_withdrawal_applies_once_after_a_lost_or_old_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn withdrawal_in_flight_from_a_lost_disk_does_not_apply_beside_its_retry() {
-    for rules_version in FIRST_RULES_VERSION..=RULES_VERSION {
+    for rules_version in 2..=RULES_4 {
         let mut fixture = Fixture::start_with_rules(11, create_parameters(), rules_version).await;
         let earlier_process = fixture.connect(&get_bic(BUYER));
         let withdrawal = create_withdrawal(7);
@@ -339,7 +340,7 @@ async fn stopped_funding_survives_a_lost_or_old_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn trades_are_acknowledged_while_a_request_waits_for_the_fence() {
-    let mut fixture = Fixture::start(12, create_parameters()).await;
+    let mut fixture = Fixture::start_with_rules(12, create_parameters(), 3).await;
     // The fence subscribes twice, so it takes at least 4 s.
     delay_streams(&mut fixture, BUYER, Duration::from_secs(2));
     let buyer = fixture.start_node(BUYER).await;

@@ -28,7 +28,8 @@ fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
         forge(&mut forged);
         assert_eq!(verify_daily_statement(&forged, genesis), Err(Mismatch(section)));
     }
-    let other_member = DailyStatement { member_id: SELLER.0, ..statement.clone() };
+    let other_member =
+        DailyStatement { member_id: SELLER.0, bic: get_bic(SELLER), ..statement.clone() };
     assert!(matches!(
         verify_daily_statement(&other_member, genesis),
         Err(VerificationError::Proof(_))

@@ -86,7 +86,7 @@ async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down
 #[tokio::test(start_paused = true)]
 async fn retry_after_a_lost_disk_applies_once_although_a_replica_omits_the_first_attempt() {
     let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
-    let mut fixture = Fixture::start(10, parameters).await;
+    let mut fixture = Fixture::start_with_rules(10, parameters, 3).await;
     let buyer = fixture.start_node(BUYER).await;
     wait_for_batches(&buyer, 1).await;
     await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
@@ -127,7 +127,7 @@ async fn old_disk_does_not_repeat_a_withdrawal_without_a_key_that_a_replica_omit
 
 #[tokio::test(start_paused = true)]
 async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fence() {
-    let mut fixture = Fixture::start(11, create_parameters()).await;
+    let mut fixture = Fixture::start_with_rules(11, create_parameters(), 3).await;
     let buyer = fixture.start_node(BUYER).await;
     await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
     fixture.cut_power(buyer);
@@ -144,7 +144,7 @@ async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fenc
 #[tokio::test(start_paused = true)]
 async fn policy_keeps_a_hold_of_the_back_office_that_a_replica_omits() {
     for restarts_after_fence in [false, true] {
-        let mut fixture = Fixture::start(13, create_parameters()).await;
+        let mut fixture = Fixture::start_with_rules(13, create_parameters(), 3).await;
         let policy = FundingPolicy { requires_own_record: true, ..UNLIMITED_FUNDING };
         let seller = fixture.start_node(SELLER).await;
         falsify_streams(&mut fixture, BUYER, 1, |event| match &event {
@@ -215,6 +215,7 @@ async fn late_member_derives_changed_signers_from_the_genesis() {
     let operator = fixture.connect("operator");
     for (added, removed) in [(ReplicaId(4), ReplicaId(1)), (ReplicaId(5), ReplicaId(2))] {
         fixture.cluster.add_machine(added);
+        support_rules_4(&mut fixture.cluster, added);
         operator.execute(&Command::AddReplica(describe_replica(added))).await.unwrap();
         fixture.cluster.start_replica(added);
         wait_for_batches(&buyer, 6).await;

@@ -22,14 +22,17 @@ fn a_rolling_restart_under_load_loses_nothing() {
 #[test]
 fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
     let mut workspace = Workspace::start_configured_trading_network(|workspace| {
-        // The genesis and the replicas are those of the first release.
+        // The genesis and the replicas have rules 2.
         let network = workspace.read_file("network/network.toml");
         let newest_rules = format!("rules_version = {}\n", kairn_protocol::RULES_VERSION);
-        workspace.write_file("network/network.toml", &network.replace(&newest_rules, ""));
+        workspace.write_file(
+            "network/network.toml",
+            &network.replace(&newest_rules, "rules_version = 2\n"),
+        );
         for id in 1..=3 {
             workspace.prepend_config(id, "fault_injection = { control_file = 'faults.toml' }");
             workspace
-                .write_file(&format!("network/replicas/{id}/faults.toml"), "rules_version = 1");
+                .write_file(&format!("network/replicas/{id}/faults.toml"), "rules_version = 2");
         }
     });
     let install_build = |workspace: &mut Workspace, id: usize, rules_version: u32| {
@@ -38,21 +41,21 @@ fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
         workspace.write_file(&format!("network/replicas/{id}/faults.toml"), &faults);
         workspace.start_replica(id);
     };
-    let activate = "operator activate-rules 2 --first-batch 3";
+    let activate = "operator activate-rules 3 --first-batch 3";
     for id in 1..=3 {
-        workspace.expect_error(activate, 1, "has not reported support for version 2");
-        install_build(&mut workspace, id, 2);
+        workspace.expect_error(activate, 1, "has not reported support for version 3");
+        install_build(&mut workspace, id, 3);
         workspace.wait_for_replicas(3);
     }
     workspace.wait_until(activate, |_| true);
 
     // A replica that is downgraded stops at the first batch under the new rules.
-    install_build(&mut workspace, 3, 1);
+    install_build(&mut workspace, 3, 2);
     workspace.submit_purchases(&["T1"]);
     workspace.start_batches();
-    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 2");
+    workspace.wait_for_log("replicas/3", "batch 3 needs rules version 3");
     assert!(!workspace.wait_for_exit("replicas/3").success());
-    for (batch_id, expected_version) in [(2, 1), (3, 2)] {
+    for (batch_id, expected_version) in [(2, 2), (3, 3)] {
         let is_settled = |batch: &Value| !batch["certificate"].is_null();
         let batch = workspace.wait_until(&format!("batch {batch_id}"), is_settled);
         assert_eq!(batch["certificate"]["result"]["rules_version"], expected_version);
@@ -118,11 +121,13 @@ fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
     assert_eq!([&report["duplicate"], &report["accepted"]], [102, 1]);
 
     workspace.get_text(&format!("funding resume --as {SELLER}"));
-    workspace.get_text(&format!("release HELD --as {BUYER}"));
+    // The fixture has rules 1, under which a node refuses new commands.
+    workspace.wait_until("operator activate-rules 3", |_| true);
     if is_restored {
         workspace.get_text("operator resume");
     }
     workspace.start_batches();
+    workspace.wait_until(&format!("release HELD --as {BUYER}"), |_| true);
     workspace.wait_for_holding(BUYER, ISIN, "balance", "103");
     workspace.wait_until("audit", |audit| audit["settled"] == 103);
 }

@@ -30,7 +30,7 @@ pub(crate) struct ArchiveJob {
     stream_bytes: u64,
 }
 
-pub(crate) async fn follow_stream(
+pub(crate) async fn consume_events(
     context: &Arc<Context>,
     genesis: &Genesis,
     archive_jobs: mpsc::Sender<ArchiveJob>,
@@ -48,12 +48,19 @@ pub(crate) async fn follow_stream(
         let replica = page.replica;
         stream_bytes += page.frames.len() as u64;
         let AppliedPage { result, update, progress, checkpoint } = apply_page(context, page).await;
-        let BooksUpdate { recorded, statements, days, holds, has_funding_changed } = update;
+        let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
+            update;
         check_held_certificate(context, &statements)?;
         let Progress { cursor, settled_batch, .. } = progress;
-        context.hold_owners.apply_changes(holds);
         context.send_message(Message::Stream { recorded, cursor })?;
-        context.progress.send_replace(progress);
+        let previous_batch = context.progress.send_replace(progress).settled_batch;
+        assert!(
+            previous_batch <= settled_batch,
+            "the books went back from batch {previous_batch} to {settled_batch}"
+        );
+        if has_epoch_changed {
+            context.role.check_requested.notify_one();
+        }
         if has_funding_changed {
             context.funding_changed.notify_one();
         }
@@ -82,7 +89,7 @@ pub(crate) async fn follow_stream(
         if !is_signer_change {
             tracing::error!(member = %context.member, %replica, %error, "refusing a replica's events");
             context.metrics.refused_pages.inc();
-            context.client.shun_replica(replica);
+            context.client.ban_replica(replica);
             failed_replicas.insert(replica);
         }
         find_current_index(context).await?;
@@ -194,6 +201,12 @@ pub(crate) async fn archive_batches(
 ) -> Result<(), MemberError> {
     let (mut checkpoint_bytes, mut unsaved_bytes, mut unsaved_batches) = (0, 0, 0);
     while let Some(ArchiveJob { days, statements, checkpoint, stream_bytes }) = jobs.recv().await {
+        let last_batch = statements.last().map(|it| it.certified.certificate.result.batch_id);
+        assert_eq!(
+            last_batch,
+            Some(checkpoint.settled_batch),
+            "a checkpoint follows its statement"
+        );
         unsaved_batches += statements.len();
         let stored = context.disk.run(move |disk| {
             days.iter().try_for_each(|opening| disk.write_opening(opening))?;
@@ -205,13 +218,9 @@ pub(crate) async fn archive_batches(
         if unsaved_bytes >= checkpoint_bytes || unsaved_batches >= MAX_CHECKPOINT_BATCHES {
             // A restart does not read the stream before the checkpoint, so the outbox must already
             // know the outcome of every command recorded there.
-            context.flush_outbox().await?;
-            let hold_owners = context.hold_owners.clone();
-            let stored = context.disk.run(move |disk| {
-                hold_owners.store_changes(disk)?;
-                disk.write_checkpoint(&checkpoint)
-            });
-            checkpoint_bytes = stored.await?;
+            context.store_outbox().await?;
+            checkpoint_bytes =
+                context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
             (unsaved_bytes, unsaved_batches) = (0, 0);
         }
     }

@@ -1,0 +1,102 @@
+//! The verified part of the books, in the form in which it is stored.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{
+    AssetId, BatchId, Digest, Genesis, HistoryEpochId, LogIndex, MemberId, RULES_4, TradeDate,
+    TradeNumber, decode, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Backlog, FinishedRequest,
+    account::{Account, AccountExtension},
+    requests::EarlyRequests,
+    trade_table::MatchState,
+};
+use crate::signers::SignerHistory;
+
+/// The verified part of the books.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint<A = AccountExtension, E = CheckpointExtension> {
+    pub(crate) member: MemberId,
+    /// The log index of the freeze of `settled_batch`.
+    pub(crate) cursor: LogIndex,
+    /// The last verified batch, or 0 before the member's first statement.
+    pub(crate) settled_batch: BatchId,
+    pub(crate) settled_digest: Digest,
+    pub(crate) signers: SignerHistory,
+    /// The date of `settled_batch`: that of its close, and never earlier than the one before it.
+    pub(crate) date: TradeDate,
+    pub(crate) backlog: Backlog,
+    /// In format 1, the net cash debits of the batches of `date`.
+    format_1_cash_paid: u64,
+    pub(super) shortfalls: Vec<(AssetId, u128)>,
+    pub(super) account: Account<A>,
+    pub(super) extension: E,
+}
+
+/// Format 1 ends before the two extensions.
+pub(crate) type Format1Checkpoint = Checkpoint<(), ()>;
+
+/// The fields that format 2 added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CheckpointExtension {
+    /// The sum of the net cash debits, by the date of each batch's close.
+    pub(super) cash_paid: BTreeMap<TradeDate, u64>,
+    /// The epoch in the certificate of `settled_batch`. Rules before 4 certify none.
+    pub(super) history_epoch: Option<HistoryEpochId>,
+    /// It includes the requests of the tail.
+    pub(super) early_requests: EarlyRequests,
+    /// The state of a trade before each change that an event of the tail made, in log order.
+    pub(super) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
+}
+
+impl Checkpoint {
+    pub(super) fn new(genesis: &Genesis, member: MemberId) -> Self {
+        Self {
+            member,
+            cursor: 0,
+            settled_batch: BatchId(0),
+            settled_digest: Digest::ZERO,
+            signers: SignerHistory::new(genesis),
+            date: TradeDate(0),
+            backlog: Backlog::default(),
+            format_1_cash_paid: 0,
+            shortfalls: Vec::new(),
+            account: Account::new(genesis.rules_version >= RULES_4),
+            extension: CheckpointExtension::default(),
+        }
+    }
+
+    pub(crate) fn history_epoch(&self) -> Option<HistoryEpochId> {
+        self.extension.history_epoch
+    }
+
+    /// Removes the effects of the events after `cursor`.
+    pub(super) fn undo_tail(&mut self) {
+        self.extension.early_requests.remove_after(self.cursor);
+        for (_, number, state) in self.extension.match_undo_log.drain(..).rev() {
+            if let Some(table) = self.backlog.0.get_mut(&number.batch_id())
+                && let Some(index) = table.find_pending(number, 0)
+            {
+                table.set_match_state(index, state);
+            }
+        }
+    }
+}
+
+impl Format1Checkpoint {
+    /// `requests` and `policy_holds` were in other files.
+    pub(crate) fn upgrade(
+        self,
+        requests: Vec<FinishedRequest>,
+        policy_holds: BTreeMap<TradeNumber, LogIndex>,
+    ) -> Checkpoint {
+        let mut extension = CheckpointExtension::default();
+        extension.cash_paid.insert(self.date, self.format_1_cash_paid);
+        requests.into_iter().for_each(|it| extension.early_requests.insert_request(0, it));
+        let account_extension = AccountExtension { policy_holds, ..AccountExtension::default() };
+        decode(&encode(&(self, account_extension, extension))).expect("the extensions are last")
+    }
+}

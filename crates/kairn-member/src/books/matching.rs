@@ -1,0 +1,107 @@
+//! Tracks which pending trades have an own record, and which wait for a second submission.
+
+use kairn_protocol::{AgreementMode, Instruction, LogIndex, TradeNumber};
+
+use super::{AccountChange, BookedTrade, Books, BooksError, trade_table::MatchState};
+
+impl Books {
+    /// Changes the state of a pending trade. The trade may be in the checkpoint before `log_index` is,
+    /// so the previous state is kept for a rewind.
+    fn change_match_state(
+        &mut self,
+        log_index: LogIndex,
+        number: TradeNumber,
+        change: impl FnOnce(&BookedTrade, MatchState) -> MatchState,
+    ) {
+        let Some(table) = self.get_table_mut(number.batch_id()) else { return };
+        let Some(index) = table.find_pending(number, 0) else { return };
+        let previous = table.get_match_state(index);
+        let state = change(&table.get_pending(index).trade, previous);
+        table.set_match_state(index, state);
+        if state != previous && number.batch_id() != self.collecting_batch {
+            self.checkpoint.extension.match_undo_log.push((log_index, number, previous));
+        }
+    }
+
+    /// Notes that the member submitted `record`, a duplicate of a trade that may still be pending.
+    pub(super) fn mark_own_record(&mut self, log_index: LogIndex, record: &BookedTrade) {
+        self.change_match_state(log_index, record.number, |first, state| {
+            let is_match = (BookedTrade { is_own_submission: false, ..*record }) == *first;
+            if is_match { MatchState::OwnRecord } else { state }
+        });
+    }
+
+    /// Only the member's own submission matches a counterparty's trade, whatever a replica says.
+    pub(super) fn apply_match_change(
+        &mut self,
+        log_index: LogIndex,
+        number: TradeNumber,
+        is_matched: bool,
+    ) {
+        self.change_match_state(log_index, number, |trade, state| match is_matched {
+            true if trade.is_own_submission => MatchState::OwnRecord,
+            true => state,
+            false if state.has_own_record() => MatchState::UnmatchedWithOwnRecord,
+            false => MatchState::Unmatched,
+        });
+    }
+
+    /// Applies the mode of the agreement that the member signed to a trade that it has just received.
+    #[inline]
+    pub(super) fn apply_agreement_mode(&mut self, log_index: LogIndex, trade: &BookedTrade) {
+        let limit = self.account.agreements.get(&trade.terms.counterparty);
+        if limit.and_then(|limit| limit.get_mode()) == Some(AgreementMode::Matched) {
+            self.apply_match_change(log_index, trade.number, false);
+        }
+    }
+
+    /// The submitter's cancellation of an unmatched trade counts for the other party too.
+    pub(super) fn apply_sole_cancellation(
+        &mut self,
+        number: TradeNumber,
+        is_own: bool,
+    ) -> Result<(), BooksError> {
+        match self.find_pending(number) {
+            Some(pending) if pending.is_unmatched && pending.trade.is_own_submission == is_own => {
+                let (instruction, is_own) = (Instruction::Cancel, !is_own);
+                self.add_change(AccountChange::Instructed { trade: number, instruction, is_own })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns, in ascending order, the pending trades that can settle on the counterparty's word alone.
+    pub(crate) fn iter_trusted_without_record(&self) -> impl Iterator<Item = TradeNumber> {
+        self.iter_in_state(MatchState::NoRecord).map(|trade| trade.number)
+    }
+
+    /// Returns the counterparties' trades that the ledger treats as unmatched despite an own record.
+    pub(crate) fn list_unmatched_with_record(&self) -> Vec<BookedTrade> {
+        let trades = self.iter_in_state(MatchState::UnmatchedWithOwnRecord);
+        trades.filter(|trade| !trade.is_own_submission).collect()
+    }
+
+    fn iter_in_state(&self, expected: MatchState) -> impl Iterator<Item = BookedTrade> {
+        self.iter_tables().flat_map(move |table| {
+            let indexes = table.iter_indexes(move |state| state == expected);
+            indexes.map(|index| table.get_pending(index).trade)
+        })
+    }
+
+    pub(crate) fn has_policy_holds(&self) -> bool {
+        !self.account.extension.policy_holds.is_empty()
+    }
+
+    /// Returns a log index before the arrival of every trade that only the policy holds.
+    pub(crate) fn find_oldest_policy_hold(&self) -> Option<LogIndex> {
+        self.account.extension.policy_holds.values().copied().min()
+    }
+
+    /// Returns the trades that only the policy holds, and that no longer need it.
+    pub(crate) fn list_releasable(&self) -> Vec<TradeNumber> {
+        let is_releasable = |number: &TradeNumber| {
+            self.find_pending(*number).is_some_and(|it| it.has_own_record || it.is_unmatched)
+        };
+        self.account.extension.policy_holds.keys().copied().filter(is_releasable).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! Sends commands through the outbox, and resolves idempotency keys.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_client::ClientError;
+use kairn_protocol::{Command, LogIndex, Outcome, RULES_4, Receipt, Rejection, RequestKey};
+use tokio::sync::{RwLockWriteGuard, oneshot};
+
+use crate::{
+    MemberError,
+    context::{Context, Progress},
+    continuity::{retry_query, wait_for_identity},
+    early_rules,
+    outbox::{CommandRequest, Message},
+};
+
+/// The stream shows a command sooner, unless its replica lags or omits the command.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Context {
+    /// Executes a command of the back office, or returns the result of the first one with `key`.
+    pub async fn execute_back_office_command(
+        &self,
+        command: Command,
+        key: Option<RequestKey>,
+    ) -> Result<Receipt, MemberError> {
+        self.role.check_active()?;
+        if command.get_required_rules() >= RULES_4 && !self.role.get_state().has_rules_4() {
+            return Err(MemberError::RulesTooOld(RULES_4));
+        }
+        let request = CommandRequest::new(&command, key)?;
+        let Some(key) = key else { return self.send_back_office_request(request).await };
+        let result = loop {
+            let has_rules_4 = self.role.get_state().has_rules_4();
+            if let Some(result) = early_rules::find_result(self, key).await {
+                break result;
+            } else if has_rules_4 {
+                break self.send_back_office_request(request).await;
+            } else if let Some(result) = early_rules::execute_request(self, &command, key).await {
+                break result;
+            }
+        };
+        match result {
+            Err(MemberError::Rejected(
+                Rejection::RequestRepeated { .. } | Rejection::RequestKeyReused,
+            )) => self.find_result(key).await?.ok_or_else(|| {
+                ClientError::InvalidResponse("a repeated request has no outcome".to_owned()).into()
+            }),
+            result => result,
+        }
+    }
+
+    /// Returns the receipt of the first command with `key`, or its rejection as the error. `None` does
+    /// not prove that the key is unused: [`Self::execute_back_office_command`] decides that.
+    pub async fn find_result(&self, key: RequestKey) -> Result<Option<Receipt>, MemberError> {
+        self.role.check_active()?;
+        let early_result = early_rules::find_result(self, key).await;
+        if early_result.is_some() || !self.role.get_state().has_rules_4() {
+            return early_result.transpose();
+        }
+        let Some(first) = retry_query(|| self.client.get_request(key.key)).await? else {
+            return Ok(None);
+        };
+        match first.outcome {
+            _ if first.request != key.request => Err(MemberError::IdempotencyKeyReused),
+            Outcome::Applied(receipt) => Ok(Some(receipt)),
+            Outcome::Rejected(rejection) => Err(rejection.into()),
+            Outcome::Refused(refusal) => {
+                Err(ClientError::InvalidResponse(format!("a stored refusal: {refusal}")).into())
+            }
+        }
+    }
+
+    /// Sends `request` ahead of all queued trades, and waits for its final outcome.
+    pub async fn send_request(&self, request: CommandRequest) -> Result<Receipt, MemberError> {
+        self.ask_sender(|reply| Message::Command(Box::new(request), reply)).await?
+    }
+
+    pub async fn send_back_office_request(
+        &self,
+        mut request: CommandRequest,
+    ) -> Result<Receipt, MemberError> {
+        request.back_office_guard = Some(self.back_office_lock.clone().read_owned().await);
+        self.send_request(request).await
+    }
+
+    /// Sends a command that the node derives from its books. Returns whether it applied, and an error
+    /// only if the node must stop.
+    pub async fn send_policy_command(
+        &self,
+        command: Command,
+        marker: Option<RequestKey>,
+    ) -> Result<bool, MemberError> {
+        let request = CommandRequest { key: None, ..CommandRequest::new(&command, marker)? };
+        match self.send_request(request).await {
+            Ok(_) => return Ok(true),
+            Err(MemberError::Rejected(
+                Rejection::FundingNotOpen(_) | Rejection::FundingStopped,
+            ))
+            | Err(MemberError::Standby | MemberError::Superseded { .. }) => {}
+            Err(MemberError::Rejected(rejection)) => {
+                tracing::warn!(member = %self.member, %rejection, "a command of the node was rejected");
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(false)
+    }
+
+    /// Waits until the books show every command of the back office, and delays further ones. A
+    /// command that is derived from the books meanwhile cannot undo one of them.
+    pub async fn exclude_back_office(&self) -> Result<RwLockWriteGuard<'_, ()>, MemberError> {
+        let guard = self.back_office_lock.write().await;
+        self.wait_for_books().await.map(|()| guard)
+    }
+
+    /// Waits until the books show every command, other than a trade group, that has an outcome now.
+    pub async fn wait_for_books(&self) -> Result<(), MemberError> {
+        let (barrier, passed) = oneshot::channel();
+        self.send_message(Message::BooksBarrier(Arc::new(barrier)))?;
+        if tokio::time::timeout(STREAM_TIMEOUT, passed).await.is_err() {
+            self.wait_for_log_end().await?;
+        }
+        self.wait_for_progress(Progress::is_current).await;
+        Ok(())
+    }
+
+    /// Waits until the books reach the present end of the log, and returns that index.
+    pub async fn wait_for_log_end(&self) -> Result<LogIndex, MemberError> {
+        let log_index = wait_for_identity(&self.client).await?.log_index;
+        self.wait_for_progress(|progress| progress.cursor >= log_index).await;
+        Ok(log_index)
+    }
+}

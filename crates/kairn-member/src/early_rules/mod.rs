@@ -1,0 +1,49 @@
+//! What a node does by itself until rules 4 are active, and what it remembers of that time.
+//!
+//! Earlier rules have no idempotency keys and no matching. On a network that was created with rules 4,
+//! none of this module runs.
+
+mod holds;
+mod requests;
+
+use std::{ops::Range, time::Duration};
+
+pub(crate) use holds::{hold_trades, release_matched_holds};
+use kairn_client::{Client, ClientError};
+use kairn_protocol::{Event, LogIndex, MemberId, Principal, RecordedCommand, decode_events};
+pub(crate) use requests::{execute_request, find_result};
+
+use crate::{MemberError, read_confirmed_page};
+
+const REREAD_DELAY: Duration = Duration::from_millis(200);
+
+/// Returns the member's commands, other than trade groups, after `cursors.start` and through
+/// `cursors.end`. Two replicas must agree on them, so one cannot omit a command.
+pub(crate) async fn read_confirmed_commands(
+    client: &Client,
+    member: MemberId,
+    mut cursors: Range<LogIndex>,
+) -> Result<Vec<RecordedCommand>, MemberError> {
+    let mut commands = Vec::new();
+    while !cursors.is_empty() {
+        let page = match read_confirmed_page(client, member, cursors.start, cursors.end).await {
+            Err(error @ ClientError::Unavailable { .. }) => {
+                tracing::warn!(%member, %error, "reading the member's commands again");
+                tokio::time::sleep(REREAD_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
+        cursors.start = page.through_index;
+        for event in decode_events(&page.frames) {
+            let (_, event) = event.map_err(|error| MemberError::Unverifiable(error.into()))?;
+            if let Event::CommandRecorded(recorded) = event
+                && recorded.command.signer == Principal::Member(member)
+                && !recorded.command.is_trade_group()
+            {
+                commands.push(*recorded);
+            }
+        }
+    }
+    Ok(commands)
+}

@@ -1,0 +1,78 @@
+//! Makes the ledger enforce `requires_own_record`.
+
+use std::collections::BTreeSet;
+
+use kairn_protocol::{
+    Agreement, AgreementLimit, AgreementMode, BatchId, Command, TradeNumber,
+    limits::MAX_COMMAND_ITEMS,
+};
+
+use crate::{
+    BookedTrade, Books, MemberError, NewTrade,
+    context::Context,
+    early_rules::hold_trades,
+    outbox::{Message, QueuedTrades},
+};
+
+/// Changes each trusted agreement to a matched one with the same limit.
+pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberError> {
+    let list_converted = |books: &Books| -> Vec<_> {
+        let agreements = books.list_agreements().into_iter();
+        let trusted = agreements.filter(|it| it.limit.get_mode() == Some(AgreementMode::Trusted));
+        let convert = |Agreement { submitter, limit }| Agreement {
+            submitter,
+            limit: AgreementLimit::new(AgreementMode::Matched, limit.get_value()),
+        };
+        trusted.map(convert).collect()
+    };
+    if !list_converted(&*context.books.read().await).is_empty() {
+        let _guard = context.exclude_back_office().await?;
+        let agreements = list_converted(&*context.books.read().await);
+        context.send_policy_command(Command::SetAgreements(agreements), None).await?;
+    }
+    Ok(())
+}
+
+/// Keeps the trades that were accepted on trust, and lack an own record, from settling. Returns whether
+/// `batch_id` may be authorised.
+pub(super) async fn block_trusted_trades(
+    context: &Context,
+    batch_id: BatchId,
+) -> Result<bool, MemberError> {
+    let has_rules_4 = context.role.get_state().has_rules_4();
+    let trades = context.read_books(move |books| {
+        // After a rewind the books no longer know the batch, and so none of its trades.
+        let is_known = books.list_calls().iter().any(|state| state.call.batch_id == batch_id);
+        let is_due =
+            |trade: &TradeNumber| has_rules_4 || !books.get_instructions(*trade).own.is_held;
+        let trades = books.iter_trusted_without_record();
+        let trades = trades.take_while(|trade| trade.batch_id() <= batch_id);
+        is_known.then(|| trades.filter(is_due).collect::<Vec<_>>())
+    });
+    let Some(trades) = trades.await else { return Ok(false) };
+    if !has_rules_4 {
+        return hold_trades(context, trades).await;
+    }
+    for trades in trades.chunks(MAX_COMMAND_ITEMS) {
+        let command = Command::RequireMatch { trades: trades.to_vec() };
+        if !context.send_policy_command(command, None).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Submits again each trade whose own record reached the ledger just before `RequireMatch`, unless it
+/// is in `resubmitted`, the result of the previous call.
+pub(super) async fn repeat_own_records(
+    context: &Context,
+    resubmitted: &BTreeSet<TradeNumber>,
+) -> Result<BTreeSet<TradeNumber>, MemberError> {
+    let trades = context.read_books(Books::list_unmatched_with_record).await;
+    let new_trades = trades.iter().filter(|trade| !resubmitted.contains(&trade.number));
+    let to_record =
+        |&BookedTrade { trade_date, trade_id, terms, .. }| NewTrade { trade_date, trade_id, terms };
+    let (queued, _) = QueuedTrades::new(new_trades.map(to_record).collect(), false, None);
+    context.send_message(Message::Trades(queued))?;
+    Ok(trades.iter().map(|trade| trade.number).collect())
+}

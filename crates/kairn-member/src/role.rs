@@ -1,0 +1,333 @@
+//! Decides whether this node acts for its member, and claims its node epoch.
+//!
+//! The ledger accepts commands of one epoch per member. Each start of the active node, and each
+//! promotion, claims the next epoch, which invalidates whatever other processes have signed or will sign.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_protocol::{
+    Command, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, RULES_4, Rejection,
+    SignedCommand,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use crate::{
+    MemberError, Rollback,
+    context::Context,
+    continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
+    disk::ValueFile,
+    outbox::Message,
+};
+
+/// The newest rules whose events the books can follow.
+const SUPPORTED_RULES: u32 = RULES_4;
+const _: () = assert!(SUPPORTED_RULES >= kairn_protocol::RULES_VERSION);
+/// How often a node asks whether the replicas accept its report of supported rules.
+const REPORT_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum NodeRole {
+    /// The node submits trades and commands, and answers funding calls.
+    Active,
+    /// The node keeps its books current, and signs nothing.
+    #[default]
+    Standby,
+    /// Like `Standby`, for a node that was active until another took over.
+    Superseded,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RoleState {
+    pub role: NodeRole,
+    /// The member's active epoch, which is 0 before rules 4.
+    pub epoch: NodeEpoch,
+    /// No command of an earlier epoch is after this log index.
+    pub claim_index: LogIndex,
+}
+
+impl RoleState {
+    pub fn has_rules_4(&self) -> bool {
+        self.epoch > NodeEpoch(0)
+    }
+
+    pub fn check_active(&self) -> Result<(), MemberError> {
+        match self.role {
+            NodeRole::Active => Ok(()),
+            NodeRole::Standby => Err(MemberError::Standby),
+            NodeRole::Superseded => Err(MemberError::Superseded { active_epoch: self.epoch }),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SharedRole {
+    pub state: watch::Sender<RoleState>,
+    /// Notified at each sign that the rules or the active epoch have changed.
+    pub check_requested: Notify,
+}
+
+impl SharedRole {
+    pub fn get_state(&self) -> RoleState {
+        *self.state.borrow()
+    }
+
+    pub fn check_active(&self) -> Result<(), MemberError> {
+        self.get_state().check_active()
+    }
+}
+
+pub(crate) type PromotionReply = oneshot::Sender<Result<NodeEpoch, MemberError>>;
+
+/// The last decision about this data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum StoredRole {
+    /// The node set out to claim, as `node`, the epoch after `previous_epoch`.
+    Active {
+        node: NodeId,
+        is_promoted: bool,
+        previous_epoch: NodeEpoch,
+    },
+    Superseded,
+}
+
+fn get_role_file() -> ValueFile {
+    ValueFile::new("role", b"KAIRNMRO")
+}
+
+fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeView) -> NodeRole {
+    match stored {
+        // This is a standby on a copy of the active node's directory.
+        Some(StoredRole::Active { is_promoted: false, .. }) if is_standby => NodeRole::Standby,
+        Some(StoredRole::Active { node, previous_epoch, .. })
+            if view.node == Some(node) || view.epoch <= previous_epoch =>
+        {
+            NodeRole::Active
+        }
+        Some(_) => NodeRole::Superseded,
+        // A node that a promotion replaced must not return by losing its disk.
+        None if is_standby || view.is_promoted => NodeRole::Standby,
+        None => NodeRole::Active,
+    }
+}
+
+/// The only writer of [`SharedRole::state`].
+pub(crate) struct RoleManager {
+    context: Arc<Context>,
+    stored: Option<StoredRole>,
+}
+
+impl RoleManager {
+    /// Takes the role in which the node starts.
+    pub async fn start(context: Arc<Context>, is_standby: bool) -> Result<Self, MemberError> {
+        let stored = context.disk.run(|disk| disk.read(&get_role_file())).await?;
+        let mut manager = Self { context, stored };
+        loop {
+            let view = manager.get_view().await?;
+            match decide_start_role(stored, is_standby, &view.unwrap_or_default()) {
+                // The claim of a previous process on this directory may have been in flight.
+                NodeRole::Active if !manager.activate(view, false).await? => continue,
+                NodeRole::Active => {}
+                role => manager.deactivate(role, view.unwrap_or_default().epoch).await?,
+            }
+            return Ok(manager);
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut promotions: mpsc::UnboundedReceiver<PromotionReply>,
+    ) -> Result<(), MemberError> {
+        loop {
+            let promotion = tokio::select! {
+                biased;
+                Some(reply) = promotions.recv() => Some(reply),
+                () = self.context.role.check_requested.notified() => None,
+            };
+            let result = self.update_role(promotion.as_ref()).await?;
+            promotion.map(|reply| reply.send(result));
+        }
+    }
+
+    /// Follows the ledger's epoch, and claims the next one if that is due. Returns the answer to
+    /// `promotion`, which lapses if its caller has stopped waiting.
+    async fn update_role(
+        &mut self,
+        promotion: Option<&PromotionReply>,
+    ) -> Result<Result<NodeEpoch, MemberError>, MemberError> {
+        loop {
+            check_continuity(&self.context).await?;
+            let Some(view) = self.get_view().await? else {
+                return Ok(Err(MemberError::RulesTooOld(RULES_4)));
+            };
+            let state = self.context.role.get_state();
+            let is_active = state.role == NodeRole::Active;
+            if view.epoch < state.epoch {
+                return Err(Rollback::Acknowledgement(state.epoch.claim_sequence()).into());
+            } else if view.epoch > state.epoch {
+                let role = if is_active { NodeRole::Superseded } else { state.role };
+                self.deactivate(role, view.epoch).await?;
+                continue;
+            }
+            let is_promotion = !is_active && promotion.is_some_and(|reply| !reply.is_closed());
+            let is_claim_due = is_promotion || (is_active && !state.has_rules_4());
+            if !is_claim_due || self.activate(Some(view), is_promotion).await? {
+                return Ok(Ok(self.context.role.get_state().epoch));
+            }
+        }
+    }
+
+    /// Returns `None` before rules 4.
+    async fn get_view(&self) -> Result<Option<NodeView>, MemberError> {
+        let Context { client, member, .. } = &*self.context;
+        if wait_for_network(client).await?.is_none_or(|view| view.rules_version < RULES_4) {
+            return Ok(None);
+        }
+        Ok(Some(retry_query(|| client.get_node(*member)).await?))
+    }
+
+    async fn store_role(&mut self, role: StoredRole) -> Result<(), MemberError> {
+        if self.stored.replace(role) == Some(role) {
+            return Ok(());
+        }
+        self.context.disk.run(move |disk| disk.write(&get_role_file(), &role)).await
+    }
+
+    /// Claims the epoch after that of `view`. Returns false if another process claimed it first.
+    async fn activate(
+        &mut self,
+        view: Option<NodeView>,
+        is_promotion: bool,
+    ) -> Result<bool, MemberError> {
+        let context = self.context.clone();
+        let (node, is_promoted) = match self.stored {
+            Some(StoredRole::Active { node, is_promoted, .. }) if !is_promotion => {
+                (node, is_promoted)
+            }
+            _ => (NodeId(context.disk.environment.generate_u64()), is_promotion),
+        };
+        let previous_epoch = view.unwrap_or_default().epoch;
+        self.store_role(StoredRole::Active { node, is_promoted, previous_epoch }).await?;
+        let was_active = context.role.check_active().is_ok();
+        let mut state = RoleState { role: NodeRole::Active, ..RoleState::default() };
+        if view.is_some() {
+            state.epoch = previous_epoch.next();
+            context.send_message(Message::Suspend)?;
+            if !self.claim_epoch(node, is_promoted, state.epoch).await? {
+                return Ok(false);
+            }
+            state.claim_index = wait_for_identity(&context.client).await?.log_index;
+        }
+        if was_active {
+            // The suspended commands are then signed again at once, and so keep their order.
+            context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
+        }
+        tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
+        self.publish_state(state).map(|()| true)
+    }
+
+    async fn claim_epoch(
+        &self,
+        node: NodeId,
+        is_promoted: bool,
+        epoch: NodeEpoch,
+    ) -> Result<bool, MemberError> {
+        let Context { client, member, disk, .. } = &*self.context;
+        let claim =
+            Command::ClaimEpoch { node, is_promoted, nonce: disk.environment.generate_u64() };
+        let (signer, sequence) = (Principal::Member(*member), epoch.claim_sequence());
+        let claim =
+            SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
+        match client.submit_without_timeout(claim).await? {
+            Outcome::Rejected(Rejection::StaleEpoch { .. }) => Ok(false),
+            Outcome::Rejected(rejection) => Err(rejection.into()),
+            Outcome::Applied(_) => Ok(true),
+            Outcome::Refused(_) => unreachable!("a Submission retries every refusal"),
+        }
+    }
+
+    async fn deactivate(&mut self, role: NodeRole, epoch: NodeEpoch) -> Result<(), MemberError> {
+        let state = RoleState { role, epoch, claim_index: 0 };
+        self.publish_state(state)?;
+        if let Err(error @ MemberError::Superseded { .. }) = state.check_active() {
+            tracing::error!(member = %self.context.member, "{error}");
+            self.store_role(StoredRole::Superseded).await?;
+        }
+        // The active node controls the switch from here on.
+        self.context.funding_switch.discard_local_stop(&self.context).await
+    }
+
+    fn publish_state(&self, state: RoleState) -> Result<(), MemberError> {
+        self.context.send_message(Message::RoleChanged(state))?;
+        let previous = self.context.role.state.send_replace(state);
+        assert!(
+            previous.epoch <= state.epoch,
+            "the node epoch went from {previous:?} to {state:?}"
+        );
+        self.context.funding_changed.notify_one();
+        Ok(())
+    }
+}
+
+/// Reports the rules that this build implements, once the replicas accept that. The operator cannot
+/// activate newer rules than every member has reported.
+pub(crate) async fn report_rules(context: &Context) -> Result<(), MemberError> {
+    let Context { client, member, .. } = context;
+    loop {
+        context.wait_until_acting().await;
+        if let Some(network) = wait_for_network(client).await?
+            && network.accepts_member_reports
+        {
+            let reported_rules = retry_query(|| client.get_node(*member)).await?.reported_rules;
+            let report = Command::ReportRules { version: SUPPORTED_RULES };
+            if reported_rules.max(network.rules_version) >= SUPPORTED_RULES
+                || context.send_policy_command(report, None).await?
+            {
+                return Ok(());
+            }
+        }
+        tokio::time::sleep(REPORT_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{NodeRole::*, *};
+
+    #[test]
+    fn start_role_follows_the_directory_and_the_ledger() {
+        let (primary, promoted) = (NodeId(2), NodeId(5));
+        let store = |node| {
+            Some(StoredRole::Active {
+                node,
+                is_promoted: node == promoted,
+                previous_epoch: NodeEpoch(3),
+            })
+        };
+        // Stored role, `standby` setting, the ledger's epoch and node, expected role.
+        let cases = [
+            (None, false, 4, primary, Active),
+            (None, false, 4, promoted, Standby),
+            (None, true, 4, primary, Standby),
+            (store(primary), false, 9, primary, Active),
+            (store(primary), false, 3, NodeId(8), Active),
+            (store(primary), false, 5, promoted, Superseded),
+            (store(primary), true, 4, primary, Standby),
+            (store(promoted), true, 4, promoted, Active),
+            (Some(StoredRole::Superseded), false, 4, primary, Superseded),
+        ];
+        for (stored, is_standby, epoch, node, expected) in cases {
+            let view = NodeView {
+                epoch: NodeEpoch(epoch),
+                node: Some(node),
+                is_promoted: node == promoted,
+                ..Default::default()
+            };
+            assert_eq!(
+                decide_start_role(stored, is_standby, &view),
+                expected,
+                "{stored:?} {view:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Several nodes of one member: the standby, its promotion, and the node that it replaces.
+
+use std::time::Duration;
+
+use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+async fn start_standby(
+    fixture: &mut Fixture,
+    disk: &MemoryFileSystem,
+    funding: FundingPolicy,
+) -> MemberNode {
+    let options = NodeOptions { is_standby: true, ..NodeOptions::default() };
+    fixture.try_start_on(BUYER, ("standby", disk), options, funding, None).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_keeps_books_and_signs_nothing() {
+    for rules_version in [3, RULES_4] {
+        let mut fixture = Fixture::start_with_rules(1, create_parameters(), rules_version).await;
+        let seller = fixture.start_node(SELLER).await;
+        let sequence = fixture.connect(&get_bic(BUYER)).get_identity().await.unwrap().next_sequence;
+        let standby =
+            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+        submit_trades(&seller, 0..2).await;
+        wait_for_batches(&standby, 8).await;
+        assert_buyer_books(&standby, 0, 2).await;
+        for error in [
+            standby.submit_trades(create_trades(BUYER, 2..3)).await.err(),
+            standby.execute_command(create_withdrawal(1), Some("k")).await.err(),
+            standby.set_funding_enabled(false).await.err(),
+        ] {
+            assert!(matches!(error, Some(MemberError::Standby)), "{error:?}");
+        }
+        assert_eq!(standby.client().get_identity().await.unwrap().next_sequence, sequence);
+        let is_refused = matches!(standby.promote().await, Err(MemberError::RulesTooOld(RULES_4)));
+        assert_eq!(is_refused, rules_version < RULES_4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn promoted_standby_answers_a_call_that_is_already_open() {
+    let mut fixture = Fixture::start(2, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    wait_for_batches(&standby, 2).await;
+    fixture.cut_power(buyer);
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+    wait_for_open_call(&standby).await;
+    assert_eq!(standby.promote().await.unwrap(), NodeEpoch(2));
+    assert_eq!(standby.promote().await.unwrap(), NodeEpoch(2));
+    await_bounded(standby.wait_for_batch(trade.batch_id())).await.unwrap();
+    assert_buyer_books(&standby, 10, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_never_acts_again_on_its_own_an_old_or_an_empty_disk() {
+    let mut fixture = Fixture::start(3, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let standby_disk = MemoryFileSystem::new(9);
+    let standby = start_standby(&mut fixture, &standby_disk, UNLIMITED_FUNDING).await;
+    let old_disk = fixture.disks[0].clone_image();
+    standby.promote().await.unwrap();
+    sleep(BATCH_INTERVAL).await;
+    assert_eq!(buyer.role(), NodeRole::Superseded);
+    fixture.cut_power(buyer);
+    for (disk, expected) in [
+        (fixture.disks[0].clone(), NodeRole::Superseded),
+        (old_disk, NodeRole::Superseded),
+        (MemoryFileSystem::new(8), NodeRole::Standby),
+    ] {
+        fixture.disks[0] = disk;
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 2).await;
+        assert!(buyer.execute_command(create_withdrawal(1), None).await.is_err());
+        assert_eq!((buyer.role(), standby.role()), (expected, NodeRole::Active));
+        fixture.cut_power(buyer);
+    }
+    standby.shut_down().await;
+    let standby = start_standby(&mut fixture, &standby_disk, UNLIMITED_FUNDING).await;
+    assert_eq!((standby.role(), standby.node_epoch()), (NodeRole::Active, NodeEpoch(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_lists_its_queued_trades_until_a_node_submits_them() {
+    for is_promoted_again in [false, true] {
+        let mut fixture = Fixture::start(4, create_parameters()).await;
+        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let standby =
+            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+        fixture.set_isolated(BUYER, true);
+        let queued = buyer.submit_trades(create_trades(BUYER, 0..5)).await.unwrap();
+        standby.promote().await.unwrap();
+        submit_trades(&standby, 0..2).await;
+        fixture.set_isolated(BUYER, false);
+        assert!(await_bounded(queued.wait_for_acks()).await.is_err());
+        wait_for_batches(&buyer, 2).await;
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), create_trades(BUYER, 2..5));
+        fixture.cut_power(buyer);
+        let buyer = fixture.start_node(BUYER).await;
+        assert!(buyer.list_queued_trades().await.unwrap().ends_with(&create_trades(BUYER, 2..5)));
+        if is_promoted_again {
+            buyer.promote().await.unwrap();
+        } else {
+            standby.submit_trades(buyer.list_queued_trades().await.unwrap()).await.unwrap();
+        }
+        wait_for_batches(&buyer, 3).await;
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), []);
+        assert_buyer_books(&buyer, 50, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn daily_limit_holds_whenever_the_active_node_changes() {
+    let mut fixture = Fixture::start(5, create_parameters()).await;
+    let policy = FundingPolicy {
+        batch_cash_limit: Some(20),
+        daily_cash_limit: Some(150),
+        ..UNLIMITED_FUNDING
+    };
+    let (buyer, seller) = fixture.start_nodes(policy.clone()).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), policy).await;
+    submit_trades(&seller, 0..20).await;
+    for (index, node) in [&standby, &buyer].into_iter().cycle().take(80).enumerate() {
+        node.promote().await.unwrap();
+        sleep(Duration::from_millis(index as u64 * 37 % 400)).await;
+    }
+    wait_for_batches(&buyer, 9).await;
+    assert_buyer_books(&buyer, 150, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmed_stop_follows_a_promotion_and_an_unconfirmed_one_is_reported_and_dropped() {
+    let mut fixture = Fixture::start(6, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    fixture.set_isolated(BUYER, true);
+    let (stop, ()) = tokio::join!(await_bounded(buyer.set_funding_enabled(false)), async {
+        standby.promote().await.unwrap();
+        fixture.set_isolated(BUYER, false);
+    });
+    assert!(matches!(stop, Err(MemberError::Superseded { .. })), "{stop:?}");
+    buyer.promote().await.unwrap();
+    submit_trades(&seller, 0..1).await;
+    wait_for_batches(&buyer, 2).await;
+    buyer.set_funding_enabled(false).await.unwrap();
+    standby.promote().await.unwrap();
+    submit_trades(&seller, 1..2).await;
+    wait_for_batches(&standby, 3).await;
+    assert_buyer_books(&standby, 10, 1).await;
+}

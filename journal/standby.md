@@ -1,0 +1,67 @@
+# Several nodes of one member
+
+## The problem
+
+Release 0.4.0 kept idempotency keys, the funding switch and matching in the member node's files. Files can
+be old, half copied, or in use on two machines. Each test below ran against 0.4.0's node first.
+
+| test in `kairn-member/tests/node` | expected | 0.4.0 |
+|---|---|---|
+| `stalled_node_does_not_repeat_a_command_that_its_replacement_applied` | 100 withdrawn | 200 |
+| `retry_applies_once_on_a_disk_whose_checkpoint_is_newer_than_its_outbox` | 100 withdrawn | 200 |
+| `repeated_key_of_a_released_hold_does_not_keep_a_matched_trade_pending` | settled | pending |
+| `conflicting_submission_holds_the_trade_of_the_counterparty` | pending | 1,000,000 units delivered for 1 |
+| `only_the_unmatched_trades_wait_however_many_there_are` | 1 of 2,050 settles | none |
+| `nothing_is_paid_after_a_stop_that_is_confirmed_just_after_the_freeze` | 0 paid | 10 |
+| `old_disk_does_not_restore_a_stop_that_was_lifted` | funding on | off |
+| `daily_limit_holds_while_the_clocks_of_the_replicas_are_a_year_ahead` | 30 paid | 60 |
+
+Rules 4 move that state into the ledger. The options below that were not chosen were rejected by reasoning, and not built.
+
+## Who claims an epoch
+
+| option | verdict |
+|---|---|
+| Only a promotion claims, and the disk stores the epoch | Two copies of one disk share an epoch, so neither fences the other. |
+| Every start claims | A supervisor that restarts the old node undoes the failover. |
+| A node on an empty disk always waits for a promotion | Safe, but every lost disk becomes a default until somebody notices. |
+| Every start claims, if the ledger still names this directory; an empty one claims unless the active node was promoted | Chosen. |
+
+The directory stores the claim before it is sent. Otherwise a crash in between would make the node look replaced.
+
+One case stays: two copies of the active directory take over from each other at each start, unless the loser ran long
+enough to record its loss. That cannot be told from a restored disk, and only one of them acts at a time.
+
+## Commands are not stored
+
+A stored command is of an earlier epoch after a restart, so it would have to be signed again. From an old disk, a release
+would then override a later hold. The caller of an unanswered command has to repeat it anyway. So the outbox stores only
+trade groups, and a command no longer waits for a sync.
+
+A superseded node does not forward its groups: that would be acting. It lists them, less those that it sees the active node submit.
+
+## A stop without a network
+
+Keeping a stop only in memory would resume payments after a crash during an outage. Storing the switch's value is what made an old disk
+write a stale stop. The file now holds the node's next sequence at the time of the stop, and any setting that the stream records from
+that sequence on replaces it. The file never has to be cleared.
+
+## The time before rules 4
+
+Activation waits for every member, so a new node may run on rules 3 for weeks.
+
+| option | verdict |
+|---|---|
+| Refuse commands with a key | No member could withdraw, or even hold a trade, during the upgrade. Old keys would still need a table, because the ledger never learns them. |
+| Keep 0.4.0's fence, placed once per start | It is what the first two tests break. |
+| A fence for each command, which may use only the next sequence | Chosen. It is exact with any number of nodes. Commands go one at a time, and each reads the stream since the last statement from two replicas. |
+
+The old keys are in the checkpoint, so no copy can have one without the other. The owners of holds moved there too. A policy command that could undo the
+back office's (a release, a changed agreement) takes a write lock of which each open back-office command holds a read guard, and
+then reads the books. That replaced a second record of requested holds, which a repeated key had put out of step.
+
+## The daily limit
+
+Counting by the batch's date trusts the replicas' clocks, and counting by the node's date trusts one clock. The node authorises cash
+only while both agree, and keeps the debits per date, so a date that returns finds its debits again. A wrong clock on the
+member's machine therefore stops its payments, which costs time and never the limit.
