@@ -132,3 +132,29 @@ profiled. `--audit auto` now covers 50 million trades.
 Tried and dropped: jobs of 1,024 commands instead of 2,048, with the decoded commands freed on the pool. On eight
 cores it took 2.20, 2.05 and 2.77 s against 2.42, 2.21 and 2.26 s, which is within the noise. What remains serial there
 is the replay itself, and each chunk's decoding does not overlap the previous chunk's replay.
+
+## Rules 4
+
+The checks were written from `docs/commands.md` before the ledger's implementation was read. Reading it showed two
+points that the page left open, and the random histories a third. Each time the ledger's behaviour was kept.
+
+| point | the auditor had assumed |
+|---|---|
+| A stop of funding and an authorisation from before the activation | that a request key makes it manual |
+| A match of a cancelled trade that the closed batch ends | that it emits no event |
+| An `AuthoriseBatch` with the zero request key (seed 7) | that it is manual |
+
+With those changed, the two agreed on 4,000 random histories of 900 steps; the tests run 120.
+
+**Conflict holds** need a trade's number from its id during the replay, but ids are verified later, from disk.
+
+| option | why not |
+|---|---|
+| Take the number from the `ConflictHeld` event | A hold that was wrongly omitted has no event, and that is the defect that delivers a holding. |
+| A table of every pending trade's id | It costs an insertion and a removal per trade on the serial thread. |
+| Scan the pending trades at each conflict | A member that sends many conflicts makes the audit quadratic. |
+| **48 bits of a keyed hash in each pending trade's padding, indexed at a batch's first conflict** | Chosen. A batch without conflicts pays one fast hash per trade. |
+
+None of the others was built. **Ids per party** kept the 56-byte claim: the row index shrank to 16 bits, which made
+room for the counterparty. **Request keys and deposit references** stay in memory. They are few beside the trades, and
+a deferred check would have needed a second kind of claim.
