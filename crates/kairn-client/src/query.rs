@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use kairn_api::proto::{QueryRequest, ReadHistoryRequest};
+use kairn_api::{
+    create_settlement_client,
+    proto::{QueryRequest, ReadHistoryRequest},
+};
 use kairn_platform::Environment;
 use kairn_protocol::{
     AccountView, Answer, BatchId, BatchView, Digest, DirectoryView, Identity, MemberId,
@@ -16,13 +19,13 @@ use crate::{
     Client, ClientError,
     error::convert_decode_error,
     replica::{Replica, add_jitter},
-    replica_set::{ReplicaSet, convert_status},
+    replica_set::{ReplicaSet, SettlementClient, convert_status},
 };
 
 /// Each attempt that times out adds this to the next one's timeout, so a slow answer still arrives.
 const ATTEMPT_TIMEOUT_STEP: Duration = Duration::from_secs(1);
-/// The longest wait for one page of history.
-const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time without data while history is read.
+const HISTORY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Sends a [`Query`], and returns the contents of the [`Answer`] variant of the same name.
@@ -111,6 +114,7 @@ impl Client {
         Ok(send_typed_query!(self, Statement { batch_id, member }).map(|view| *view))
     }
 
+    /// The timeout ends the retries, but not an answer that is arriving.
     pub async fn query(&self, query: &Query) -> Result<Answer, ClientError> {
         let replicas = &*self.shared.replicas;
         self.retry_read(|replica, attempt_timeout| async move {
@@ -181,9 +185,9 @@ async fn send_query(
     query: &Query,
     attempt_timeout: Duration,
 ) -> Result<Answer, Status> {
-    let mut client = replicas.get_shared_client(replica);
-    let call = client.query(QueryRequest { query: encode(query).into() });
-    let response = wait_for_response(replica, attempt_timeout, call).await?;
+    let request = QueryRequest { query: encode(query).into() };
+    let call = |mut client: SettlementClient| async move { client.query(request).await };
+    let response = call_replica(replicas, replica, attempt_timeout, call).await?;
     let answer = decode(&response.get_ref().answer).map_err(convert_decode_error)?;
     if let Answer::Directory(view) = &answer {
         replicas.update_replicas(&view.replicas);
@@ -196,25 +200,33 @@ async fn read_history_chunk(
     replica: &Replica,
     batch_id: BatchId,
 ) -> Result<BTreeMap<StreamId, Vec<u8>>, Status> {
-    let mut client = replicas.get_shared_client(replica);
-    let call = client.read_history(ReadHistoryRequest { batch_id: batch_id.0 });
-    let mut pages = wait_for_response(replica, HISTORY_PAGE_TIMEOUT, call).await?.into_inner();
-    let mut streams = BTreeMap::<StreamId, Vec<u8>>::new();
-    while let Some(page) = wait_for_response(replica, HISTORY_PAGE_TIMEOUT, pages.message()).await?
-    {
-        streams.entry(StreamId(page.stream)).or_default().extend_from_slice(&page.frames);
-    }
-    Ok(streams)
+    call_replica(replicas, replica, HISTORY_IDLE_TIMEOUT, |mut client| async move {
+        let request = ReadHistoryRequest { batch_id: batch_id.0 };
+        let mut pages = client.read_history(request).await?.into_inner();
+        let mut streams = BTreeMap::<StreamId, Vec<u8>>::new();
+        while let Some(page) = pages.message().await? {
+            streams.entry(StreamId(page.stream)).or_default().extend_from_slice(&page.frames);
+        }
+        Ok(streams)
+    })
+    .await
 }
 
-async fn wait_for_response<T>(
+/// Runs `call` on the shared connection, until no response data has arrived for `idle_timeout`.
+async fn call_replica<T, F: Future<Output = Result<T, Status>>>(
+    replicas: &ReplicaSet,
     replica: &Replica,
-    limit: Duration,
-    response: impl Future<Output = Result<T, Status>>,
+    idle_timeout: Duration,
+    call: impl FnOnce(SettlementClient) -> F,
 ) -> Result<T, Status> {
-    timeout(limit, response).await.unwrap_or_else(|_| {
+    let channel = replicas.get_shared_channel(replica);
+    let start_call = |channel| call(create_settlement_client(channel));
+    channel.call_with_idle_timeout(idle_timeout, start_call).await.unwrap_or_else(|| {
         replica.discard_connection();
-        Err(Status::deadline_exceeded(format!("no response within {} ms", limit.as_millis())))
+        Err(Status::deadline_exceeded(format!(
+            "no response within {} ms",
+            idle_timeout.as_millis()
+        )))
     })
 }
 

@@ -111,7 +111,11 @@ impl ReplicaSet {
 
     /// Returns a client on the connection that commands and queries share.
     pub fn get_shared_client(&self, replica: &Replica) -> SettlementClient {
-        create_settlement_client(replica.get_shared_channel(|| self.create_channel(replica)))
+        create_settlement_client(self.get_shared_channel(replica))
+    }
+
+    pub fn get_shared_channel(&self, replica: &Replica) -> Channel {
+        replica.get_shared_channel(|| self.create_channel(replica))
     }
 
     /// Returns a client on a new connection, so that bulk data delays no acknowledgement.
