@@ -6,12 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use kairn_platform::{Environment, File, FileSystem};
+use kairn_platform::{Environment, File, FileSystem, Threading};
 
 use crate::{Format, Result, StorageError};
 
 /// The most bytes that a background file has in the disk's queue, ahead of a sync of the log.
 const WRITE_BYTES: usize = 512 << 10;
+const MAX_CONCURRENT_SYNCS: usize = 16;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// The size of one read in a pass over a whole file.
@@ -131,25 +132,45 @@ impl TemporaryFile {
     }
 
     /// Durably gives the file the name `path`, which is in the same directory.
-    pub(crate) fn publish(self, path: PathBuf) -> Result<ImmutableFile> {
-        let (file_system, directory) = (self.file_system.clone(), self.directory.clone());
-        let file = self.sync_and_rename(path)?;
-        file_system.sync_directory(&directory)?;
-        Ok(file)
-    }
-
-    /// Starts to write the file to the disk, so that the syncs of several files wait together.
-    pub(crate) fn start_writeback(&mut self) -> Result<()> {
-        Ok(self.flush()?.file.start_writeback()?)
-    }
-
-    /// Like [`Self::publish`], but the name is durable only after the caller syncs the directory.
-    pub(crate) fn sync_and_rename(mut self, path: PathBuf) -> Result<ImmutableFile> {
+    pub(crate) fn publish(mut self, path: PathBuf) -> Result<ImmutableFile> {
         self.flush()?.file.sync_data()?;
-        self.file_system.rename_file(&self.written.path, &path)?;
-        self.is_published = true;
+        self.rename(&path)?;
+        self.file_system.sync_directory(&self.directory)?;
         Ok(ImmutableFile { path, ..self.written.clone() })
     }
+
+    fn rename(&mut self, path: &Path) -> Result<()> {
+        self.file_system.rename_file(&self.written.path, path)?;
+        self.is_published = true;
+        Ok(())
+    }
+}
+
+/// Like [`TemporaryFile::publish`] for each file and path in `directory`. The syncs of the files
+/// wait for the disk together, and the directory is synced once.
+pub(crate) fn publish_files(
+    environment: &Environment,
+    directory: &Path,
+    mut files: Vec<(TemporaryFile, PathBuf)>,
+) -> Result<()> {
+    let sync_files = |files: &mut [(TemporaryFile, PathBuf)]| -> Result<()> {
+        files.iter_mut().try_for_each(|(file, _)| Ok(file.flush()?.file.sync_data()?))
+    };
+    if environment.threading == Threading::Inline || files.len() <= 1 {
+        sync_files(&mut files)?;
+    } else {
+        let part_length = files.len().div_ceil(MAX_CONCURRENT_SYNCS);
+        let parts = files.chunks_mut(part_length);
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = parts.map(|part| scope.spawn(move || sync_files(part))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })?;
+    }
+    for (file, path) in &mut files {
+        assert_eq!(file.directory, directory, "one directory sync must cover every file");
+        file.rename(path)?;
+    }
+    Ok(environment.file_system.sync_directory(directory)?)
 }
 
 impl Drop for TemporaryFile {

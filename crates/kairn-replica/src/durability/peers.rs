@@ -20,7 +20,9 @@ enum PollOutcome {
     NoAnswer,
     Status(StorageStatus),
     /// The peer runs release 0.4.0, and shows which chunks it lacks only when they are requested.
-    Unsupported,
+    Unsupported {
+        is_serving: bool,
+    },
 }
 
 /// It outlasts the peer's reachability: a stopped replica gains no chunk.
@@ -31,7 +33,7 @@ struct PeerRecord {
     missing_batches: BatchSet,
 }
 
-/// A reachable peer, and the batches whose chunks it can supply.
+/// A peer, and the batches whose chunks it can supply.
 pub(super) struct Source {
     pub replica: ReplicaId,
     pub batches: BatchSet,
@@ -51,16 +53,17 @@ impl PeerStorage {
         }
     }
 
+    /// Returns `None` unless the peer has caught up. Any other may have missed a restore.
     pub(super) fn get_source(&self, replica: ReplicaId) -> Option<Source> {
         let records = self.0.lock();
-        let record =
-            records.get(&replica).filter(|it| !matches!(it.outcome, PollOutcome::NoAnswer))?;
+        let record = records.get(&replica)?;
+        let is_upgraded = match record.outcome {
+            PollOutcome::Status(StorageStatus { is_caught_up: true, .. }) => true,
+            PollOutcome::Unsupported { is_serving: true } => false,
+            _ => return None,
+        };
         let batches = record.missing_batches.gaps(&(0..record.last_batch.0 + 1)).collect();
-        Some(Source {
-            replica,
-            batches,
-            is_upgraded: matches!(record.outcome, PollOutcome::Status(_)),
-        })
+        Some(Source { replica, batches, is_upgraded })
     }
 
     pub(super) fn record_missing_chunk(&self, peer: ReplicaId, batch_id: BatchId) {
@@ -105,10 +108,10 @@ async fn poll_peer(node: &Node, peer: ReplicaId) {
         }
         Ok(Err(status)) if status.code() == Code::InvalidArgument => {
             let health = node.peers.list_health().into_iter().find(|it| it.status.replica == peer);
+            let Some(status) = health.map(|health| health.status) else { return };
             let record = records.entry(peer).or_default();
-            record.outcome = PollOutcome::Unsupported;
-            record.last_batch =
-                health.map(|it| it.status.pipeline.last_settled).unwrap_or_default();
+            record.outcome = PollOutcome::Unsupported { is_serving: status.is_serving };
+            record.last_batch = status.pipeline.last_settled;
         }
         _ => {
             records.entry(peer).and_modify(|record| record.outcome = PollOutcome::NoAnswer);

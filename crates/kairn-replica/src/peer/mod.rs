@@ -35,8 +35,8 @@ pub(crate) enum PeerRequest {
     ReportCorruptFile { digest: Digest },
     /// Answered with the bytes of a bundle to which the peer's append referred.
     ReadBundle(BundleId),
-    /// Answered with the batch's certified digest, or `None` if the peer's history lacks the batch.
-    ReadSettlementDigest(BatchId),
+    /// Reserves the index of a request that release 0.4.0 sends, and continues without.
+    Retired,
     /// Answered with a `StorageStatus`.
     Storage,
     /// Answered with the whole chunks of none or more of the last of these batches, newest first.

@@ -19,7 +19,7 @@ use crate::{
     durability,
     node::Node,
     readiness,
-    service::{find_report, to_invalid_argument, to_unavailable},
+    service::{to_invalid_argument, to_unavailable},
     spread::decode_bundle,
 };
 
@@ -85,11 +85,7 @@ impl PeerService {
                 let bundle = node.spreader.bundles.get_bundle(id);
                 return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
             }
-            PeerRequest::ReadSettlementDigest(batch_id) => {
-                let report = node.run_blocking(move |node| find_report(node, batch_id)).await;
-                let digest = report.ok().flatten().map(|it| it.certificate.result.compute_digest());
-                return Ok(encode(&digest));
-            }
+            PeerRequest::Retired => return Err(to_invalid_argument("the request is retired")),
             PeerRequest::Storage => return Ok(encode(&durability::get_storage_status(node))),
             PeerRequest::ReadSmallChunks(batches) => {
                 let read = move |node: &Node| durability::read_small_chunks(&node.history, batches);

@@ -98,6 +98,11 @@ impl SettlementStage {
     }
 
     fn apply_admitted(&mut self, admitted: Admitted) -> Result<(), ReplicaError> {
+        if let Admitted::Blank { index } | Admitted::Entry { index, .. } = admitted {
+            let last_index = self.node.settlement_progress.borrow().index;
+            // The genesis state has index 0 too, like the log's first entry.
+            assert_eq!(index.saturating_sub(1), last_index, "Settlement applies each entry once");
+        }
         match admitted {
             Admitted::Blank { index } => {
                 // A member is ready once its cursor reaches the end of the log, which may be here.

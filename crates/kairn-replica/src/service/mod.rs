@@ -16,7 +16,7 @@ use kairn_protocol::{BatchId, StreamId, decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
-pub(crate) use self::{guard::guard_routes, history::find_report};
+pub(crate) use self::guard::guard_routes;
 use crate::node::Node;
 
 #[derive(Clone)]

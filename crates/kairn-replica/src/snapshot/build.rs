@@ -57,6 +57,12 @@ async fn build_snapshot(
 ) -> Result<(), ReplicaError> {
     let AdmissionSnapshot { point, admission, trade_index } = first_stage;
     let (index, chain) = (point.get_index(), admission.chain().clone());
+    let sealed_batch = node.history.get_sealed_batch();
+    assert!(
+        chain.batch_id <= sealed_batch,
+        "a snapshot of batch {} is ahead of the history, at batch {sealed_batch}",
+        chain.batch_id
+    );
     let mut writer = node.snapshots.store.create_state_file()?;
     admission.write_snapshot(&mut writer)?;
     // While this copy lives, the stage copies whatever it changes.

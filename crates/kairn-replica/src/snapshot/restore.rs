@@ -8,7 +8,7 @@ use kairn_consensus::{FatalError, SnapshotPoint};
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    BatchId, Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority,
+    Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority, is_in_history,
 };
 use kairn_storage::{
     Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
@@ -152,33 +152,15 @@ pub(crate) async fn download_snapshot(
     );
     let state = load_snapshot(&node.environment, &node.config.tuning, store, &snapshot)?;
     verify_snapshot(&snapshot, &state, node.network_id)?;
-    let batch_id = state.admission.chain().batch_id;
-    check_history_is_continued(node, batch_id, sender).await?;
-    node.snapshots.publish(snapshot, batch_id)?;
+    // An installation keeps the local history chunks, which are wrong if a restore abandoned them.
+    let own_epoch = node.pipeline.borrow().history_epoch;
+    let own_index = node.admission_progress.borrow().index;
+    ensure!(
+        is_in_history(state.admission.history_epochs(), own_epoch, own_index),
+        FatalError::AbandonedHistory { index: own_index }
+    );
+    node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
     Ok(state)
-}
-
-/// Fails with [`FatalError::AbandonedHistory`] unless the history of `sender`, whose snapshot
-/// follows `snapshot_batch`, includes the last batch that this replica settled.
-///
-/// An installation keeps the local history chunks, which are wrong if a restore has abandoned them.
-async fn check_history_is_continued(
-    node: &Node,
-    snapshot_batch: BatchId,
-    sender: ReplicaId,
-) -> anyhow::Result<()> {
-    let progress = *node.admission_progress.borrow();
-    let settled_batch = progress.pipeline.last_settled;
-    let request = PeerRequest::ReadSettlementDigest(settled_batch);
-    let digest: Option<Digest> = match node.peers.call(sender, &request).await {
-        // Release 0.3.0 and earlier cannot decode the request.
-        Err(status) if status.code() == tonic::Code::InvalidArgument => None,
-        result => result?,
-    };
-    let is_continued = snapshot_batch >= settled_batch
-        && digest.is_none_or(|digest| digest == progress.settled_digest);
-    ensure!(is_continued, FatalError::AbandonedHistory { index: progress.index });
-    Ok(())
 }
 
 /// Brings the files of `manifest` into `store`. `read_file` takes a digest and an offset, and is

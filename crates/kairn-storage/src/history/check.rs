@@ -42,8 +42,13 @@ impl Catalog {
         }
         let unreadable = &contents.unreadable_batches & &listed;
         drop(contents);
-        if !unlisted.is_empty() {
-            tracing::warn!(batches = ?unlisted, "history chunks are absent, and must be copied from a peer");
+        for batches in unlisted {
+            let (first_batch, last_batch) = (batches.start, batches.end - 1);
+            tracing::warn!(
+                first_batch,
+                last_batch,
+                "history chunks are absent, and must be copied from a peer"
+            );
         }
         for batch_id in unreadable.into_iter().flatten().map(BatchId) {
             if let Err(error) = self.recheck_chunk(batch_id) {

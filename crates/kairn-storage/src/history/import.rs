@@ -9,7 +9,10 @@ use super::{
     catalog::{Catalog, to_range},
     chunk::{Chunk, ChunkHeader, get_chunk_path},
 };
-use crate::{Result, StorageError, files::TemporaryFile};
+use crate::{
+    Result, StorageError,
+    files::{TemporaryFile, publish_files},
+};
 
 /// A chunk that is being copied. Dropping it discards the copy.
 pub struct ChunkImport {
@@ -30,7 +33,6 @@ impl ChunkImport {
     }
 
     fn verify(&mut self) -> Result<Chunk> {
-        self.file.start_writeback()?;
         let chunk = Chunk::load(self.file.flush()?.clone(), self.batch_id)?;
         chunk.verify().map(|()| chunk)
     }
@@ -41,10 +43,9 @@ impl Catalog {
         let chunks: Vec<_> = imports.iter_mut().map(ChunkImport::verify).collect::<Result<_>>()?;
         let _maintenance = self.maintenance.lock();
         chunks.iter().try_for_each(|chunk| self.check_adjacency(chunk, &chunks))?;
-        for ChunkImport { batch_id, file, .. } in imports {
-            file.sync_and_rename(get_chunk_path(&self.directory, batch_id))?;
-        }
-        self.environment.file_system.sync_directory(&self.directory)?;
+        let files =
+            imports.into_iter().map(|it| (it.file, get_chunk_path(&self.directory, it.batch_id)));
+        publish_files(&self.environment, &self.directory, files.collect())?;
         chunks.iter().for_each(|chunk| self.mark_present(chunk.header.batch_id));
         chunks.iter().try_for_each(|chunk| self.readmit_archived_chunks(chunk))
     }

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    path::PathBuf,
     process::{Child, Command},
 };
 
@@ -26,21 +27,46 @@ fn wait_for_status_text(workspace: &Workspace, expected: &str) {
     });
 }
 
-#[test]
-fn the_last_copy_of_a_batch_is_visible_and_cannot_be_removed() {
-    let mut workspace = start_settling_network(SMALL_FILE_TUNING);
-    wait_for_status_text(&workspace, "3 of 3 copies of every batch");
-    workspace.kill_node("replicas/3");
-    for id in 1..=2 {
-        let name = format!("network/replicas/{id}/data/history/000000000002.chunk");
-        fs::remove_file(workspace.get_path(&name)).unwrap();
-    }
+fn get_second_chunk(workspace: &Workspace, id: usize) -> PathBuf {
+    workspace.get_path(&format!("network/replicas/{id}/data/history/000000000002.chunk"))
+}
+
+fn wait_until_second_batch_is_unavailable(workspace: &Workspace) {
     wait_for_condition("`kairn status` does not fail for batch 2", || {
         let output = workspace.run_command("status");
         let message = String::from_utf8_lossy(&output.stderr);
         !output.status.success()
             && message.contains("no reachable replica has the history of batch 2")
     });
+}
+
+#[test]
+fn a_batch_that_no_replica_has_returns_from_a_backup() {
+    let mut workspace = start_settling_network(SMALL_FILE_TUNING);
+    workspace.get_text(&format!("operator admit-auditor {}", workspace.generate_key("auditor")));
+    workspace.get_text("backup backup");
+    // The replica that served the backup has the file open, and could still supply it to the others.
+    (1..=3).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    for id in 1..=3 {
+        fs::remove_file(get_second_chunk(&workspace, id)).unwrap();
+        workspace.start_replica(id);
+    }
+    wait_until_second_batch_is_unavailable(&workspace);
+    workspace.kill_node("replicas/1");
+    let source = workspace.get_path("backup/history/000000000002.chunk");
+    fs::copy(source, get_second_chunk(&workspace, 1)).unwrap();
+    workspace.start_replica(1);
+    wait_for_status_text(&workspace, "3 of 3 copies of every batch");
+    workspace.get_text("audit");
+}
+
+#[test]
+fn the_last_copy_of_a_batch_is_visible_and_cannot_be_removed() {
+    let mut workspace = start_settling_network(SMALL_FILE_TUNING);
+    wait_for_status_text(&workspace, "3 of 3 copies of every batch");
+    workspace.kill_node("replicas/3");
+    (1..=2).for_each(|id| fs::remove_file(get_second_chunk(&workspace, id)).unwrap());
+    wait_until_second_batch_is_unavailable(&workspace);
     let (key, address) = workspace.configure_replica(4);
     let replace =
         format!("operator replace-replica 3 --id 4 --public-key {key} --address {address}");

@@ -1,9 +1,10 @@
 //! The copies of settled history, and the files that nothing reads. Durations are virtual.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
+use kairn_replica::{Faults, backup::allow_lost_majority};
 use kairn_storage::Chunk;
 
 use crate::fixture::*;
@@ -77,10 +78,12 @@ async fn erasing_each_replica_once_the_previous_one_serves_keeps_all_history() {
     for batch_id in [20, 40, 60].map(BatchId) {
         fixture.wait_for_batch(REPLICAS[0], batch_id).await;
     }
-    let delay = Duration::from_millis(15);
-    fixture.cluster.network.set_default_delay(delay..=delay);
+    // This stands for a history that takes longer to copy than the snapshot.
+    let delay_backfill =
+        |name: &str| Duration::from_millis(if name == "backfill" { 500 } else { 0 });
     for replica in REPLICAS {
         fixture.cluster.replace_disk(replica, None);
+        fixture.cluster.get_machine(replica).thread_delay = Some(Arc::new(delay_backfill));
         fixture.cluster.start_replica(replica);
         fixture.wait_for_status(replica, |status| status.is_serving).await;
         let disk = get_disk(&mut fixture, replica);
@@ -224,4 +227,81 @@ async fn backfill_leaves_the_free_space_that_trades_need() {
     assert!(storage.is_caught_up && !storage.is_disk_low && storage.history.is_missing(BatchId(1)));
     get_disk(&mut fixture, replica).set_capacity(3 << 30);
     fixture.wait_for_status(replica, |status| status.is_serving).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_without_a_majority_supplies_no_history() {
+    let mut fixture = Fixture::start().await;
+    fixture.wait_for_batch(REPLICAS[0], BatchId(10)).await;
+    let (leader, isolated) = (fixture.find_leader().await, fixture.find_follower().await);
+    // It reaches the other followers, which cannot tell whether it has missed a restore.
+    let faults = Faults { blocked_peers: vec![leader.0], ..Faults::default() };
+    fixture.cluster.set_faults(isolated, &faults);
+    fixture.wait_for_status(isolated, |status| !status.is_serving).await;
+    let others = || REPLICAS.into_iter().filter(|replica| *replica != isolated);
+    others().for_each(|replica| remove_chunk(&mut fixture, replica, 2));
+    sleep_ms(5_000).await;
+    for replica in others() {
+        assert!(get_storage(&fixture, replica).await.history.is_missing(BatchId(2)));
+    }
+    fixture.cluster.set_faults(isolated, &Faults::default());
+    fixture.wait_for_status(leader, |status| status.is_serving).await;
+}
+
+/// Stops replica 5 after `last_batch`, and restores the others to batch 8. It starts again once they
+/// have purged their logs, and lack the chunks that could be compared with its own.
+async fn start_replica_that_missed_a_restore(last_batch: u64) -> Fixture {
+    let (mut fixture, [restored @ .., absent]) = (Fixture::start().await, REPLICAS);
+    let mut images = Vec::new();
+    for batch in 1..=14 {
+        fixture.wait_for_batch(restored[0], BatchId(batch)).await;
+        if batch == 8 {
+            images.extend(restored.map(|replica| get_disk(&mut fixture, replica).clone_image()));
+        }
+        if batch == last_batch {
+            fixture.cluster.kill_replica(absent);
+        }
+    }
+    images.truncate(1);
+    for replica in restored {
+        fixture.cluster.replace_disk(replica, images.pop());
+        let disk = get_disk(&mut fixture, replica);
+        let environment = fixture.cluster.create_environment(&disk);
+        let config = &mut fixture.cluster.get_machine(replica).config;
+        config.lost_replicas = vec![absent.0];
+        config.consensus.max_retained_log_bytes = 0;
+        allow_lost_majority(&environment, config).unwrap();
+        fixture.cluster.start_replica(replica);
+    }
+    fixture.operator = create_client(&mut fixture.cluster, "operator");
+    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    for replica in restored {
+        fixture.wait_for_batch(restored[0], BatchId(25)).await;
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.lost_replicas.clear();
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, BatchId(25)).await;
+    }
+    for replica in restored {
+        (1..=last_batch).for_each(|batch| remove_chunk(&mut fixture, replica, batch));
+    }
+    sleep_ms(2_000).await;
+    fixture.cluster.start_replica(absent);
+    sleep_ms(10_000).await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_with_an_abandoned_history_stops_although_no_peer_has_its_last_batch() {
+    let mut fixture = start_replica_that_missed_a_restore(14).await;
+    let error = fixture.cluster.take_failure(REPLICAS[4]).await.expect("the replica must stop");
+    assert!(error.to_string().contains("the cluster has abandoned entries"), "{error}");
+    assert!(get_storage(&fixture, REPLICAS[0]).await.history.is_missing(BatchId(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_stopped_before_the_restored_state_rejoins_and_supplies_its_history() {
+    let mut fixture = start_replica_that_missed_a_restore(5).await;
+    fixture.wait_for_batch(REPLICAS[4], BatchId(25)).await;
+    assert!(!get_storage(&fixture, REPLICAS[0]).await.history.is_missing(BatchId(2)));
 }

@@ -102,7 +102,8 @@ impl MajorityGuard {
 }
 
 impl HistoryGuard {
-    /// A removed replica that does not answer may have any batch, and a remaining one counts for none.
+    /// A removed replica that does not answer may have any batch. A remaining one counts only once
+    /// it has caught up, because it may have missed a restore.
     fn check_removal(
         &self,
         replicas: &[ReplicaEntry],
@@ -110,7 +111,7 @@ impl HistoryGuard {
         resulting_count: usize,
     ) -> anyhow::Result<()> {
         let Some(entry) = replicas.iter().find(|it| it.id == removed) else { return Ok(()) };
-        let others = replicas.iter().filter(|it| it.id != removed);
+        let others = replicas.iter().filter(|it| it.id != removed && it.is_caught_up());
         let remaining: Vec<_> = others.flat_map(|it| &it.storage).collect();
         let all: Vec<_> = replicas.iter().flat_map(|it| &it.storage).collect();
         let settled = replicas.iter().flat_map(|it| &it.status).map(|it| it.pipeline.last_settled);
