@@ -1,6 +1,9 @@
 //! When a replica serves members, and what it reports about itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use kairn_consensus::{Role, Status};
 use kairn_protocol::{Command, Principal, ReplicaRole, ReplicaStatus, SignedCommand};
@@ -41,6 +44,7 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
         };
         node.wait_for_settlement(read_index).await;
     }
+    node.durability.replayed_batch.store(node.history.get_sealed_batch().0, Ordering::Relaxed);
     node.is_serving.send_replace(true);
     match durability::find_pending_repair(node) {
         None => tracing::info!("serving"),

@@ -31,6 +31,8 @@ pub(crate) struct Durability {
     pub peers: PeerStorage,
     pub scrubbed_bytes: AtomicU64,
     pub copied_chunk_count: AtomicU64,
+    /// The last sealed batch when the replica caught up. A replay can outrun the writing of chunks.
+    pub replayed_batch: AtomicU64,
     archive_error: Mutex<Option<String>>,
     snapshot_error: Mutex<Option<String>>,
     /// Why the last round of the backfill left chunks that a peer has.
@@ -79,7 +81,12 @@ pub(crate) fn find_pending_repair(node: &Node) -> Option<String> {
             "the snapshot is damaged, and is rebuilt once a majority of other replicas serves: {error}"
         ));
     }
-    let missing = get_missing_batches(&node.history.get_inventory());
+    let inventory = node.history.get_inventory();
+    let replayed_batch = node.durability.replayed_batch.load(Ordering::Relaxed);
+    if inventory.last_batch.0 < replayed_batch {
+        return Some(format!("writing the history through batch {replayed_batch}"));
+    }
+    let missing = get_missing_batches(&inventory);
     let batch_count =
         count_batches(&missing) - count_batches(&peers::select_lost_batches(node, missing));
     (batch_count > 0).then(|| {

@@ -54,6 +54,16 @@ async fn start_with_archive() -> (Fixture, MemoryFileSystem) {
     (fixture, disk)
 }
 
+async fn start_with_snapshot_interval(batch_count: u64) -> Fixture {
+    let mut fixture = Fixture::start().await;
+    for replica in REPLICAS {
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.tuning.snapshot_interval_batches = batch_count;
+    }
+    fixture.cluster.start_all();
+    fixture
+}
+
 /// Returns a network whose snapshots have runs of the trade-id index.
 async fn start_with_index_runs() -> Fixture {
     let mut fixture = Fixture::start().await;
@@ -72,18 +82,16 @@ fn corrupt_snapshot_files(disk: MemoryFileSystem) -> impl Fn(&MemoryFileSystem) 
     move |disk| paths.iter().zip(&contents).any(|(path, it)| disk.read_file(path).unwrap() == *it)
 }
 
-#[tokio::test(start_paused = true)]
-async fn erasing_each_replica_once_the_previous_one_serves_keeps_all_history() {
-    let mut fixture = Fixture::start().await;
+/// Erases each replica once the previous one serves. `slow_worker` stands for a long history.
+async fn erase_replicas_in_turn(mut fixture: Fixture, slow_worker: &'static str) {
     for batch_id in [20, 40, 60].map(BatchId) {
         fixture.wait_for_batch(REPLICAS[0], batch_id).await;
     }
-    // This stands for a history that takes longer to copy than the snapshot.
-    let delay_backfill =
-        |name: &str| Duration::from_millis(if name == "backfill" { 500 } else { 0 });
+    let get_delay =
+        move |name: &str| Duration::from_millis(if name == slow_worker { 2_000 } else { 0 });
     for replica in REPLICAS {
         fixture.cluster.replace_disk(replica, None);
-        fixture.cluster.get_machine(replica).thread_delay = Some(Arc::new(delay_backfill));
+        fixture.cluster.get_machine(replica).thread_delay = Some(Arc::new(get_delay));
         fixture.cluster.start_replica(replica);
         fixture.wait_for_status(replica, |status| status.is_serving).await;
         let disk = get_disk(&mut fixture, replica);
@@ -95,6 +103,16 @@ async fn erasing_each_replica_once_the_previous_one_serves_keeps_all_history() {
     for batch_id in (1..=60).map(BatchId) {
         assert!(fixture.auditor.read_history(batch_id).await.unwrap().is_some());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasing_each_replica_once_the_previous_one_serves_keeps_all_history() {
+    erase_replicas_in_turn(Fixture::start().await, "backfill").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_replays_the_whole_log_serves_only_once_its_chunks_are_written() {
+    erase_replicas_in_turn(start_with_snapshot_interval(u64::MAX).await, "history").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,12 +203,7 @@ async fn batch_that_no_replica_has_is_reported_and_blocks_no_repair() {
 
 #[tokio::test(start_paused = true)]
 async fn log_is_kept_until_a_batch_that_no_replica_has_is_written_again() {
-    let mut fixture = Fixture::start().await;
-    for replica in REPLICAS {
-        fixture.cluster.kill_replica(replica);
-        fixture.cluster.get_machine(replica).config.tuning.snapshot_interval_batches = 12;
-    }
-    fixture.cluster.start_all();
+    let mut fixture = start_with_snapshot_interval(12).await;
     fixture.wait_for_batch(REPLICAS[0], BatchId(6)).await;
     REPLICAS.into_iter().for_each(|replica| remove_chunk(&mut fixture, replica, 2));
     for replica in REPLICAS {
