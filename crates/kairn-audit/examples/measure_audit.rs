@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, error::Error, time::Instant};
 use kairn_audit::Auditor;
 use kairn_ledger::{Ledger, SettlementOptions, SignatureCheck, prepare_entry};
 use kairn_protocol::*;
-use kairn_scenario::{DEPOSITORY, Scenario, Workload, WorkloadSpec};
+use kairn_scenario::{DEPOSITORY, Scenario};
+use kairn_testkit::{Workload, WorkloadSpec};
 
 /// The allocator of the `kairn` binary.
 #[global_allocator]

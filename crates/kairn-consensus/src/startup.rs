@@ -51,6 +51,7 @@ impl Node {
         });
         let (proposals, proposal_queue) = mpsc::unbounded_channel();
         let (reads, read_queue) = mpsc::unbounded_channel();
+        let status = Status { term: log.get_vote().term, ..Status::default() };
         let node = Arc::new(Self {
             incarnation: Incarnation::new(environment.generate_u64()),
             clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
@@ -62,7 +63,7 @@ impl Node {
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),
             rejoin: Mutex::new(rejoin),
-            status: watch::Sender::default(),
+            status: watch::Sender::new(status),
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),
             last_proposal_time: Mutex::default(),

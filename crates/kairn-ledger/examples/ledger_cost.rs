@@ -10,7 +10,7 @@ use std::{
 use clap::Parser;
 use kairn_ledger::*;
 use kairn_protocol::*;
-use kairn_scenario::{Workload, WorkloadKind, WorkloadSpec};
+use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

@@ -48,7 +48,7 @@ pub use trade_number_set::TradeNumberSet;
 pub const WIRE_VERSION: u32 = 1;
 
 /// The newest settlement rules that this build implements; see [`Command::ActivateRules`].
-pub const RULES_VERSION: u32 = 3;
+pub const RULES_VERSION: u32 = 4;
 /// The first rules with request keys, node epochs, matching and a certified directory.
 pub const RULES_4: u32 = 4;
 /// The rules of the first release.

@@ -6,9 +6,8 @@ use std::{
 };
 
 use kairn_protocol::MemberId;
-use kairn_scenario::{
-    ReplayError, TradeTotals, Workload, WorkloadKind, WorkloadSpec, replay_scenario,
-};
+use kairn_scenario::{ReplayError, TradeTotals, replay_scenario};
+use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tempfile::TempDir;
 

@@ -5,6 +5,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
+use kairn_testkit::{FaultKind, simulation::*};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -16,6 +17,12 @@ struct Args {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Injects only these faults, instead of each seed's own choice.
+    #[arg(long, value_delimiter = ',')]
+    faults: Option<Vec<FaultKind>>,
+    /// Exits at the first seed that fails.
+    #[arg(long)]
+    fail_fast: bool,
     /// Prints the logs that this filter selects, such as `info,openraft=warn`.
     #[arg(long)]
     log: Option<String>,
@@ -29,20 +36,31 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    args.log.as_deref().map(kairn_testkit::simulation::install_logger);
+    args.log.as_deref().map(install_logger);
     let (start, end_seed) = (Instant::now(), args.first_seed.saturating_add(args.seed_count));
-    let summary = kairn_testkit::simulation::run_seeds(
-        args.first_seed..end_seed,
-        |seed, result| match result {
+    let build_settings = |seed| {
+        let settings = Settings::generate(seed);
+        Settings { fault_kinds: args.faults.clone().unwrap_or(settings.fault_kinds), ..settings }
+    };
+    let summary =
+        run_seeds(args.first_seed..end_seed, build_settings, |seed, result| match result {
             Ok(report) if args.digests => println!("seed {seed} passed: {}", report.trace_digest),
             Ok(_) => {}
-            Err(failure) => println!("seed {seed} failed: {failure}"),
-        },
-    );
+            Err(error) => {
+                println!("seed {seed} failed: {error:#}");
+                if args.fail_fast {
+                    std::process::exit(1);
+                }
+            }
+        });
     if args.counters {
-        summary.counters.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+        summary.counts.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
     }
-    let (failed_count, elapsed) = (summary.failures.len(), start.elapsed());
-    println!("{} passed, {failed_count} failed in {elapsed:.1?}", summary.passed_count);
-    if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let failed_count = summary.failures.len() as u64;
+    println!(
+        "{} passed, {failed_count} failed in {:.1?}",
+        args.seed_count - failed_count,
+        start.elapsed()
+    );
+    ExitCode::from(u8::from(failed_count > 0))
 }

@@ -1,6 +1,35 @@
-//! Kairn's test harness.
+//! Kairn's test harness: it runs a network under load and faults, and checks every answer.
+//!
+//! A [`RunPlan`] fixes the members, the opening balances and the `workload`. A `run` provisions the
+//! network, plays the plan into real `member` nodes, injects `faults`, and gives the members'
+//! summaries and the `record` to the `check`. All of that reaches the machines through one `driver`
+//! trait, which `process` implements with real processes, and `simulation` from one seed in
+//! simulated time. See `docs/testing.md`.
 
-pub mod process;
+mod check;
+mod clock;
+mod driver;
+mod faults;
+mod files;
+mod member;
+mod plan;
+mod process;
+mod progress;
+mod random;
+mod record;
+mod report;
+mod run;
 #[cfg(feature = "simulation")]
 pub mod simulation;
-pub mod verification;
+mod workload;
+
+pub use check::{Check, Evidence, Guarantee, Verdict, check_records};
+pub use driver::{Host, Stop};
+pub use faults::{FaultKind, FaultRecord, FaultScope};
+pub use plan::{RunPlan, WorkloadPlan};
+pub use process::*;
+pub use progress::{Progress, ProgressSink};
+pub use record::{Exchange, Record, RecordFile, read_records};
+pub use report::{Percentiles, Report};
+pub use run::{AuditMode, Cluster, ReplicaMonitor, RunResult};
+pub use workload::{DEALER, Workload, WorkloadKind, WorkloadSpec};

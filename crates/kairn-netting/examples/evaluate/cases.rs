@@ -8,7 +8,7 @@ use kairn_netting::{
     Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, compute_positions,
 };
 use kairn_protocol::{AssetId, BatchId, MemberId, Trade, limits::MAX_AMOUNT};
-use kairn_scenario::{DEALER, Workload, WorkloadKind, WorkloadSpec};
+use kairn_testkit::{DEALER, Workload, WorkloadKind, WorkloadSpec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Args, Clone, Copy)]

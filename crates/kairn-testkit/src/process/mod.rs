@@ -1,41 +1,42 @@
-//! Runs real Kairn networks under load, and checks every answer.
+//! The process driver: replicas are real processes, with TLS and real disks.
 //!
-//! One mechanism serves a single machine and a thousand:
-//!
-//! 1. A [`RunPlan`] fixes the members, the opening balances and every trade's time.
-//! 2. The operator and the issuers provision the network, and set the schedule: the common start.
-//! 3. Each simulated member, a real member node, plays its own trades and writes a small summary.
-//! 4. A merge checks the summaries against each other, the certificates and every replica.
-//!
-//! [`run_locally`] does all of it around replica processes that it starts, and can inject faults.
-//! [`provision_network`], [`run_members`] and [`merge_run`] do one step each, on any machine.
-//! There the members also write full records, which [`verify_run`] gives to the independent check.
+//! [`run_locally`] plays a whole run on this machine. [`provision_network`], [`run_members`],
+//! [`merge_run`] and [`verify_run`] do one step each, on any machine.
 
-mod check;
-mod clock;
-mod faults;
-mod files;
+mod cluster;
+mod cores;
+mod create;
+mod distributed;
 mod history;
-mod member;
-mod network;
-mod plan;
-mod progress;
-mod report;
-mod run;
+mod layout;
+mod local;
+mod node_process;
+mod ports;
+mod search;
+mod test_network;
+mod verify;
 
-pub use check::CheckFailure;
-pub use faults::{FaultKind, FaultRecord, MemberLatencies};
-pub use history::{
-    DayReport, FloodReport, HistoryPlan, HistoryReport, RestartReport, Resubmissions, run_history,
-};
-pub use network::{
-    NetworkLayout, RunningMember, RunningNetwork, Topology, create_network, read_replica_addresses,
-    run_test_network,
-};
-pub use plan::{RunPlan, WorkloadPlan};
-pub use progress::{Progress, ProgressSink};
-pub use report::{BatchRow, Percentiles, Report};
-pub use run::{
-    AuditMode, LatencyLimits, LocalRunOptions, MemberRunOptions, find_max_rate, merge_run,
-    probe_run, provision_network, run_locally, run_members, run_until_signal, verify_run,
-};
+use cluster::LocalCluster;
+use cores::{CoreAssignment, pin_thread};
+pub use create::{Topology, create_network, read_replica_addresses};
+pub use distributed::{MemberRunOptions, merge_run, provision_network, run_members};
+pub use history::{HistoryPlan, HistoryReport, run_history};
+pub use layout::NetworkLayout;
+pub use local::{LocalRunOptions, run_locally};
+use node_process::NodeProcess;
+pub use search::{LatencyLimits, find_max_rate};
+pub use test_network::{RunningMember, RunningNetwork, run_test_network};
+use tokio::signal::unix::{SignalKind, signal};
+pub use verify::{Isolation, probe_run, verify_run};
+
+/// Runs `future` until it completes, or returns `None` on SIGINT, SIGTERM or SIGHUP.
+async fn run_until_signal<T>(
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+    let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
+    tokio::select! {
+        result = future => result.map(Some),
+        _ = futures::future::select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))) => Ok(None),
+    }
+}

@@ -1,4 +1,4 @@
-//! Runs seeds: the seeded runtime, and the phases of one run.
+//! Runs seeds, each in its own seeded runtime.
 
 use std::{
     cell::RefCell,
@@ -10,160 +10,160 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     task::Poll,
+    time::Duration,
 };
 
-use futures::future::try_join_all;
-use kairn_protocol::{Digest, ReplicaId};
+use anyhow::{Result, anyhow, bail};
+use kairn_protocol::Digest;
 use parking_lot::Mutex;
-use rayon::iter::{ParallelBridge, ParallelIterator};
 use tokio::runtime::{Builder, RngSeed};
 
-use crate::simulation::{
-    Check, Failure, check,
-    failure::Verdict,
-    faults, logging,
-    settings::FAULT_PHASE_MS,
-    workload::Workload,
-    world::{World, require_progress},
-};
+use super::{Settings, driver::Simulation, logging};
+use crate::{Cluster, RunPlan, RunResult, WorkloadPlan, run::RunOptions};
 
-/// The simulated time in which the network must provision, or recover after the last fault starts.
-const PROGRESS_TIMEOUT_MS: u64 = 60_000;
+/// The simulated time in which each phase must end.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Paused time does not advance while a task is ready, so no timeout would end a livelock.
 const MAX_POLL_COUNT: u64 = 20_000_000;
+const STACK_BYTES: usize = 16 << 20;
 
-/// A run that passed.
+/// A seed that passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Report {
-    /// Covers every command, answer and fault with its time, the final settlement digest, and the
-    /// number of task polls.
+pub struct SeedReport {
+    /// Covers the times of every exchange, every batch's result, and `counts`.
     pub trace_digest: Digest,
-    /// How often each fault and each notable outcome occurred.
-    pub counters: BTreeMap<String, u64>,
+    /// How often each fault and each notable outcome occurred, and the number of task polls.
+    pub counts: BTreeMap<String, u64>,
 }
 
 /// The results of many seeds.
 #[derive(Debug, Default)]
 pub struct Summary {
-    pub passed_count: u64,
-    pub failures: BTreeMap<u64, Failure>,
-    /// The sums of [`Report::counters`] over the seeds that passed.
-    pub counters: BTreeMap<String, u64>,
+    pub failures: BTreeMap<u64, String>,
+    /// The sums of [`SeedReport::counts`].
+    pub counts: BTreeMap<String, u64>,
 }
 
 thread_local! {
-    /// The message of this thread's first panic since its run started.
+    /// The message of this thread's first panic.
     static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
 /// Runs `seeds` on all cores, and passes each result to `on_result` as soon as it is known.
 pub fn run_seeds(
     seeds: Range<u64>,
-    on_result: impl Fn(u64, &Result<Report, Failure>) + Sync,
+    build_settings: impl Fn(u64) -> Settings + Sync,
+    on_result: impl Fn(u64, &Result<SeedReport>) + Sync,
 ) -> Summary {
-    let summary = Mutex::new(Summary::default());
-    seeds.par_bridge().for_each(|seed| {
-        let result = run_seed(seed);
-        on_result(seed, &result);
-        let summary = &mut *summary.lock();
-        match result {
-            Ok(report) => {
-                summary.passed_count += 1;
-                for (name, count) in report.counters {
-                    *summary.counters.entry(name).or_default() += count;
-                }
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let run_remaining = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let result = run_seed(&build_settings(seed));
+            on_result(seed, &result);
+            let Summary { failures, counts } = &mut *summary.lock();
+            match result {
+                Ok(report) => report
+                    .counts
+                    .into_iter()
+                    .for_each(|(name, count)| *counts.entry(name).or_default() += count),
+                Err(error) => drop(failures.insert(seed, format!("{error:#}"))),
             }
-            Err(failure) => drop(summary.failures.insert(seed, failure)),
         }
+    };
+    std::thread::scope(|scope| {
+        (0..rayon::current_num_threads()).for_each(|_| drop(scope.spawn(run_remaining)))
     });
     summary.into_inner()
 }
 
-/// Runs one simulation. The result depends only on `seed` and the source code.
-pub fn run_seed(seed: u64) -> Result<Report, Failure> {
+/// Runs the mixed workload under the overlapping faults of `settings`, and fails if any check does.
+pub fn run_seed(settings: &Settings) -> Result<SeedReport> {
+    let max_gap = Duration::from_millis(settings.max_fault_gap_ms);
+    let result =
+        simulate(settings, async |it| it.inject_overlapping(&settings.fault_kinds, max_gap).await)?;
+    if !result.report.failures.is_empty() {
+        bail!("{}", result.report.failures.join("; "));
+    }
+    let times = Vec::from_iter(result.records.iter().map(|it| (it.start_us, it.end_us)));
+    let trace = (times, &result.evidence.reports, &result.verdict.counts);
+    Ok(SeedReport {
+        trace_digest: Digest::hash_value("kairn simulation", &trace),
+        counts: result.verdict.counts,
+    })
+}
+
+/// Plays the workload of `settings` while `inject_faults` runs. The result depends only on the
+/// arguments and the source code.
+pub fn simulate(
+    settings: &Settings,
+    inject_faults: impl AsyncFnOnce(&Cluster) -> Result<()> + Send,
+) -> Result<RunResult> {
     static PANIC_HOOK: Once = Once::new();
     PANIC_HOOK.call_once(|| {
         let previous_hook = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
-            let message = info.to_string().replace('\n', " ");
-            FIRST_PANIC.with_borrow_mut(|first| *first = first.take().or(Some(message)));
+            FIRST_PANIC
+                .with_borrow_mut(|it| _ = it.get_or_insert(info.to_string().replace('\n', " ")));
             previous_hook(info);
         }));
     });
-    // A new thread has no thread-local state from an earlier run.
-    let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(move || {
-        let result = panic::catch_unwind(|| run_in_runtime(seed));
+    // A new thread has no thread-local state of an earlier run, and parallel iterators stay on it.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES).build()?;
+    pool.install(|| {
+        let result = panic::catch_unwind(panic::AssertUnwindSafe(|| {
+            run_in_runtime(settings, inject_faults)
+        }));
         match FIRST_PANIC.take() {
-            Some(message) => Err(Check::Panic.to_failure(message)),
-            None => result.expect("the hook records every panic"),
+            Some(message) => bail!("Panic: {message}"),
+            None => result.expect("the hook records every panic").map_err(|it| it.context("Run")),
         }
-    });
-    thread.expect("cannot start a thread").join().expect("the thread catches panics")
-}
-
-/// Ends a run once any of its tasks has panicked. It needs no waker, since the supervisors wake the
-/// same task often. tokio's `UnhandledPanic::ShutdownRuntime` can abort the whole process instead.
-fn wait_for_panic() -> impl Future<Output = Failure> {
-    std::future::poll_fn(|_| match FIRST_PANIC.with_borrow(Clone::clone) {
-        Some(message) => Poll::Ready(Check::Panic.to_failure(message)),
-        None => Poll::Pending,
     })
 }
 
-fn run_in_runtime(seed: u64) -> Verdict<Report> {
-    let poll_count = Arc::new(AtomicU64::new(0));
-    let counter = poll_count.clone();
-    let mut builder = Builder::new_current_thread();
-    builder.enable_time().start_paused(true);
-    builder.rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+fn run_in_runtime(
+    settings: &Settings,
+    inject_faults: impl AsyncFnOnce(&Cluster) -> Result<()>,
+) -> Result<RunResult> {
+    let (seed, poll_count) = (settings.workload.seed, Arc::new(AtomicU64::new(0)));
+    let (mut builder, counter) = (Builder::new_current_thread(), poll_count.clone());
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
     logging::track_hosts(&mut builder, move || {
         let count = counter.fetch_add(1, Ordering::Relaxed);
         assert!(count != MAX_POLL_COUNT, "livelock: tasks were polled {MAX_POLL_COUNT} times");
     });
-    let runtime = builder.build().expect("a runtime without I/O needs no system resource");
-    runtime.block_on(Box::pin(async {
-        let world = World::new(seed);
-        logging::reset_context(world.start);
-        tracing::info!(seed, settings = ?world.settings);
-        (1..=world.settings.replica_count).for_each(|id| world.register_replica(ReplicaId(id)));
-        let verdict = tokio::select! {
+    builder.build()?.block_on(Box::pin(async {
+        logging::reset_context(tokio::time::Instant::now());
+        tracing::info!(?settings);
+        let plan =
+            WorkloadPlan { is_readmission_enabled: true, workload: settings.workload.clone() };
+        let mut plan = RunPlan::from_workload(&plan)?;
+        plan.parameters = settings.parameters.clone();
+        let simulation = Simulation::new(settings, &plan);
+        let options = RunOptions::new(Arc::new(|progress| tracing::info!("{progress}")));
+        let options =
+            RunOptions { seed, has_faults: true, phase_timeout: Some(PHASE_TIMEOUT), ..options };
+        let cluster = Cluster::new(&simulation, Arc::new(plan), options)?;
+        // It needs no waker, since the supervisors wake this task often. tokio's
+        // `UnhandledPanic::ShutdownRuntime` can abort the whole process instead.
+        let panic = std::future::poll_fn(|_| {
+            if FIRST_PANIC.with_borrow(Option::is_some) { Poll::Ready(()) } else { Poll::Pending }
+        });
+        let mut result = tokio::select! {
             biased;
-            failure = wait_for_panic() => Err(failure),
-            failure = world.record.wait_for_failure() => Err(failure),
-            result = world.supervise_replicas() => result,
-            result = run_phases(&world) => result,
+            () = panic => Err(anyhow!("a task panicked")),
+            result = cluster.run_plan(inject_faults(&cluster)) => result,
         };
-        if verdict.is_err() {
-            world.list_statuses().await.iter().for_each(|status| tracing::info!("{status:?}"));
+        match &mut result {
+            Ok(result) => {
+                result.verdict.add_count("task_polls", poll_count.load(Ordering::Relaxed))
+            }
+            Err(_) => cluster
+                .monitor
+                .fetch_statuses()
+                .await
+                .iter()
+                .for_each(|it| tracing::info!("{it:?}")),
         }
-        verdict?;
-        let trace = (world.trace_digest.get(), poll_count.load(Ordering::Relaxed));
-        let mut counters = world.counters.take();
-        counters.insert("simulated_ms".to_owned(), world.start.elapsed().as_millis() as u64);
-        Ok(Report { trace_digest: Digest::hash_value("kairn simulation", &trace), counters })
+        result
     }))
-}
-
-async fn run_phases(world: &World) -> Verdict {
-    let workload = Workload::new(world);
-    require_progress("provisioning", PROGRESS_TIMEOUT_MS, workload.provision_network()).await?;
-    let supervisors = world.members.values().map(|member| world.supervise_member(member));
-    let phases = async {
-        let timeout_ms = FAULT_PHASE_MS + PROGRESS_TIMEOUT_MS;
-        tokio::try_join!(
-            biased;
-            require_progress("recovery from the faults", timeout_ms, faults::inject_faults(world)),
-            require_progress("answering all commands", timeout_ms, workload.send_commands()),
-            check::probe_replicas(world),
-        )?;
-        require_progress("settling all trades", PROGRESS_TIMEOUT_MS, workload.drain_trades())
-            .await?;
-        require_progress("reading the final state", PROGRESS_TIMEOUT_MS, check::check_run(world))
-            .await
-    };
-    tokio::select! {
-        biased;
-        result = try_join_all(supervisors) => result.map(drop),
-        result = phases => result,
-    }
 }

@@ -1,8 +1,6 @@
 //! `kairn cluster up`.
 
-use kairn_testkit::process::{
-    NetworkLayout, Progress, RunningMember, RunningNetwork, run_test_network,
-};
+use kairn_testkit::{NetworkLayout, Progress, RunningMember, RunningNetwork, run_test_network};
 
 use super::{init::InitArgs, run::create_progress_sink};
 use crate::{

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use clap::{Args, FromArgMatches};
-use kairn_scenario::WorkloadSpec;
-use kairn_testkit::process::{
-    NetworkLayout, Topology, WorkloadPlan, create_network, read_replica_addresses,
+use kairn_testkit::{
+    NetworkLayout, Topology, WorkloadPlan, WorkloadSpec, create_network, read_replica_addresses,
 };
 
 use super::run::WorkloadArgs;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use kairn_testkit::verification::{Exchange, RecordFile, RecordSink, read_records};
+use kairn_testkit::{Exchange, RecordFile, read_records};
 use serde_json::Value;
 
 use crate::fixture::{Workspace, allocate_address};
@@ -97,6 +97,8 @@ fn bench_refuses_impossible_options() {
         1,
         "at least 3 replicas",
     );
+    workspace.expect_error(&format!("{bench} --faults restore"), 1, "--workload mixed");
+    workspace.expect_error(&format!("{bench} --faults power-loss"), 1, "only in the simulation");
     workspace.expect_error(&format!("{bench} --speed 0"), 1, "speed is 0");
     workspace.expect_error(&format!("{bench} --replicas 10"), 1, "from 1 to 9");
 }
@@ -114,6 +116,17 @@ fn bench_keeps_every_promise_under_every_fault() {
     assert_eq!(kinds, FAULT_KINDS.split(',').collect());
     let acks = read_rows(&workspace, "results/acks.csv");
     assert_eq!(acks.iter().filter(|row| row.contains(",accepted,")).count(), 12_000);
+}
+
+#[test]
+fn bench_checks_the_mixed_workload_under_member_faults_and_a_restore() {
+    let faults = "repair-in-turn,wrong-clock,empty-member-disk,old-member-disk,partial-member-disk,\
+                  stalled-member,standby-takeover,stop-funding,reordered-commands,restore,partition";
+    let arguments =
+        format!("bench {SMALL_WORKLOAD} --workload mixed --batches 30 --faults {faults}");
+    let report = get_report(&Workspace::new(), &arguments);
+    assert_eq!(report["faults"].as_array().unwrap().len(), faults.split(',').count());
+    assert!(report["pending"] == 0 && report["cancelled"] != 0, "{report}");
 }
 
 #[test]
@@ -169,7 +182,7 @@ fn forge_trade_amounts(directory: &Path) {
         if let Exchange::Trades { trades, .. } = &mut record.exchange {
             trades[0].1.amount += 1;
         }
-        file.write_record(record);
+        file.write_record(&record);
     }
     file.close().unwrap();
 }
@@ -227,6 +240,9 @@ fn spread_out_run_passes_only_with_every_summary_and_record() {
             if id <= empty_count {
                 fs::remove_dir_all(workspace.get_path(&format!("network/replicas/{id}/data")))
                     .unwrap();
+                // A replica that has not served since its last start has no such file.
+                fs::remove_file(workspace.get_path(&format!("network/replicas/{id}/data.served")))
+                    .ok();
             }
             workspace.start_replica(id);
         }

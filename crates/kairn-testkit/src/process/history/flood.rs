@@ -11,11 +11,11 @@ use std::{
 
 use anyhow::Result;
 use kairn_protocol::{BatchId, MemberId, TradeAck, limits::MAX_GROUP_TRADES};
-use kairn_scenario::DEALER;
+
 use tokio::{task::JoinSet, time::Instant};
 
 use super::{FloodReport, market::Market, member::Member};
-use crate::process::Percentiles;
+use crate::{DEALER, Percentiles};
 
 /// The other members together submit one group of new trades per interval: 40,000 trades a second.
 const GROUP_INTERVAL: Duration = Duration::from_millis(2);

@@ -7,14 +7,15 @@ use futures::future::try_join_all;
 use kairn_client::Client;
 use kairn_protocol::{BatchId, Command, TradeAck, TradeDate};
 use kairn_replica::Faults;
-use kairn_scenario::{DEALER, Workload};
+
 use tokio::task::JoinSet;
 
 use super::{Calendar, HistoryPlan, REPLICA, member::Member, report::Resubmissions};
-use crate::process::{
-    RunPlan,
+use crate::{
+    DEALER, RunPlan, Workload,
     clock::{Poller, get_unix_time},
-    network::NetworkLayout,
+    driver::*,
+    process::LocalCluster,
 };
 
 const BATCH_TIMEOUT: Duration = Duration::from_secs(300);
@@ -34,12 +35,13 @@ pub(super) struct Market {
 impl Market {
     /// Also returns the tasks that follow the members' streams, which end only with an error.
     pub async fn connect(
-        layout: &NetworkLayout,
+        cluster: &LocalCluster,
         plan: &HistoryPlan,
         run_plan: &RunPlan,
     ) -> Result<(Self, JoinSet<Result<Infallible>>)> {
         let (scenario, workload) = (&run_plan.scenario, run_plan.get_workload());
         let workload = workload.context("the plan has no generated workload")?.clone();
+        let layout = &cluster.layout;
         let today = TradeDate::from_time_ms(layout.load_network()?.genesis.time_ms);
         let calendar = Calendar {
             first_date: TradeDate(today.0 + 1),
@@ -48,8 +50,7 @@ impl Market {
         };
         let members =
             scenario.iter_member_ids().zip(&scenario.members).map(async |(id, member)| {
-                let client =
-                    NetworkLayout::create_client(&layout.get_member_directory(&member.bic))?;
+                let client = layout.create_member_client(&member.bic)?;
                 client.execute(&scenario.build_agreements(id)).await?;
                 anyhow::Ok(Arc::new(Member::new(id, client, workload.clone(), calendar)))
             });
@@ -60,10 +61,10 @@ impl Market {
         let market = Self {
             members,
             workload,
-            auditor: layout.create_auditor_client()?,
+            auditor: cluster.create_endpoint(Host::Role(AUDITOR))?.create_client(),
             collecting_batch: BatchId::FIRST,
             accepted_count: 0,
-            operator: layout.create_operator_client()?,
+            operator: cluster.create_endpoint(Host::Role(OPERATOR))?.create_client(),
             calendar,
             retention_days: run_plan.parameters.retention_days,
             control_file: layout.get_fault_control_file(REPLICA),

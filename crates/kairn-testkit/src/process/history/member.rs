@@ -6,16 +6,14 @@ use std::convert::Infallible;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kairn_client::{Client, ClientError};
-use kairn_protocol::{
-    BatchAuthorisation, BatchId, Command, Event, FundingCall, MemberId, Receipt, Rejection,
-    TradeAck, TradeAcks, TradeDate, TradeGroup, TradeNumber, TradeRejection, compute_call_digest,
-    decode_events,
-};
-use kairn_scenario::{FundingDecision, ScheduledTrade, Workload};
+use kairn_member::FundingDecision;
+use kairn_protocol::*;
+use kairn_scenario::ScheduledTrade;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{Calendar, report::Resubmissions};
+use crate::Workload;
 
 const GROUP_TRADES: usize = 1024;
 /// The trades of one member and day that each check submits again.

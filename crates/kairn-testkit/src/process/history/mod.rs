@@ -19,16 +19,13 @@ use anyhow::{Context, Result, ensure};
 use archive::ArchiveAuditor;
 use kairn_protocol::{BatchId, DAY_MS, Parameters, ReplicaId, TradeDate};
 use kairn_replica::ReplicaConfig;
-use kairn_scenario::{WorkloadKind, WorkloadSpec};
+
 use market::Market;
-pub use report::{DayReport, FloodReport, HistoryReport, RestartReport, Resubmissions};
+pub use report::{DayReport, FloodReport, HistoryReport, RestartReport};
 use tokio::time::Instant;
 
-use crate::process::{
-    LocalRunOptions, Progress, RunPlan, WorkloadPlan,
-    network::{CoreAssignment, LocalCluster, NetworkLayout, Provisioner, Topology},
-    run::run_in_scratch_directory,
-};
+use super::{local::run_in_scratch_directory, *};
+use crate::{RunPlan, WorkloadKind, WorkloadPlan, WorkloadSpec, driver::*, run::wait_for_replicas};
 
 const REPLICA: ReplicaId = ReplicaId(1);
 /// Long enough that no trade rolls because the machine is busy.
@@ -87,8 +84,9 @@ pub fn run_history(plan: &HistoryPlan, options: &LocalRunOptions) -> Result<Hist
     run_in_scratch_directory(options, async |layout, cores| {
         let (cluster, archive_directory) = start_replica(options, &run_plan, &layout, cores)?;
         options.report_step(run_plan.describe_provisioning());
-        Provisioner::connect(&layout, &run_plan).await?.provision_ledger().await?;
-        let (market, mut followers) = Market::connect(&layout, plan, &run_plan).await?;
+        wait_for_replicas(&cluster).await?;
+        cluster.provision_ledger(&run_plan).await?;
+        let (market, mut followers) = Market::connect(&cluster, plan, &run_plan).await?;
         let auditor = ArchiveAuditor::start(&layout.load_network()?.genesis, archive_directory);
         let run = HistoryRun { plan, options, cluster: &cluster, market, auditor };
         tokio::select! {
@@ -112,7 +110,8 @@ fn start_replica(
     config.archive_directory = Some("archive".into());
     config.tuning.local_history_batches = LOCAL_HISTORY_BATCHES;
     kairn_api::save_toml(&config_file, &config)?;
-    let cluster = LocalCluster::start(&options.executable, layout, cores)?;
+    let cluster = LocalCluster::new(&options.executable, layout, plan, cores);
+    cluster.start_replica(REPLICA)?;
     Ok((cluster, layout.get_replica_directory(REPLICA).join("archive")))
 }
 
@@ -156,7 +155,7 @@ impl HistoryRun<'_> {
     }
 
     fn report_progress(&self, row: Option<&impl std::fmt::Display>) {
-        row.into_iter().for_each(|row| (self.options.progress)(&Progress::Step(row.to_string())));
+        row.into_iter().for_each(|row| self.options.report_step(row.to_string()));
     }
 
     async fn play_day(&mut self, day: u64) -> Result<DayReport> {
@@ -186,7 +185,7 @@ impl HistoryRun<'_> {
     async fn measure_restart(&mut self, is_reboot: bool) -> Result<RestartReport> {
         self.market.play_batch().await?;
         self.market.wait_for_settlement().await?;
-        self.cluster.kill_replica(REPLICA);
+        self.cluster.stop_replica(REPLICA, Stop::Kill).await?;
         if is_reboot {
             evict_cached_files(&self.cluster.layout.get_replica_data_directory(REPLICA))?;
         }

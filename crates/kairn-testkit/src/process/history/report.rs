@@ -4,7 +4,7 @@ use std::{fmt, ops::AddAssign};
 
 use serde::Serialize;
 
-use crate::process::Percentiles;
+use crate::Percentiles;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct HistoryReport {

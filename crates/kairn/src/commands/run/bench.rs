@@ -3,8 +3,9 @@
 use std::{num::ParseIntError, path::PathBuf};
 
 use anyhow::ensure;
-use kairn_scenario::WorkloadSpec;
-use kairn_testkit::process::{LatencyLimits, RunPlan, WorkloadPlan, find_max_rate, run_locally};
+use kairn_testkit::{
+    LatencyLimits, RunPlan, WorkloadPlan, WorkloadSpec, find_max_rate, run_locally,
+};
 
 use super::{LocalRunArgs, WorkloadArgs, print_report};
 

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use kairn_testkit::process::{HistoryPlan, LocalRunOptions, run_history};
+use kairn_testkit::{HistoryPlan, LocalRunOptions, run_history};
 
 use super::create_progress_sink;
 use crate::output::Output;

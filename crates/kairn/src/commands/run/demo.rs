@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use kairn_scenario::{WorkloadKind, WorkloadSpec};
-use kairn_testkit::process::{LocalRunOptions, Progress, RunPlan, WorkloadPlan, run_locally};
+use kairn_testkit::{
+    LocalRunOptions, Progress, RunPlan, WorkloadKind, WorkloadPlan, WorkloadSpec, run_locally,
+};
 
 use super::ensure_checks_passed;
 use crate::output::Output;

@@ -5,13 +5,12 @@ use std::{
     time::Duration,
 };
 
-use kairn_testkit::process::{
-    MemberRunOptions, NetworkLayout, RunPlan, merge_run, probe_run, provision_network, run_members,
-    verify_run,
+use kairn_testkit::{
+    Isolation, MemberRunOptions, NetworkLayout, RunPlan, merge_run, probe_run, provision_network,
+    run_members, verify_run,
 };
-use kairn_testkit::verification::Isolation;
 
-use super::{AuditChoice, create_progress_sink, print_report};
+use super::{create_progress_sink, print_report};
 use crate::{
     block_on,
     output::{Output, format_time},
@@ -64,7 +63,7 @@ enum Step {
         network: NetworkArgs,
         /// When to recompute the whole history, on top of the members' checks
         #[arg(long, default_value = "auto", value_name = "WHEN")]
-        audit: AuditChoice,
+        audit: kairn_testkit::AuditMode,
     },
     /// Auditor: read from each replica during the run, and write the answers to a record
     Probe {
@@ -122,8 +121,7 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
         Step::Merge { summaries, output: output_directory, network, audit } => {
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let merge =
-                merge_run(&layout, &plan, &summaries, &output_directory, audit.into(), &progress);
+            let merge = merge_run(&layout, &plan, &summaries, &output_directory, audit, &progress);
             print_report(&block_on(merge)?)
         }
         Step::Probe { output: output_directory, network, seconds } => {

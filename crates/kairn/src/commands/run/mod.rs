@@ -9,10 +9,10 @@ pub mod simulate;
 use std::{io::Write, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use kairn_scenario::{WorkloadKind, WorkloadSpec};
-use kairn_testkit::process::{
-    AuditMode, FaultKind, LocalRunOptions, Progress, ProgressSink, Report,
+
+use kairn_testkit::{
+    AuditMode, FaultKind, FaultScope, LocalRunOptions, Progress, ProgressSink, Report,
+    WorkloadKind, WorkloadSpec,
 };
 
 use crate::output::Output;
@@ -23,8 +23,6 @@ use crate::output::Output;
 pub struct WorkloadArgs {
     /// What the members trade and fund
     #[arg(long, default_value = "peak", value_name = "NAME")]
-    #[arg(value_parser = PossibleValuesParser::new(WorkloadKind::ALL.map(WorkloadKind::as_str))
-        .try_map(|name| name.parse::<WorkloadKind>()))]
     pub workload: WorkloadKind,
     /// The number of batches that receive new trades
     #[arg(long, default_value_t = 6, value_name = "N")]
@@ -50,24 +48,6 @@ impl WorkloadArgs {
     }
 }
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum AuditChoice {
-    /// For runs of up to 50 million trades
-    Auto,
-    Always,
-    Never,
-}
-
-impl From<AuditChoice> for AuditMode {
-    fn from(choice: AuditChoice) -> Self {
-        match choice {
-            AuditChoice::Auto => Self::Auto,
-            AuditChoice::Always => Self::Always,
-            AuditChoice::Never => Self::Never,
-        }
-    }
-}
-
 /// The options of a run on this machine.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Run")]
@@ -81,11 +61,7 @@ pub struct LocalRunArgs {
     /// Divide the trades' times and the batch interval, but not the timeouts, by this
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     speed: f64,
-    /// Inject and repair these faults, separated by commas: kill-leader, kill-leader-at-freeze,
-    /// delay-settle, kill, pause, partition, empty-disk, old-disk, corrupt-disk, restart-all,
-    /// kill-member; or all. Also, outside all: rolling-restart, slow-disk, slow-follower,
-    /// history-reads
-    #[arg(long, value_name = "LIST", value_parser = parse_faults)]
+    #[arg(long, value_name = "LIST", value_parser = parse_faults, help = describe_faults())]
     faults: Vec<FaultList>,
     /// The seed of the faults and of a generated workload
     #[arg(long, default_value_t = 0, value_name = "N")]
@@ -95,7 +71,7 @@ pub struct LocalRunArgs {
     no_readmission: bool,
     /// When to recompute the whole history after the run, on top of the members' checks
     #[arg(long, default_value = "auto", value_name = "WHEN")]
-    audit: AuditChoice,
+    audit: AuditMode,
     /// Where the run creates its directory for the nodes' data and logs [default: the system's
     /// temporary directory]
     #[arg(long, value_name = "DIR")]
@@ -108,9 +84,21 @@ pub struct LocalRunArgs {
 #[derive(Clone, Debug)]
 struct FaultList(Vec<FaultKind>);
 
+fn describe_faults() -> String {
+    let [all, extra, mixed] =
+        [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed].map(|scope| {
+            Vec::from_iter(FaultKind::list_in_scope(scope).iter().map(ToString::to_string))
+                .join(", ")
+        });
+    format!(
+        "Inject and repair these faults, separated by commas: {all}; or all. Also, outside all: \
+         {extra}. With the mixed workload, also: {mixed}"
+    )
+}
+
 fn parse_faults(list: &str) -> anyhow::Result<FaultList> {
     if list == "all" {
-        return Ok(FaultList(FaultKind::ALL.to_vec()));
+        return Ok(FaultList(FaultKind::list_in_scope(FaultScope::Default)));
     }
     let names = list.split(',').filter(|name| !name.trim().is_empty());
     Ok(FaultList(names.map(str::parse).collect::<Result<_, _>>()?))
@@ -124,7 +112,7 @@ impl LocalRunArgs {
             cores_per_replica: self.replica_cores,
             faults: self.faults.iter().flat_map(|list| list.0.clone()).collect(),
             fault_seed: self.seed,
-            audit_mode: self.audit.into(),
+            audit_mode: self.audit,
             output_directory,
             data_directory: self.data_directory.clone().unwrap_or(defaults.data_directory),
             keeps_data: self.keep_data,

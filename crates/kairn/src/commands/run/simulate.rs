@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kairn_testkit::process::{RunPlan, run_locally};
+use kairn_testkit::{RunPlan, run_locally};
 
 use super::{LocalRunArgs, print_report};
 

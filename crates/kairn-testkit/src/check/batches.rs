@@ -1,0 +1,99 @@
+//! Compares the replays of each batch with each other and with the network's report.
+
+use std::collections::BTreeSet;
+
+use kairn_protocol::*;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::{replay::MemberBatch, *};
+
+/// Sixteen rounds and the closing round.
+const MAX_EXCLUSION_ROUNDS: u64 = 17;
+
+impl Checker<'_> {
+    pub(super) fn check_batches(&self, records: &[Record], verdict: &mut Verdict) {
+        let iter_views = |index: usize| self.histories.iter().map(move |it| &it.batches[index]);
+        let list_summaries = |index| iter_views(index).map(|view| &view.summary).collect();
+        merge::check_reports(self.genesis, &self.reports, list_summaries, verdict);
+        verdict.merge_all(self.reports.par_iter().enumerate().map(|(index, report)| {
+            let (mut verdict, views) = (Verdict::default(), Vec::from_iter(iter_views(index)));
+            verdict.subject = format!("batch {}", index + 1);
+            check_counts(report, &views, &mut verdict);
+            check_exclusion(report, &views, &mut verdict);
+            verdict
+        }));
+        verdict.add_count("batches", self.reports.len() as u64);
+        if !has_majority_clock_fault(records) {
+            self.check_schedule(verdict);
+        }
+    }
+
+    /// A run sets its batch interval and its schedule before the first batch.
+    fn check_schedule(&self, verdict: &mut Verdict) {
+        let (mut interval_ms, mut next_close_ms) = (self.genesis.parameters.batch_interval_ms, 0);
+        for (_, command) in iter_applied_commands(&self.network_events) {
+            match command {
+                Command::SetParameters(parameters) => interval_ms = parameters.batch_interval_ms,
+                Command::SetSchedule { first_close_ms } => next_close_ms = first_close_ms,
+                _ => {}
+            }
+        }
+        for report in &self.reports {
+            let BatchResult { batch_id, close_time_ms, .. } = report.certificate.result;
+            let delay_ms = close_time_ms.checked_sub(next_close_ms);
+            check!(
+                verdict,
+                OrderedFinality,
+                delay_ms.is_some_and(|delay_ms| delay_ms.is_multiple_of(interval_ms)),
+                "batch {batch_id} closes at {close_time_ms} ms, expected {next_close_ms} ms plus a multiple of {interval_ms} ms"
+            );
+            verdict.add_count("closes_skipped", delay_ms.unwrap_or(0) / interval_ms);
+            next_close_ms = close_time_ms + interval_ms;
+        }
+    }
+}
+
+fn check_counts(report: &BatchReport, views: &[&MemberBatch], verdict: &mut Verdict) {
+    let expected: i64 = views.iter().map(|view| view.backlog_count).sum();
+    let count = report.counts.backlog_count as i64;
+    check!(verdict, ExactlyOnce, count == expected, "the backlog is {count}, expected {expected}");
+    // For each asset: its transfers, its parties, and the last of those.
+    let mut counts = FxHashMap::<AssetId, (u64, u64, Option<usize>)>::default();
+    for (member, view) in views.iter().enumerate() {
+        for transfer in &view.transfers {
+            let (transfer_count, party_count, last) = counts.entry(transfer.asset).or_default();
+            *transfer_count += u64::from(transfer.amount < 0);
+            *party_count += u64::from(last.replace(member) != Some(member));
+        }
+    }
+    for (asset, (count, party_count, _)) in counts {
+        check!(verdict, Atomicity, count < party_count, "asset {asset} has {count} transfers");
+        verdict.add_count("transfers", count);
+    }
+}
+
+fn check_exclusion(report: &BatchReport, views: &[&MemberBatch], verdict: &mut Verdict) {
+    let count = report.counts.exclusion_rounds;
+    check!(verdict, Exclusion, count <= MAX_EXCLUSION_ROUNDS, "exclusion took {count} rounds");
+    let excluded = BTreeSet::from_iter(report.exclusions.iter().map(|it| it.member));
+    let mut short = BTreeSet::new();
+    for (member, view) in (0..).map(MemberId).zip(views) {
+        check!(
+            verdict,
+            Exclusion,
+            excluded.contains(&member) || view.uncovered_counterparties.is_subset(&excluded),
+            "a trade of member {member} rolled although neither party was excluded"
+        );
+        short.extend(view.is_short.then_some(member));
+    }
+    let first_round = report.exclusions.iter().filter(|exclusion| exclusion.round == 1);
+    let first_excluded = BTreeSet::from_iter(first_round.map(|exclusion| exclusion.member));
+    check!(
+        verdict,
+        Exclusion,
+        first_excluded == short && short.is_empty() == excluded.is_empty(),
+        "round 1 excluded {first_excluded:?}, but the short members were {short:?}"
+    );
+    verdict.add_count("exclusions", excluded.len() as u64);
+}

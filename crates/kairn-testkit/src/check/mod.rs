@@ -1,0 +1,208 @@
+//! The checker. It shares wire types and hash functions with the product, and no other logic.
+//!
+//! Every run is checked from summaries. Each member folds what it sees into a few digests per batch
+//! (`summary`), and `merge` compares those with each other, the certificates and the replicas.
+//!
+//! A run that keeps its [`Record`]s is also checked in full. Each member's raw event stream is
+//! replayed against a plain model of its account (`replay`), which yields the same summaries for the
+//! same merge. The replays are then compared with the network's reports (`batches`), with what was
+//! sent and answered (`requests`), with each member node (`nodes`) and with each replica (`reads`).
+
+mod batches;
+mod digest;
+mod merge;
+mod nodes;
+mod reads;
+mod replay;
+mod requests;
+mod summary;
+mod trade_index;
+mod verdict;
+
+use std::{borrow::Cow, collections::HashMap};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kairn_protocol::*;
+use rayon::prelude::*;
+
+pub(crate) use self::{digest::*, verdict::check};
+pub use self::{merge::Evidence, summary::*, verdict::*};
+use self::{
+    replay::MemberHistory,
+    trade_index::{TradeIndex, TradeIndexBuilder},
+};
+use crate::record::{Exchange, Record, hash_pages};
+
+/// The replayed streams, against which the records are then checked.
+pub(crate) struct Checker<'a> {
+    genesis: &'a Genesis,
+    network_events: Vec<(LogIndex, Event)>,
+    histories: Vec<MemberHistory>,
+    /// Of the batches that every stream holds, from batch 1.
+    reports: Vec<BatchReport>,
+    trades: TradeIndex,
+}
+
+impl<'a> Checker<'a> {
+    /// Replays the pages that `read_stream` returns for each stream. Only the streams that are being
+    /// replayed are in memory.
+    pub fn replay_streams(
+        genesis: &'a Genesis,
+        member_count: usize,
+        read_stream: impl Fn(StreamId) -> Result<Vec<Bytes>> + Sync,
+        verdict: &mut Verdict,
+    ) -> Result<Self> {
+        let pages = read_stream(StreamId::NETWORK)?;
+        let events: Result<Vec<_>, _> = pages.iter().flat_map(|page| decode_events(page)).collect();
+        let network_events = events.context("cannot decode the network stream")?;
+        let suspensions = iter_applied_commands(&network_events).filter_map(|item| match item {
+            (index, Command::SetSuspended { member, is_suspended }) => {
+                Some((index, member, is_suspended))
+            }
+            _ => None,
+        });
+        let (suspensions, index_builder) = (Vec::from_iter(suspensions), TradeIndexBuilder::new());
+        // In order of id, so that a workload's dealer, whose stream is the longest, starts first.
+        let replays = (0..member_count as u16).map(MemberId).par_bridge().map(|member| {
+            let replay = replay::replay_stream(member, read_stream(member.into())?, &suspensions);
+            let (mut history, verdict) =
+                replay.with_context(|| format!("cannot decode the stream of member {member}"))?;
+            index_builder.insert_trades(std::mem::take(&mut history.accepted));
+            Ok((member, (history, verdict)))
+        });
+        let replays = replays.collect::<Result<std::collections::BTreeMap<_, _>>>()?;
+        let (histories, verdicts): (Vec<MemberHistory>, Vec<_>) = replays.into_values().unzip();
+        verdict.merge_all(verdicts.into_par_iter());
+        let batch_count = histories.iter().map(|history| history.batches.len()).min();
+        let reports = network_events.iter().filter_map(|(_, event)| match event {
+            Event::BatchSettled(report) => Some(BatchReport::clone(report)),
+            _ => None,
+        });
+        let reports = reports.take(batch_count.unwrap_or(0)).collect();
+        let trades = index_builder.build_index(verdict);
+        Ok(Self { genesis, network_events, histories, reports, trades })
+    }
+
+    /// Checks `records`, after [`Self::check_submission`] has seen every trade. `hash_stream`
+    /// returns the checksum of a replayed stream through a log index.
+    pub fn finish_checks(
+        self,
+        records: &[Record],
+        hash_stream: impl Fn(StreamId, LogIndex) -> Option<u128>,
+        verdict: &mut Verdict,
+    ) {
+        let (mut final_batch, mut has_drained) = (BatchId(0), false);
+        let mut history_checksums = HashMap::new();
+        for record in records {
+            match record.exchange {
+                Exchange::Failure(ref cause) => check!(verdict, Liveness, false, "{cause}"),
+                Exchange::Finished { batch_id, is_drained } => {
+                    (final_batch, has_drained) = (batch_id, is_drained);
+                }
+                Exchange::StreamCopy { stream, replica, through_index, checksum } => {
+                    let is_same = hash_stream(stream, through_index) == Some(checksum);
+                    check!(
+                        verdict,
+                        IdenticalStreams,
+                        is_same,
+                        "replica {replica} differs in stream {stream}"
+                    );
+                }
+                Exchange::HistoryCopy { replica, batch_id, checksum } => {
+                    let is_same =
+                        *history_checksums.entry(batch_id).or_insert(checksum) == checksum;
+                    check!(
+                        verdict,
+                        IdenticalStreams,
+                        is_same,
+                        "replica {replica} differs in batch {batch_id}"
+                    );
+                }
+                Exchange::Isolated(replica) => {
+                    self.check_isolation(
+                        records,
+                        replica,
+                        record.start_us..=record.end_us,
+                        verdict,
+                    );
+                }
+                _ => {}
+            }
+        }
+        let is_complete = self.get_result(final_batch).is_some();
+        check!(verdict, Liveness, is_complete, "the record ends before the run's last batch");
+        self.check_batches(records, verdict);
+        self.check_accepted_trades(has_drained, verdict);
+        self.check_commands(records, verdict);
+        self.check_nodes(records, final_batch, verdict);
+        self.check_reads(records, verdict);
+        verdict.count_latencies();
+    }
+
+    fn get_result(&self, batch_id: BatchId) -> Option<&BatchResult> {
+        Some(&self.reports.get(batch_id.to_index().checked_sub(1)?)?.certificate.result)
+    }
+
+    fn get_batch(&self, member: MemberId, batch_id: BatchId) -> Option<&replay::MemberBatch> {
+        self.histories.get(member.to_index())?.batches.get(batch_id.to_index().checked_sub(1)?)
+    }
+}
+
+fn iter_applied_commands(
+    events: &[(LogIndex, Event)],
+) -> impl Iterator<Item = (LogIndex, Command)> {
+    events.iter().filter_map(|(log_index, event)| match event {
+        Event::CommandRecorded(recorded) if matches!(recorded.outcome, Outcome::Applied(_)) => {
+            Some((*log_index, recorded.command.decode_command().ok()?))
+        }
+        _ => None,
+    })
+}
+
+/// The ledger's time follows a majority of the replicas' clocks, even if those are wrong.
+fn has_majority_clock_fault(records: &[Record]) -> bool {
+    records.iter().any(|it| matches!(it.exchange, Exchange::ClockFault { is_majority: true, .. }))
+}
+
+/// Removes the answers from a history that a restore abandoned. All that preceded the backup stay.
+fn remove_abandoned_answers(records: &[Record]) -> Cow<'_, [Record]> {
+    let restore = records.iter().find(|record| record.exchange == Exchange::Restored);
+    let Some(&Record { start_us, end_us, .. }) = restore else { return records.into() };
+    let mut records = records.to_vec();
+    records.retain_mut(|record| match &mut record.exchange {
+        _ if record.end_us > end_us => true,
+        // Every stream is recorded again from its start.
+        Exchange::Page { .. } => false,
+        _ if record.end_us <= start_us => true,
+        Exchange::Trades { answer, .. } => {
+            *answer = Err("the answer is of an abandoned history".to_owned());
+            true
+        }
+        other => matches!(other, Exchange::FundingDecision { .. } | Exchange::FundingSwitch { .. }),
+    });
+    records.into()
+}
+
+/// Checks every guarantee from `records`, which hold the streams. It fails only if one of those
+/// cannot be decoded.
+pub fn check_records(
+    genesis: &Genesis,
+    member_count: usize,
+    records: &[Record],
+) -> Result<Verdict> {
+    let records = &remove_abandoned_answers(records);
+    let mut pages = HashMap::<StreamId, Vec<Bytes>>::new();
+    for record in records.iter() {
+        if let Exchange::Page { stream, frames, .. } = &record.exchange {
+            pages.entry(*stream).or_default().push(frames.clone());
+        }
+    }
+    let read_stream = |stream| Ok(pages.get(&stream).cloned().unwrap_or_default());
+    let mut verdict = Verdict::default();
+    let checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
+    records.iter().for_each(|record| checker.check_submission(record, &mut verdict));
+    let hash_stream = |stream, through_index| Some(hash_pages(pages.get(&stream)?, through_index));
+    checker.finish_checks(records, hash_stream, &mut verdict);
+    Ok(verdict)
+}

@@ -1,0 +1,144 @@
+//! Applies the three phases of a batch: the freeze, the close of funding and the settlement.
+
+use kairn_protocol::*;
+
+use super::{MemberBatch, OpenBatch, Replay, account::*};
+use crate::{
+    check::{check, merge::check_net},
+    record::compute_checksum,
+};
+
+impl OpenBatch {
+    /// Returns the caps that `member` granted for this batch alone.
+    fn compute_caps(&self, member: MemberId) -> Amounts {
+        let Some(authorisation) = &self.authorisation else { return Amounts::new() };
+        let sales = self.trades.iter().filter(|trade| trade.seller == member);
+        let mut caps = sum_by_asset(sales.map(|trade| (trade.instrument, trade.quantity.into())));
+        caps.extend(authorisation.delivery_caps.iter().map(|it| (it.asset, i128::from(it.amount))));
+        caps.insert(AssetId::CASH, authorisation.cash_cap.into());
+        caps
+    }
+}
+
+impl Replay {
+    fn set_subject(&mut self, batch_id: BatchId) {
+        self.verdict.subject = format!("member {}, batch {batch_id}", self.member);
+    }
+
+    pub(super) fn freeze_batch(&mut self, call: FundingCall) {
+        let (batch_id, settled) = (call.batch_id, self.get_last_settled());
+        self.set_subject(batch_id);
+        let is_in_order = batch_id == self.last_frozen.next() && batch_id.0 <= settled.0 + 2;
+        check!(self.verdict, OrderedFinality, is_in_order, "it froze out of order");
+        self.last_frozen = batch_id;
+        let (mut numbers, summary) = std::mem::take(&mut self.collected);
+        for number in call.retried.iter() {
+            let pending = self.pending.get_mut(&number);
+            let was_rolled = pending.is_some_and(|pending| std::mem::take(&mut pending.is_rolled));
+            check!(self.verdict, ExactlyOnce, was_rolled, "retried trade {number} had not rolled");
+            numbers.push(number);
+        }
+        let trades = numbers.iter().filter_map(|it| Some(self.pending.get(it)?.trade)).collect();
+        self.open_batches
+            .insert(batch_id, OpenBatch { call, trades, summary, authorisation: None });
+    }
+
+    pub(super) fn close_funding(
+        &mut self,
+        batch_id: BatchId,
+        certified: &CertifiedStatement,
+    ) -> anyhow::Result<()> {
+        self.set_subject(batch_id);
+        let open = self.open_batches.remove(&batch_id);
+        let is_in_order = open.is_some() && batch_id == self.get_last_settled().next();
+        check!(self.verdict, OrderedFinality, is_in_order, "its funding closed out of order");
+        let Some(open) = open else { return Ok(()) };
+        let is_covered = certified.open_statement(self.member).is_ok();
+        check!(self.verdict, OrderedFinality, is_covered, "the statement is not certified");
+        let statement: Statement = decode(&certified.statement)?;
+        let caps = open.compute_caps(self.member);
+        let mut batch = MemberBatch {
+            transfers: statement.transfers.clone(),
+            call_checksum: compute_checksum(&open.call),
+            statement_checksum: compute_checksum(certified),
+            is_short: self.is_short(&open.trades, &caps),
+            summary: open.summary,
+            ..MemberBatch::default()
+        };
+        let call_digest = compute_call_digest(batch_id, self.member, &open.call.positions);
+        let is_same =
+            statement.call_digest == call_digest && statement.retried == open.call.retried;
+        check!(self.verdict, FrozenPositions, is_same, "the statement is for another call");
+        batch.summary.add_statement(self.member, &open.call, &statement, &certified.certificate);
+        self.resolve_trades(&open.trades, &statement, &mut batch);
+        check_net(&batch.summary, &mut self.verdict);
+        let net = sum_by_asset(statement.transfers.iter().map(|it| (it.asset, it.amount.into())));
+        self.reserve_debits(&caps, &statement, &net);
+        let date = TradeDate::from_time_ms(certified.certificate.result.close_time_ms);
+        *self.history.daily_cash_debits.entry(date).or_default() +=
+            (-get_amount(&net, AssetId::CASH)).clamp(0, get_amount(&caps, AssetId::CASH));
+        self.closed_batch = Some((batch_id, batch, net));
+        Ok(())
+    }
+
+    fn is_short(&self, trades: &[Trade], batch_caps: &Amounts) -> bool {
+        let is_eligible = |trade: &&Trade| {
+            self.pending.get(&trade.number).and_then(|it| self.get_required_reason(it)).is_none()
+        };
+        let net = sum_by_asset(trades.iter().filter(is_eligible).flat_map(|trade| {
+            let sign = if trade.buyer == self.member { 1 } else { -1 };
+            let (quantity, amount) = (i128::from(trade.quantity), i128::from(trade.amount));
+            [(trade.instrument, sign * quantity), (AssetId::CASH, -sign * amount)]
+        }));
+        net.into_iter().filter(|(_, amount)| *amount < 0).any(|(asset, amount)| {
+            let holding = self.account.get_holding(asset);
+            -amount > holding.balance.min(holding.standing_cap + get_amount(batch_caps, asset))
+        })
+    }
+
+    fn reserve_debits(&mut self, batch_caps: &Amounts, statement: &Statement, net: &Amounts) {
+        let (stated_balances, mut draws) = (sum_amounts(&statement.balances), Amounts::new());
+        for (&asset, &amount) in net {
+            let ModelHolding { balance, standing_cap, .. } = self.account.get_holding(asset);
+            let (balance, stated) = (balance + amount, get_amount(&stated_balances, asset));
+            check!(
+                self.verdict,
+                Balances,
+                balance == stated,
+                "the stated balance of asset {asset} is {stated}, expected {balance}"
+            );
+            if amount > 0 {
+                continue;
+            }
+            let draw = (-amount - get_amount(batch_caps, asset)).max(0);
+            check!(
+                self.verdict,
+                Authorisation,
+                draw <= standing_cap,
+                "{draw} of asset {asset} is drawn from a cap of {standing_cap}"
+            );
+            draws.extend((draw > 0).then_some((asset, draw)));
+            self.account.update_holding(asset, |holding| {
+                holding.reserved = -amount;
+                holding.standing_cap -= draw;
+            });
+        }
+        self.verdict.add_count("standing_cash_draws", draws.contains_key(&AssetId::CASH).into());
+        let is_stated = draws == sum_amounts(&statement.standing_draws);
+        check!(self.verdict, Authorisation, is_stated, "the stated standing draws are wrong");
+    }
+
+    pub(super) fn settle_batch(&mut self, batch_id: BatchId) {
+        self.set_subject(batch_id);
+        let closed = self.closed_batch.take().filter(|(closed_id, ..)| *closed_id == batch_id);
+        check!(self.verdict, OrderedFinality, closed.is_some(), "it settled twice, or too early");
+        let Some((_, batch, net)) = closed else { return };
+        for (asset, amount) in net {
+            self.account.update_holding(asset, |holding| {
+                holding.balance += amount;
+                holding.reserved = 0;
+            });
+        }
+        self.history.batches.push(batch);
+    }
+}

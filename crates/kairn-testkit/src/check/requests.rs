@@ -1,0 +1,230 @@
+//! Compares what was sent and answered with what the streams record.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use kairn_protocol::*;
+use rayon::prelude::*;
+
+use super::{
+    Checker, LatencyNames, Verdict, check, has_majority_clock_fault,
+    replay::{MemberHistory, sum_amounts},
+};
+use crate::record::{Exchange, Record, compute_checksum};
+
+const ACK_LATENCY: LatencyNames = ["ack_p50_ms", "ack_p99_ms", "ack_max_ms"];
+
+/// What one member asked for, apart from trades.
+#[derive(Default)]
+struct Requests<'a> {
+    /// For each encoded command and outcome: the times answered, less the times recorded.
+    surpluses: BTreeMap<Vec<u8>, (i64, &'a Command)>,
+    outcomes_by_key: HashMap<&'a str, &'a Outcome>,
+    deposits: Vec<AssetAmount>,
+    decisions: HashSet<(BatchId, u128)>,
+    batch_cash_limit: Option<u64>,
+    daily_cash_limit: Option<u64>,
+    /// The requests to stop funding and to resume it, less those recorded.
+    switch_surpluses: [i64; 2],
+}
+
+impl Checker<'_> {
+    /// Checks the answers in `record` if it holds trades, and marks those trades as sent.
+    pub fn check_submission(&self, record: &Record, verdict: &mut Verdict) {
+        let Exchange::Trades { member, replica, trade_date, ref trades, ref answer, .. } =
+            record.exchange
+        else {
+            return;
+        };
+        let acks = answer.as_deref().unwrap_or_default();
+        if replica.is_some() {
+            let name = if answer.is_ok() { "probe_trades_applied" } else { "probe_trades_failed" };
+            verdict.add_count(name, 1);
+        } else if answer.is_ok() {
+            let is_answered = acks.len() == trades.len();
+            check!(verdict, Liveness, is_answered, "member {member}: trades got {answer:?}");
+            let latency_ms = record.end_us.saturating_sub(record.start_us) / 1000;
+            verdict.add_latency(ACK_LATENCY, latency_ms, trades.len() as u64);
+        }
+        let today = TradeDate::from_time_ms(self.genesis.time_ms);
+        let is_expired = trade_date.0 + self.genesis.parameters.retention_days < today.0;
+        for (row, (trade_id, terms)) in trades.iter().enumerate() {
+            // Two trades with one id conflict only if they share a party.
+            let related = self.trades.find_trades(trade_date, trade_id);
+            let mut related = related.filter(|trade| trade.has_party([member, terms.counterparty]));
+            let same = related.clone().find(|trade| trade.has_terms(member, *terms));
+            let get_history = |party: MemberId| &self.histories[party.to_index()];
+            let (ack, mut acknowledged_us) = (acks.get(row).copied(), None);
+            let is_consistent = match ack {
+                None => true,
+                Some(TradeAck::Accepted(number) | TradeAck::Duplicate(number)) => {
+                    acknowledged_us = Some(record.end_us);
+                    !is_expired && same.is_some_and(|accepted| accepted.number == number)
+                }
+                Some(TradeAck::Rejected(rejection)) => {
+                    use TradeRejection::*;
+                    verdict.add_count(&format!("rejected.{rejection:?}"), 1);
+                    match rejection {
+                        ConflictingTerms | ConflictingTermsHeld => {
+                            verdict.add_count("conflicts", 1);
+                            related.next().is_some() && same.is_none()
+                        }
+                        DateOutsideWindow => is_expired,
+                        MemberSuspended => [member, terms.counterparty]
+                            .iter()
+                            .any(|it| get_history(*it).was_suspended),
+                        NoAgreement | AgreementLimitExceeded => {
+                            get_history(terms.counterparty).limited_submitters.contains(&member)
+                        }
+                        // No workload sends another invalid trade.
+                        _ => false,
+                    }
+                }
+            };
+            check!(
+                verdict,
+                TradeDurability,
+                is_consistent,
+                "member {member}: trade {trade_id} got {ack:?}, but its number in the history is {:?}",
+                same.map(|accepted| accepted.number)
+            );
+            // A rejection is final, so it does not explain a later acceptance.
+            let Some(accepted) = same.filter(|_| !matches!(ack, Some(TradeAck::Rejected(_))))
+            else {
+                continue;
+            };
+            accepted.mark_sent(acknowledged_us);
+            match ack {
+                // A probe's repeat of the same signed bytes gets the stored outcome.
+                Some(TradeAck::Accepted(_)) if replica.is_none() => {
+                    let is_first = accepted.mark_answered_as_new();
+                    check!(verdict, ExactlyOnce, is_first, "{trade_id} was answered as new twice");
+                }
+                Some(TradeAck::Duplicate(_)) => verdict.add_count("duplicates", 1),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn check_accepted_trades(&self, is_drained: bool, verdict: &mut Verdict) {
+        verdict.merge_all(self.trades.shards.par_iter().map(|shard| {
+            let mut verdict = Verdict::default();
+            for accepted in shard {
+                let (number, was_sent) = (accepted.number, accepted.was_sent());
+                check!(
+                    verdict,
+                    TradeDurability,
+                    was_sent,
+                    "trade {number} was never sent, or was rejected"
+                );
+                let is_pending = accepted.get_final_status() == TradeStatus::Pending;
+                verdict.add_count("trades_pending", is_pending.into());
+                if is_drained {
+                    check!(verdict, Liveness, !is_pending, "trade {number} is still pending");
+                }
+            }
+            verdict
+        }));
+    }
+
+    pub(super) fn check_commands(&self, records: &[Record], verdict: &mut Verdict) {
+        let mut requests = HashMap::<MemberId, Requests>::new();
+        let (mut deposits, mut references) = (Vec::new(), HashSet::new());
+        let has_wrong_clocks = has_majority_clock_fault(records);
+        for record in records {
+            match &record.exchange {
+                &Exchange::FundingDecision { member, batch_id, checksum } => {
+                    requests.entry(member).or_default().decisions.insert((batch_id, checksum));
+                }
+                &Exchange::FundingLimits { member, batch_cash, daily_cash } => {
+                    let requests = requests.entry(member).or_default();
+                    requests.batch_cash_limit = batch_cash;
+                    requests.daily_cash_limit = daily_cash.filter(|_| !has_wrong_clocks);
+                }
+                &Exchange::FundingSwitch { member, is_enabled } => {
+                    requests.entry(member).or_default().switch_surpluses
+                        [usize::from(is_enabled)] += 1;
+                }
+                Exchange::Command { member: Some(member), key, command, outcome } => {
+                    let requests = requests.entry(*member).or_default();
+                    match key.as_ref().and_then(|key| requests.outcomes_by_key.insert(key, outcome))
+                    {
+                        None => requests.count_command(command, outcome, 1),
+                        Some(first) => check!(
+                            verdict,
+                            CommandsOnce,
+                            first == outcome,
+                            "member {member}: {command:?} got {first:?}, and its repeat {outcome:?}"
+                        ),
+                    }
+                }
+                Exchange::Command { command: Command::Deposit(rows), .. } => deposits.extend(rows),
+                Exchange::Command { command: Command::DepositOnce(rows), .. } => {
+                    for row in rows {
+                        match references.insert(&row.reference) {
+                            true => deposits.push(&row.deposit),
+                            false => verdict.add_count("repeated_deposits", 1),
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        for &Deposit { member, asset, amount } in deposits {
+            requests.entry(member).or_default().deposits.push(AssetAmount { asset, amount });
+        }
+        for (member, history) in (0..).map(MemberId).zip(&self.histories) {
+            verdict.subject = format!("member {member}");
+            requests.remove(&member).unwrap_or_default().check_history(history, verdict);
+        }
+        verdict.subject.clear();
+    }
+}
+
+impl<'a> Requests<'a> {
+    fn count_command(&mut self, command: &'a Command, outcome: &Outcome, count: i64) {
+        self.surpluses.entry(encode(&(command, outcome))).or_insert((0, command)).0 += count;
+    }
+
+    fn check_history(mut self, history: &'a MemberHistory, verdict: &mut Verdict) {
+        let is_same = sum_amounts(&history.deposits) == sum_amounts(&self.deposits);
+        check!(verdict, CommandsOnce, is_same, "other deposits were credited than sent");
+        for (command, outcome) in &history.commands {
+            match command {
+                // A node sends these by itself.
+                Command::ReportReady
+                | Command::Fence
+                | Command::ClaimEpoch { .. }
+                | Command::ReportRules { .. } => {}
+                _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+                Command::AuthoriseBatch(granted) => {
+                    let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));
+                    let is_decided = self.decisions.contains(&(granted.batch_id, checksum))
+                        || Some(granted.cash_cap) <= self.batch_cash_limit;
+                    check!(verdict, Authorisation, is_decided, "it never decided on {granted:?}");
+                }
+                &Command::ReportFundingEnabled { is_enabled } => {
+                    let surplus = &mut self.switch_surpluses[usize::from(is_enabled)];
+                    *surplus -= i64::from(matches!(outcome, Outcome::Applied(_)));
+                    check!(verdict, CommandsOnce, *surplus >= 0, "it did not request {command:?}");
+                }
+                _ => self.count_command(command, outcome, -1),
+            }
+        }
+        for (surplus, command) in self.surpluses.into_values() {
+            check!(
+                verdict,
+                CommandsOnce,
+                surplus == 0,
+                "answers less records is {surplus} for {command:?}"
+            );
+        }
+        let limit = self.daily_cash_limit.map_or(i128::MAX, i128::from);
+        let debits = &history.daily_cash_debits;
+        check!(
+            verdict,
+            Authorisation,
+            debits.values().all(|debit| *debit <= limit),
+            "the debits {debits:?} exceed daily_cash_limit {limit}"
+        );
+    }
+}

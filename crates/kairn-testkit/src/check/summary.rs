@@ -1,0 +1,141 @@
+//! One member's view of a run, in a few hundred bytes per batch.
+
+use kairn_protocol::*;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{AssetDigest, SetDigest, hash_transfer};
+use crate::{
+    member::{AckTimeline, LatencyTimeline},
+    record::compute_checksum,
+};
+
+pub const SUMMARY_FORMAT_VERSION: u32 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberSummary {
+    pub format_version: u32,
+    pub network_id: NetworkId,
+    pub plan_digest: Digest,
+    pub member: MemberId,
+    pub first_submission_us: Option<u64>,
+    /// The non-empty buckets of an HDR histogram, as `(microseconds, count)`.
+    pub ack_latencies: Vec<(u64, u64)>,
+    pub ack_timeline: AckTimeline,
+    /// Empty unless the run injects faults. Only a local run does, and it stores no summary.
+    #[serde(skip)]
+    pub latency_timeline: LatencyTimeline,
+    /// Deposits less withdrawals, from the member's stream.
+    pub movements: AssetDigest,
+    /// The balances that a replica reported at the end, and its last settled batch at that time.
+    pub closing_balances: AssetDigest,
+    pub closing_batch: BatchId,
+    /// From batch 1.
+    pub batches: Vec<BatchSummary>,
+}
+
+/// One member's view of one batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchSummary {
+    /// The member's submissions that were acknowledged with this batch's id.
+    pub acknowledged: SetDigest,
+    /// The counterparties' submissions with this batch's id.
+    pub received: SetDigest,
+    /// The trades with this batch's id that any statement settled.
+    pub finalised: SetDigest,
+    /// The trades with this batch's id that the books hold as unsettled at the end.
+    pub pending: SetDigest,
+    /// The trades that settled in this batch, as buyer and as seller.
+    pub bought: SetDigest,
+    pub sold: SetDigest,
+    /// The numbers of the trades that rolled or were cancelled in this batch.
+    pub unsettled_purchases: SetDigest,
+    pub unsettled_sales: SetDigest,
+    /// The purchases that were cancelled in this batch.
+    pub cancelled_count: u64,
+    /// The number of `bought` that had never rolled.
+    pub first_attempt_count: u64,
+    /// The net of the batch's settled trades, and of its rolled ones.
+    pub settled_net: AssetDigest,
+    pub rolled_net: AssetDigest,
+    /// The frozen positions of the funding call.
+    pub positions: AssetDigest,
+    pub transfers_net: AssetDigest,
+    pub sent_transfers: SetDigest,
+    pub received_transfers: SetDigest,
+    /// Present once the member has verified the statement.
+    pub certificate_checksum: Option<u128>,
+    pub call_digest: Digest,
+    pub statement_salt: Digest,
+    /// The run's time at which the member held the verified statement.
+    pub final_time_us: u64,
+    pub finality_us: u64,
+}
+
+impl MemberSummary {
+    /// Returns the last batch of the unbroken series that the member saw settle.
+    pub fn get_settled_batch(&self) -> BatchId {
+        let settled = self.batches.iter().take_while(|it| it.certificate_checksum.is_some());
+        BatchId(settled.count() as u64)
+    }
+
+    /// Returns whether the movements and the transfers explain the closing balances.
+    pub fn has_expected_balances(&self) -> bool {
+        let batches = self.batches.iter().take(self.closing_batch.to_index());
+        batches.fold(self.movements, |sum, it| sum + it.transfers_net) == self.closing_balances
+    }
+}
+
+impl BatchSummary {
+    /// Adds a trade of `member` that has `status` after this batch. `hash` is read only if it settled.
+    #[inline]
+    pub(crate) fn add_outcome(
+        &mut self,
+        member: MemberId,
+        trade: &Trade,
+        status: TradeStatus,
+        hash: u64,
+    ) {
+        let is_buyer = trade.buyer == member;
+        if let TradeStatus::Settled(batch_id) = status {
+            self.settled_net.add_trade(trade, member);
+            self.first_attempt_count += u64::from(is_buyer && trade.number.batch_id() == batch_id);
+            return if is_buyer { self.bought.insert(hash) } else { self.sold.insert(hash) };
+        }
+        let is_cancelled = status != TradeStatus::Pending;
+        if !is_cancelled {
+            self.rolled_net.add_trade(trade, member);
+        }
+        self.cancelled_count += u64::from(is_buyer && is_cancelled);
+        let digest =
+            if is_buyer { &mut self.unsettled_purchases } else { &mut self.unsettled_sales };
+        digest.insert(xxh3_64_with_seed(&trade.number.0.to_le_bytes(), is_cancelled.into()));
+    }
+
+    /// Hashes everything that [`Self::add_outcome`] has added.
+    pub(crate) fn hash_outcomes(&self) -> u128 {
+        let sets = [self.bought, self.sold, self.unsettled_purchases, self.unsettled_sales];
+        compute_checksum(&(sets, self.rolled_net))
+    }
+
+    /// Adds the funding call and the statement of `member`, without their trades.
+    pub(crate) fn add_statement(
+        &mut self,
+        member: MemberId,
+        call: &FundingCall,
+        statement: &Statement,
+        certificate: &Certificate,
+    ) {
+        self.positions = call.positions.iter().map(|item| (item.asset, item.net)).collect();
+        for &StatementTransfer { asset, counterparty, amount } in &statement.transfers {
+            self.transfers_net.add_amount(asset, amount.into());
+            let (digest, sender, receiver) = match amount < 0 {
+                true => (&mut self.sent_transfers, member, counterparty),
+                false => (&mut self.received_transfers, counterparty, member),
+            };
+            digest.insert(hash_transfer(asset, sender, receiver, amount.unsigned_abs()));
+        }
+        self.certificate_checksum = Some(compute_checksum(certificate));
+        (self.call_digest, self.statement_salt) = (statement.call_digest, statement.salt);
+    }
+}

@@ -1,0 +1,169 @@
+//! Faults of a member's nodes, disks and commands.
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use kairn_member::MemberNode;
+use kairn_protocol::*;
+
+use super::{Fault, FaultKind};
+use crate::{DEALER, Stop, clock::sleep_ms, files::copy_files, member::Member};
+
+impl Fault<'_> {
+    /// Runs `strike` on each chosen member, with the exclusive use of its machines. A fault that runs
+    /// alone strikes the first member, which is a workload's dealer, and a tenth of the others.
+    pub(crate) async fn strike_members(
+        &self,
+        strike: impl AsyncFn(&Member) -> Result<()>,
+    ) -> Result<String> {
+        let mut members = self.random.shuffle_items(Vec::from_iter(self.group.iter_traders()));
+        members.retain(|member| !self.state.borrow().claimed_members.contains(&member.id));
+        members.sort_by_key(|member| self.is_overlapping || member.id != DEALER);
+        members.truncate(if self.is_overlapping { 1 } else { 1 + (members.len() + 8) / 10 });
+        if !members.is_empty() {
+            self.record_start(&[]);
+        }
+        try_join_all(members.iter().map(async |member| {
+            tracing::info!("{} strikes member {}", self.kind, member.id);
+            self.state.borrow_mut().claimed_members.insert(member.id);
+            strike(member)
+                .await
+                .map(|()| self.state.borrow_mut().claimed_members.remove(&member.id))
+        }))
+        .await?;
+        Ok(format!("{} members were struck", members.len()))
+    }
+
+    /// Crashes the member's node, and starts one after an outage, perhaps on the next machine.
+    pub(crate) async fn restart_member(
+        &self,
+        member: &Member,
+        changes_machine: bool,
+    ) -> Result<()> {
+        self.stop_member(member, self.random.choose_item([Stop::Kill, Stop::PowerLoss]));
+        if changes_machine {
+            self.advance_machine(member);
+        }
+        self.wait_for_outage().await;
+        self.start_member(member)
+    }
+}
+
+pub async fn restart_members(fault: &Fault<'_>) -> Result<String> {
+    let loses_disk = fault.kind == FaultKind::EmptyMemberDisk;
+    fault.strike_members(async |member| fault.restart_member(member, loses_disk).await).await
+}
+
+/// Copies the data of a running node to the next machine, and later restarts the member there.
+pub async fn restore_copy(fault: &Fault<'_>) -> Result<String> {
+    let first_share = if fault.kind == FaultKind::PartialMemberDisk { 0.5 } else { 1.0 };
+    let strike = async |member: &Member| {
+        let copy_missing_files = async |share: f64| {
+            let [source, target] =
+                [0, 1].map(|it| fault.driver.create_endpoint(fault.get_member_host(member, it)));
+            let (source, target) = (source?, target?);
+            let [names, copied] = [&source, &target].map(|it| {
+                it.environment.file_system.list_directory(&it.data_directory).unwrap_or_default()
+            });
+            for name in
+                names.iter().filter(|it| !copied.contains(it) && fault.random.draw_bool(share))
+            {
+                let [from, to] = [&source, &target].map(|it| it.data_directory.join(name));
+                copy_files(&source, from, &target, to).await?;
+            }
+            anyhow::Ok(())
+        };
+        if fault.group.plan.is_mixed() && fault.random.draw_bool(0.3) {
+            member.interrupt_funding(copy_missing_files(first_share)).await??;
+        } else {
+            copy_missing_files(first_share).await?;
+        }
+        fault.wait_for_outage().await;
+        if first_share < 1.0 {
+            copy_missing_files(1.0).await?;
+        }
+        fault.restart_member(member, true).await
+    };
+    fault.strike_members(strike).await
+}
+
+/// The first node gets a withdrawal that the second repeats with the same key, and after the
+/// takeover another one, which must never apply.
+pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
+    let is_standby = fault.kind == FaultKind::StandbyTakeover;
+    // A scenario's results must not change, and the mixed workload has its own withdrawals.
+    let amount =
+        u64::from(fault.group.plan.get_workload().is_some() && !fault.group.plan.is_mixed());
+    let withdrawal = Command::Withdraw(AssetAmount { asset: AssetId::CASH, amount });
+    let strike = async |member: &Member| {
+        let (host, first) =
+            (fault.get_member_host(member, 0), member.call_node(async |node| Ok(node)).await?);
+        fault.advance_machine(member);
+        let (key, mut second) = (format!("withdrawal of {host}"), None);
+        if is_standby {
+            second = fault.spawn_member(member, true)?;
+            fault.wait_for_outage().await;
+        }
+        fault.driver.set_paused(host, !is_standby)?;
+        let take_over = async {
+            fault.random.sleep_randomly(500).await;
+            member.replace_node(None);
+            if let Some(standby) = &second {
+                *member.has_failed_over.lock() = true;
+                standby.node.clone().await?.promote().await?;
+            }
+            member.replace_node(if is_standby {
+                second
+            } else {
+                fault.spawn_member(member, false)?
+            });
+            member.execute_command(&withdrawal, &key).await?;
+            fault.driver.set_paused(host, false)
+        };
+        let stalled = async { Ok(first.execute_command(withdrawal.clone(), Some(&key)).await) };
+        let _ = futures::try_join!(stalled, take_over)?;
+        let result = first.execute_command(withdrawal.clone(), None).await;
+        ensure!(result.is_err(), "the node of {host} acted after it was replaced");
+        fault.wait_for_outage().await;
+        fault.driver.stop_member(host, Stop::Kill);
+        Ok(())
+    };
+    fault.strike_members(strike).await
+}
+
+pub async fn stop_funding(fault: &Fault<'_>) -> Result<String> {
+    let (plan, interval_ms) = (&fault.group.plan, fault.get_batch_interval_ms());
+    let strike = async |member: &Member| {
+        let phase_ms =
+            plan.compute_first_close_ms() + fault.random.draw_from(0..100) + 50 * (interval_ms - 1);
+        sleep_ms((phase_ms - fault.group.get_clock().get_time_ms() % interval_ms) % interval_ms)
+            .await;
+        member.interrupt_funding(fault.wait_for_outage()).await.map(drop)
+    };
+    fault.strike_members(strike).await
+}
+
+/// The probe member signs two commands on one subject, and sends the second one first.
+pub async fn reorder_commands(fault: &Fault<'_>) -> Result<String> {
+    let member = fault.group.members.last().context("the plan has no member")?;
+    let client = member.direct_client.as_ref().context("the plan has no probe member")?;
+    fault.record_start(&[]);
+    let asset = AssetId(1);
+    let agree = |limit| Command::SetAgreements(vec![Agreement { submitter: DEALER, limit }]);
+    let mut pairs = vec![
+        (Command::Authorise(vec![AssetAmount { asset, amount: 1 }]), Command::Revoke { asset }),
+        (agree(AgreementLimit::Revoked), agree(AgreementLimit::Unlimited)),
+    ];
+    let find_last = |books: &kairn_member::Books| books.iter_pending(TradeNumber(0)).last();
+    let last =
+        member.call_node(async |node: MemberNode| Ok(node.read_books(find_last).await)).await?;
+    pairs.extend(
+        last.map(|it| it.trade.number)
+            .map(|trade| (Command::Hold { trade }, Command::Release { trade })),
+    );
+    for (earlier, later) in &pairs {
+        let sequence = client.reserve_sequences(2).await?;
+        member.execute_directly(later, sequence + 1).await?;
+        member.execute_directly(earlier, sequence).await?;
+    }
+    Ok(format!("{} commands arrived after their replacements", pairs.len()))
+}

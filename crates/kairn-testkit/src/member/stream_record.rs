@@ -1,0 +1,220 @@
+//! Folds what a member's node sees of its event stream into the member's summary and the record.
+
+use std::sync::{Arc, LazyLock, mpsc};
+
+use kairn_member::{BatchTrades, BookedTrade, Books, Observer, SettledBatch, TradeOutcome};
+use kairn_platform::LowPriority;
+use kairn_protocol::*;
+use parking_lot::Mutex;
+
+use super::{Member, ack_record::NumberRanges};
+use crate::{
+    check::{AssetDigest, BatchSummary, hash_trade, hash_trade_id},
+    clock::RunClock,
+    record::{Exchange, Recorder, compute_checksum, hash_command},
+    run::EventSender,
+};
+
+/// Hashing a statement's trades takes longer than verifying it. On the members' threads it would
+/// delay the statements of the other members of this process, which in a deployment have their own
+/// machines. So one thread of low priority does it afterwards.
+static CHECK_QUEUE: LazyLock<mpsc::Sender<Arc<Mutex<StreamRecord>>>> = LazyLock::new(|| {
+    let (sender, records) = mpsc::channel::<Arc<Mutex<StreamRecord>>>();
+    std::thread::spawn(move || {
+        LowPriority::Background.apply_to_thread();
+        records.iter().for_each(|record| record.lock().record_queued_trades());
+    });
+    sender
+});
+
+/// An event's log index, and its index among the member's events of that entry.
+type StreamPosition = (LogIndex, u32);
+
+#[derive(Default)]
+pub(super) struct StreamRecord {
+    pub member: MemberId,
+    pub clock: Option<RunClock>,
+    pub events: Option<EventSender>,
+    /// The numbers that the log gave to this member's submissions.
+    pub own_numbers: NumberRanges,
+    pub has_agreements: bool,
+    pub batches: Vec<BatchSummary>,
+    /// The trades of verified statements that `batches` does not include yet.
+    pub queued_trades: Vec<(BatchId, BatchTrades)>,
+    pub movements: AssetDigest,
+    pub last_position: StreamPosition,
+}
+
+pub(super) fn get_batch(batches: &mut Vec<BatchSummary>, batch_id: BatchId) -> &mut BatchSummary {
+    if batches.len() < batch_id.to_index() {
+        batches.resize_with(batch_id.to_index(), BatchSummary::default);
+    }
+    &mut batches[batch_id.to_index() - 1]
+}
+
+fn hash_booked_trade(booked: &BookedTrade, member: MemberId) -> u64 {
+    let submitter = if booked.is_own_submission { member } else { booked.terms.counterparty };
+    let id_hash = hash_trade_id(booked.trade_date, &booked.trade_id);
+    hash_trade(id_hash, &booked.terms.to_trade(member, booked.number), submitter)
+}
+
+impl StreamRecord {
+    fn record_queued_trades(&mut self) {
+        for (batch_id, trades) in std::mem::take(&mut self.queued_trades) {
+            for (booked, outcome) in trades.iter() {
+                let status = match outcome {
+                    TradeOutcome::Settled => TradeStatus::Settled(batch_id),
+                    TradeOutcome::Cancelled => TradeStatus::Cancelled(batch_id),
+                    TradeOutcome::Rolled(_) => TradeStatus::Pending,
+                };
+                let (trade, mut hash) = (booked.terms.to_trade(self.member, booked.number), 0);
+                if status != TradeStatus::Pending {
+                    hash = hash_booked_trade(&booked, self.member);
+                    get_batch(&mut self.batches, trade.number.batch_id()).finalised.insert(hash);
+                }
+                get_batch(&mut self.batches, batch_id).add_outcome(
+                    self.member,
+                    &trade,
+                    status,
+                    hash,
+                );
+            }
+        }
+    }
+
+    fn record_command(&mut self, recorded: &RecordedCommand) {
+        match &recorded.outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => {
+                for ack in acks.iter() {
+                    if let TradeAck::Accepted(number) = ack {
+                        self.own_numbers.insert(number);
+                    }
+                }
+            }
+            Outcome::Applied(_) => match recorded.command.decode_command() {
+                Ok(Command::Withdraw(it)) => {
+                    self.movements.add_amount(it.asset, -i128::from(it.amount))
+                }
+                Ok(Command::SetAgreements(_)) => self.has_agreements = true,
+                _ => {}
+            },
+            Outcome::Rejected(_) | Outcome::Refused(_) => {}
+        }
+    }
+
+    /// Returns the batches, completed with the pending trades of `books`, and the movements.
+    pub fn summarise(&mut self, books: &Books) -> (Vec<BatchSummary>, AssetDigest) {
+        self.record_queued_trades();
+        let mut batches = self.batches.clone();
+        for booked in books.iter_pending(TradeNumber(0)).map(|pending| pending.trade) {
+            let batch = get_batch(&mut batches, booked.number.batch_id());
+            batch.pending.insert(hash_booked_trade(&booked, self.member));
+        }
+        (batches, self.movements)
+    }
+
+    fn forward_event(&self, log_index: LogIndex, build_event: impl FnOnce() -> Event) {
+        if let Some(events) = &self.events {
+            events.send_event(self.member.into(), log_index, build_event());
+        }
+    }
+}
+
+/// Observes one incarnation of a node, which repeats the events after its last checkpoint. The
+/// summary takes each event once, and the record every time.
+pub(super) struct StreamObserver {
+    member: MemberId,
+    record: Arc<Mutex<StreamRecord>>,
+    position: Mutex<StreamPosition>,
+    recorder: Recorder,
+    /// Whether the record also gets the checksums that cost time per trade or trade group.
+    is_detailed: bool,
+}
+
+impl StreamObserver {
+    pub fn new(member: &Member) -> Self {
+        let (record, recorder) = (member.stream_record.clone(), member.recorder.clone());
+        let is_detailed = member.plan.is_mixed();
+        Self { member: member.id, record, position: Mutex::default(), recorder, is_detailed }
+    }
+
+    /// Calls `update` unless the summary already has the event.
+    #[inline]
+    fn record_once(&self, log_index: LogIndex, update: impl FnOnce(&mut StreamRecord)) {
+        let mut position = self.position.lock();
+        *position = (log_index, if position.0 == log_index { position.1 + 1 } else { 0 });
+        let mut record = self.record.lock();
+        if *position > record.last_position {
+            record.last_position = *position;
+            update(&mut record);
+        }
+    }
+}
+
+impl Observer for StreamObserver {
+    fn on_trade_received(&self, log_index: LogIndex, trade: &BookedTrade) {
+        self.record_once(log_index, |record| {
+            let batch = get_batch(&mut record.batches, trade.number.batch_id());
+            batch.received.insert(hash_booked_trade(trade, self.member));
+        });
+    }
+
+    fn on_command_recorded(&self, log_index: LogIndex, command: &RecordedCommand) {
+        self.record_once(log_index, |record| {
+            record.record_command(command);
+            record.forward_event(log_index, || Event::CommandRecorded(command.clone().into()));
+        });
+        if self.is_detailed {
+            let checksum = hash_command(log_index, command);
+            self.recorder.record_event(Exchange::Recorded { member: self.member, checksum });
+        }
+    }
+
+    fn on_deposited(&self, log_index: LogIndex, amounts: &[AssetAmount]) {
+        self.record_once(log_index, |record| {
+            amounts.iter().for_each(|it| record.movements.add_amount(it.asset, it.amount.into()));
+            record.forward_event(log_index, || Event::Deposited(amounts.to_vec()));
+        });
+    }
+
+    fn on_funding_called(&self, log_index: LogIndex, call: &FundingCall) {
+        self.record_once(log_index, |record| {
+            record.forward_event(log_index, || Event::FundingCalled(call.clone().into()));
+        });
+        if self.recorder.is_enabled() {
+            let (member, batch_id, checksum) = (self.member, call.batch_id, compute_checksum(call));
+            self.recorder.record_event(Exchange::Called { member, batch_id, checksum });
+        }
+    }
+
+    fn on_settled(&self, log_index: LogIndex, settled: &SettledBatch<'_>) {
+        let (member, certificate) = (self.member, &settled.certified.certificate);
+        let BatchResult { batch_id, close_time_ms, .. } = certificate.result;
+        self.record_once(log_index, |record| {
+            let batch = get_batch(&mut record.batches, batch_id);
+            if let Some(clock) = record.clock {
+                batch.final_time_us = clock.get_time_us();
+                batch.finality_us = clock.measure_finality_us(close_time_ms);
+            }
+            batch.add_statement(member, settled.call, settled.statement, certificate);
+            record.queued_trades.push((batch_id, settled.trades.clone()));
+            CHECK_QUEUE.send(self.record.clone()).expect("the checking thread never ends");
+            record.forward_event(log_index, || Event::Settled(settled.certified.clone().into()));
+        });
+        if self.recorder.is_enabled() {
+            let trade_checksum = self.is_detailed.then(|| {
+                let queued_trades = vec![(batch_id, settled.trades.clone())];
+                let mut record = StreamRecord { member, queued_trades, ..Default::default() };
+                record.record_queued_trades();
+                get_batch(&mut record.batches, batch_id).hash_outcomes()
+            });
+            let checksum = compute_checksum(settled.certified);
+            self.recorder.record_event(Exchange::Booked {
+                member,
+                batch_id,
+                checksum,
+                trade_checksum,
+            });
+        }
+    }
+}

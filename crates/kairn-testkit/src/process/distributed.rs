@@ -1,0 +1,275 @@
+//! A run over many machines: one function for the operator, one for members, one for the auditor.
+//!
+//! The machines share only `plan.toml` and the ledger. The common start time is the ledger's
+//! schedule, which the operator sets once every member has signed its agreements.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kairn_client::Client;
+use kairn_protocol::{BatchId, Identity, MemberId, Principal};
+
+use super::{
+    LocalCluster, NetworkLayout, layout::load_member_endpoint, verify::create_record_file,
+};
+use crate::{
+    Progress, ProgressSink, Report, RunPlan,
+    check::{MemberSummary, SUMMARY_FORMAT_VERSION},
+    clock::Poller,
+    files::find_files,
+    member::{Member, MemberGroup},
+    record::{Exchange, Recorder, Sink},
+    run::*,
+    workload::Actions,
+};
+
+/// How often a member asks whether it is admitted, or the schedule is set.
+const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// From the schedule's command to the start of the load: several polls of every member.
+const START_DELAY: Duration = Duration::from_secs(3);
+const CRASH_OUTAGE: Duration = Duration::from_secs(2);
+/// How often the operator is told which member it is waiting for.
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
+const ALREADY_RUN: &str = "this network has already run: remove every node's data directory and data.served, or create a new network";
+const SUMMARY_PREFIX: &str = "summary-";
+
+/// Provisions a new network, waits for up to `timeout` until every member's node has started, and
+/// sets the schedule. Returns the Unix time in milliseconds at which the load starts.
+pub async fn provision_network(
+    layout: &NetworkLayout,
+    plan: &RunPlan,
+    timeout: Duration,
+    progress: &ProgressSink,
+) -> Result<u64> {
+    progress(&Progress::Step("waiting for the replicas".to_owned()));
+    // The replicas run elsewhere, so this starts no process.
+    let cluster = LocalCluster::new(Path::new(""), layout, plan, Default::default());
+    ensure!(!is_schedule_set(&wait_for_replicas(&cluster).await?).await?, ALREADY_RUN);
+    progress(&Progress::Step(plan.describe_provisioning()));
+    let authorities = cluster.provision_ledger(plan).await?;
+    let member_count = plan.scenario.members.len();
+    progress(&Progress::Step(format!("waiting for the agreements of {member_count} members")));
+    let auditor = layout.create_monitor(Sink::Discard)?.client;
+    let poller = Poller::new("every member has started", timeout);
+    let mut last_report = Instant::now();
+    for (id, member) in plan.scenario.iter_member_ids().zip(&plan.scenario.members) {
+        while auditor.get_account(id).await?.agreements.len() + 1 < member_count {
+            if last_report.elapsed() >= WAIT_REPORT_INTERVAL {
+                last_report = Instant::now();
+                let bic = &member.bic;
+                progress(&Progress::Step(format!("waiting for member {bic}: see its output")));
+            }
+            let retry = poller.wait_for_retry().await;
+            retry
+                .with_context(|| format!("member {} has not signed its agreements", member.bic))?;
+        }
+    }
+    Ok(authorities.start_schedule(plan, START_DELAY).await?.get_start_time_ms())
+}
+
+/// Returns whether the last step of provisioning has been applied.
+pub(super) async fn is_schedule_set(client: &Client) -> Result<bool> {
+    Ok(fetch_current_status(client).await?.pipeline.next_close_ms.is_some())
+}
+
+pub struct MemberRunOptions {
+    /// One directory per member, as `kairn init` wrote it.
+    pub member_directories: Vec<PathBuf>,
+    pub output_directory: PathBuf,
+    /// The longest wait for the operator to start the run.
+    pub start_timeout: Duration,
+    /// The run's time at which these members' nodes crash, to restart two seconds later.
+    pub crash_time: Option<Duration>,
+}
+
+/// Runs some members' part of `plan`, and returns the summary file that it wrote for each. It also
+/// writes one record file for them all, even if the run fails.
+pub async fn run_members(
+    plan: RunPlan,
+    options: &MemberRunOptions,
+    progress: &ProgressSink,
+) -> Result<Vec<PathBuf>> {
+    let directory = options.member_directories.first().context("no member directory was given")?;
+    let client = load_member_endpoint(directory)?.create_client();
+    let name = format!("{:.16}", client.key().public_key().to_string());
+    let record_file = create_record_file(&options.output_directory, &name)?;
+    let recorder = Recorder::from_system_clock(Sink::File(record_file.clone()));
+    let result = play_members(plan, options, &client, &recorder, progress).await;
+    if let Err(error) = &result {
+        recorder.record_event(Exchange::Failure(format!("{}: {error:#}", directory.display())));
+    }
+    let closing = record_file.close();
+    let summary_files = result?;
+    closing.map(|()| summary_files)
+}
+
+async fn play_members(
+    mut plan: RunPlan,
+    options: &MemberRunOptions,
+    client: &Client,
+    recorder: &Recorder,
+    progress: &ProgressSink,
+) -> Result<Vec<PathBuf>> {
+    // Only the issuers need them, and they are most of a member process's memory.
+    plan.scenario.opening_balances = Vec::new();
+    let plan = Arc::new(plan);
+    progress(&Progress::Step("waiting for the operator to start the run".to_owned()));
+    let start = async {
+        let mut members = Vec::new();
+        for directory in &options.member_directories {
+            let endpoint = load_member_endpoint(directory)?;
+            let (id, has_signed) = wait_for_admission(&endpoint.create_client()).await?;
+            ensure!(id.to_index() < plan.scenario.members.len(), "the plan has no member {id}");
+            let member = Member::new(id, endpoint, &plan, recorder, None);
+            ensure_no_earlier_run(&member, has_signed)?;
+            members.push(member);
+        }
+        ensure!(!is_schedule_set(client).await?, ALREADY_RUN);
+        let group = MemberGroup::new(members, plan.clone(), recorder.clock);
+        group.start_members(Member::start_node).await?;
+        let start_time_ms = wait_for_first_close(client).await? - plan.compute_first_close_ms();
+        group.set_clock(recorder.clock.with_start_time(start_time_ms));
+        anyhow::Ok(group)
+    };
+    let start = tokio::time::timeout(options.start_timeout, start).await;
+    let group = start
+        .with_context(|| format!("the run did not start within {:?}", options.start_timeout))??;
+
+    let crash_nodes = async {
+        let Some(crash_time) = options.crash_time else { return Ok(()) };
+        group.get_clock().sleep_until(crash_time.as_micros() as u64).await;
+        group.members.iter().for_each(|member| drop(member.replace_node(None)));
+        tokio::time::sleep(CRASH_OUTAGE).await;
+        group.members.iter().try_for_each(|member| member.start_node())
+    };
+    let play_actions = async {
+        let Some(actions) = Actions::new(&group, None) else { return Ok(()) };
+        actions.play_actions(group.get_clock()).await?;
+        actions.drain_trades(false).await
+    };
+    let record_run = async {
+        futures::try_join!(group.play_trades(), play_actions, crash_nodes)?;
+        let last_batch = group.wait_for_workload_end(client).await?;
+        group.wait_for_batch(last_batch.max(plan.compute_min_last_batch())).await?;
+        group.summarise_members().await
+    };
+    let summaries = group.supervise_members(&RunOptions::new(progress.clone()), record_run).await?;
+    let mut files = Vec::new();
+    for (summary, _) in summaries {
+        let bic = &plan.scenario.members[summary.member.to_index()].bic;
+        let path = options.output_directory.join(format!("{SUMMARY_PREFIX}{bic}.json"));
+        fs::write(&path, serde_json::to_vec(&summary)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        files.push(path);
+    }
+    group.shut_down().await;
+    Ok(files)
+}
+
+/// A run with the keys of an earlier one has the same network id, so no node can tell that what it
+/// finds is left over.
+fn ensure_no_earlier_run(member: &Member, has_signed: bool) -> Result<()> {
+    let (id, directory) = (member.id, &member.endpoint.data_directory);
+    let has_data = fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
+    match (has_data, has_signed) {
+        (true, false) => bail!(
+            "{} is left from an earlier run, because the network has no command of member {id}: remove it",
+            directory.display()
+        ),
+        (false, true) => bail!(
+            "the network already has commands of member {id}: stop every process of an earlier run, and remove every node's data directory and data.served"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the member's id, and whether the network has applied any command of it.
+async fn wait_for_admission(client: &Client) -> Result<(MemberId, bool)> {
+    use kairn_client::ClientError::{Unavailable, UnknownKey};
+    loop {
+        match client.get_identity().await {
+            Ok(Identity { principal: Principal::Member(member), next_sequence, .. }) => {
+                return Ok((member, next_sequence > 1));
+            }
+            Ok(Identity { principal, .. }) => {
+                bail!("the key belongs to {principal}, which is not a member")
+            }
+            Err(UnknownKey(_) | Unavailable { .. }) => {
+                tokio::time::sleep(START_POLL_INTERVAL).await
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Returns the Unix time in milliseconds at which batch 1 closes.
+async fn wait_for_first_close(client: &Client) -> Result<u64> {
+    loop {
+        let pipeline = client.get_status().await?.pipeline;
+        if pipeline.last_frozen >= BatchId::FIRST {
+            let batch = client.get_batch(BatchId::FIRST).await?.and_then(|batch| batch.certificate);
+            if let Some(certificate) = batch {
+                return Ok(certificate.result.close_time_ms);
+            }
+        } else if let Some(first_close_ms) = pipeline.next_close_ms {
+            return Ok(first_close_ms);
+        }
+        tokio::time::sleep(START_POLL_INTERVAL).await;
+    }
+}
+
+/// Checks the summaries below `summary_directory` against each other and the running replicas, and
+/// writes `report.json` and `replica_digests.csv` to `output_directory`.
+pub async fn merge_run(
+    layout: &NetworkLayout,
+    plan: &RunPlan,
+    summary_directory: &Path,
+    output_directory: &Path,
+    audit_mode: AuditMode,
+    progress: &ProgressSink,
+) -> Result<Report> {
+    let summaries = read_summaries(summary_directory)?;
+    progress(&Progress::Step(format!("checking {} summaries", summaries.len())));
+    let network_id = layout.load_network()?.compute_network_id();
+    let own_summaries = summaries.iter().filter(|summary| summary.network_id == network_id);
+    let last_batch = own_summaries.map(MemberSummary::get_settled_batch).min().unwrap_or_default();
+    let monitor = layout.create_monitor(Sink::Discard)?;
+    // Fails clearly if the replicas have been stopped.
+    monitor.client.with_timeout(Duration::from_secs(10)).get_identity().await?;
+    let network = NetworkRecorder::new(monitor.client.clone(), plan);
+    let network_record = tokio::select! {
+        record = network.wait_for_batch(last_batch) => record?,
+        Err(error) = network.record_stream(None, None) => return Err(error),
+    };
+    let options = RunOptions {
+        audit_mode,
+        output_directory: Some(output_directory),
+        ..RunOptions::new(progress.clone())
+    };
+    let report =
+        check_run(plan, &monitor, network_record, summaries, Vec::new(), &options).await?.report;
+    kairn_scenario::write_report(output_directory, &report)?;
+    Ok(report)
+}
+
+/// Reads every summary file in `directory` and its subdirectories.
+fn read_summaries(directory: &Path) -> Result<Vec<MemberSummary>> {
+    let read_summary = |path: &Path| {
+        let summary: MemberSummary = serde_json::from_slice(&fs::read(path)?)?;
+        let version = summary.format_version;
+        ensure!(
+            version == SUMMARY_FORMAT_VERSION,
+            "format_version is {version}, expected {SUMMARY_FORMAT_VERSION}"
+        );
+        Ok(summary)
+    };
+    let paths = find_files(directory, SUMMARY_PREFIX, ".json")?.into_iter();
+    paths
+        .map(|path| read_summary(&path).with_context(|| format!("cannot read {}", path.display())))
+        .collect()
+}

@@ -1,0 +1,147 @@
+//! Gathers the evidence of a finished run, checks its summaries, audits it, and builds the report.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kairn_audit::{AuditError, Auditor};
+use kairn_platform::Threading;
+use kairn_protocol::{BatchId, BatchTimings, BatchView, ReplicaId, TradeAck};
+
+use super::{ReplicaMonitor, RunOptions, network_record::NetworkRecord};
+use crate::{Record, Report, RunPlan, WorkloadKind, check::*, clock::Poller};
+
+/// The largest run that [`AuditMode::Auto`] audits.
+const MAX_AUTO_AUDIT_TRADES: u64 = 50_000_000;
+/// The time that a replica gets to answer for every batch. A repaired one fetches old history first.
+const REPLICA_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Whether the auditor recomputes the whole history from the signed commands after a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum AuditMode {
+    /// For runs of up to 50 million trades
+    #[default]
+    Auto,
+    Always,
+    Never,
+}
+
+pub struct RunResult {
+    pub report: Report,
+    pub verdict: Verdict,
+    pub evidence: Evidence,
+    /// Empty unless the workload is mixed.
+    pub records: Vec<Record>,
+    pub(crate) timings: Vec<BatchTimings>,
+    /// Each member's answers, if the run writes result files.
+    pub(crate) acks: Vec<Vec<TradeAck>>,
+}
+
+pub async fn check_run(
+    plan: &RunPlan,
+    monitor: &ReplicaMonitor,
+    NetworkRecord { reports, timings, max_batches_in_flight }: NetworkRecord,
+    summaries: Vec<MemberSummary>,
+    faults: Vec<crate::FaultRecord>,
+    options: &RunOptions<'_>,
+) -> Result<RunResult> {
+    let term_count = monitor.fetch_statuses().await.iter().map(|status| status.term).max();
+    let (replicas, usage) = (monitor.list_replicas(), monitor.list_usage());
+    let views = replicas.iter().map(|replica| fetch_views(monitor, *replica, reports.len()));
+    let evidence = Evidence {
+        genesis: monitor.endpoint.network.genesis.clone(),
+        plan_digest: plan.compute_digest(),
+        member_count: plan.scenario.members.len(),
+        expected_counts: compute_expected_counts(plan),
+        replica_views: futures::future::join_all(views).await.concat(),
+        summaries,
+        reports,
+        replicas,
+    };
+    if let Some(directory) = options.output_directory {
+        kairn_scenario::write_replica_digests(directory, &evidence.replica_views)?;
+    }
+    let mut verdict = evidence.check_summaries();
+    let mut report = Report {
+        max_batches_in_flight: max_batches_in_flight.max(1),
+        replica_cpu_seconds: usage.iter().map(|usage| usage.get_cpu_seconds()).collect(),
+        replica_peak_rss_bytes: usage.iter().map(|usage| usage.peak_rss_bytes).collect(),
+        term_count: term_count.unwrap_or(0),
+        offered_rate: plan.compute_offered_rate(),
+        ..Report::from_evidence(&evidence, &timings, faults)
+    };
+    report.is_audited = options.audit_mode == AuditMode::Always
+        || (options.audit_mode == AuditMode::Auto && report.accepted <= MAX_AUTO_AUDIT_TRADES);
+    if report.is_audited {
+        let batch_count = evidence.reports.len() as u64;
+        options.report_step(format!("auditing {batch_count} batches from the signed commands"));
+        // A violation fails the check. Any other error means that the audit could not run.
+        let audited = match audit_history(monitor, batch_count).await.map_err(|it| it.downcast()) {
+            Ok(counts) => Ok(counts),
+            Err(Ok(AuditError::Violation(violation))) => Err(violation.to_string()),
+            Err(error) => return Err(error?.into()),
+        };
+        let expected = (report.accepted, report.settled + report.cancelled);
+        check!(
+            verdict,
+            Audit,
+            audited == Ok(expected),
+            "it returns {audited:?}, expected {expected:?} accepted and ended trades"
+        );
+    }
+    report.failures = verdict.list_violations();
+    Ok(RunResult { report, verdict, evidence, timings, records: Vec::new(), acks: Vec::new() })
+}
+
+/// Members may miss funding calls under faults or overload, but the drain then settles what rolled.
+fn compute_expected_counts(plan: &RunPlan) -> (Option<u64>, u64) {
+    let trade_count = plan.count_trades();
+    match plan.get_workload().map(|workload| workload.get_spec().kind) {
+        None => (None, 0),
+        Some(WorkloadKind::Peak | WorkloadKind::Ordinary) => (Some(trade_count), trade_count),
+        Some(kind) => ((kind != WorkloadKind::Mixed).then_some(trade_count), trade_count.min(1)),
+    }
+}
+
+/// Returns `replica`'s own view of each batch, as far as it answers within the timeout.
+async fn fetch_views(
+    monitor: &ReplicaMonitor,
+    replica: ReplicaId,
+    batch_count: usize,
+) -> Vec<(ReplicaId, BatchView)> {
+    let client = monitor.get_probe(replica).with_timeout(Duration::from_secs(10));
+    let poller = Poller::new(format!("replica {replica} answers"), REPLICA_ANSWER_TIMEOUT);
+    let mut views = Vec::new();
+    while views.len() < batch_count {
+        match client.get_batch(BatchId(views.len() as u64 + 1)).await {
+            Ok(Some(view)) if view.certificate.is_some() => views.push((replica, view)),
+            _ if poller.wait_for_retry().await.is_ok() => {}
+            _ => break,
+        }
+    }
+    views
+}
+
+/// Recomputes the first `batch_count` batches, and returns their accepted and ended trades.
+async fn audit_history(monitor: &ReplicaMonitor, batch_count: u64) -> Result<(u64, u64)> {
+    let environment = &monitor.endpoint.environment;
+    let (mut auditor, mut accepted_count) = (Auditor::new(&monitor.endpoint.network.genesis), 0);
+    if environment.threading == Threading::Threads {
+        auditor = auditor.with_threads(std::thread::available_parallelism()?.get());
+    }
+    let read_pages = async |batch: u64| {
+        if batch > batch_count {
+            return anyhow::Ok(None);
+        }
+        let streams = monitor.client.read_history(BatchId(batch)).await?;
+        let streams = streams.with_context(|| format!("no replica has batch {batch}"))?;
+        Ok(Some((batch, Vec::from_iter(streams))))
+    };
+    let mut next_pages = read_pages(1).await;
+    while let Some((batch, pages)) = next_pages? {
+        let audit = environment.run_blocking(move || (auditor.audit_chunk(&pages), auditor));
+        let result;
+        ((result, auditor), next_pages) = futures::join!(audit, read_pages(batch + 1));
+        accepted_count += result?.new_count;
+    }
+    Ok((accepted_count, environment.run_blocking(|| auditor.finish()).await?.summary.settled))
+}

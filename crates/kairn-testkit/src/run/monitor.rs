@@ -1,0 +1,201 @@
+//! Asks each replica directly for its state, and adds up its resource use across restarts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use kairn_client::Client;
+use kairn_protocol::{ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus};
+use parking_lot::Mutex;
+
+use crate::{
+    clock::Poller,
+    driver::*,
+    record::{Recorder, Sink},
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that a replica gets to start, to be elected, or to catch up from an empty disk.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// New replicas also leave term 0 one by one, but within far less than this many seconds.
+const MIXED_DATA_SECONDS: u32 = 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplicaUsage {
+    /// The CPU time of the replica's earlier processes, as last seen.
+    earlier_cpu_time_ms: u64,
+    current_cpu_time_ms: u64,
+    pub peak_rss_bytes: u64,
+}
+
+impl ReplicaUsage {
+    pub fn get_cpu_seconds(&self) -> f64 {
+        (self.earlier_cpu_time_ms + self.current_cpu_time_ms) as f64 / 1000.0
+    }
+}
+
+pub struct ReplicaMonitor {
+    pub client: Client,
+    pub endpoint: Endpoint,
+    pub recorder: Recorder,
+    /// A client that knows the current replicas.
+    probe: Mutex<Client>,
+    usage: Mutex<BTreeMap<ReplicaId, ReplicaUsage>>,
+}
+
+impl ReplicaMonitor {
+    pub fn new(endpoint: Endpoint, recorder: Recorder) -> Self {
+        let (client, probe) = (endpoint.create_client(), endpoint.create_client().into());
+        Self { client, endpoint, recorder, probe, usage: Mutex::default() }
+    }
+
+    pub fn set_replicas(&self, replicas: &[ReplicaInfo]) {
+        let mut endpoint = self.endpoint.clone();
+        endpoint.network.replicas = replicas.to_vec();
+        *self.probe.lock() = endpoint.create_client();
+    }
+
+    pub fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.probe.lock().list_replicas().iter().map(|replica| replica.id).collect()
+    }
+
+    /// Returns a client whose reads make one attempt, at `replica`.
+    pub fn get_probe(&self, replica: ReplicaId) -> Client {
+        self.probe.lock().with_replica(replica).with_timeout(PROBE_TIMEOUT)
+    }
+
+    pub fn get_info(&self, replica: ReplicaId) -> Result<ReplicaInfo> {
+        let info = self.probe.lock().list_replicas().into_iter().find(|info| info.id == replica);
+        info.with_context(|| format!("the network has no replica {replica}"))
+    }
+
+    pub fn create_channel(&self, replica: ReplicaId) -> Result<kairn_api::Channel> {
+        self.get_info(replica).map(|it| self.endpoint.connector.create_channel(&it.address, it.key))
+    }
+
+    /// Returns the status of each replica that answers.
+    pub async fn fetch_statuses(&self) -> Vec<ReplicaStatus> {
+        let fetch_status = async |replica| self.get_probe(replica).get_status().await;
+        let answers = join_all(self.list_replicas().into_iter().map(fetch_status)).await;
+        let statuses: Vec<_> = answers.into_iter().flatten().collect();
+        let mut usage_by_replica = self.usage.lock();
+        for status in &statuses {
+            let usage = usage_by_replica.entry(status.replica).or_default();
+            if status.cpu_time_ms < usage.current_cpu_time_ms {
+                usage.earlier_cpu_time_ms += usage.current_cpu_time_ms;
+            }
+            usage.current_cpu_time_ms = status.cpu_time_ms;
+            usage.peak_rss_bytes = usage.peak_rss_bytes.max(status.peak_rss_bytes);
+        }
+        statuses
+    }
+
+    /// Returns each replica's resource use as last fetched, in order of id.
+    pub fn list_usage(&self) -> Vec<ReplicaUsage> {
+        let usage = self.usage.lock();
+        self.list_replicas().iter().map(|id| usage.get(id).copied().unwrap_or_default()).collect()
+    }
+
+    /// Polls until `select` returns a value. `condition` completes the phrase "waiting until".
+    async fn wait_until<T>(
+        &self,
+        condition: &str,
+        timeout: Duration,
+        mut select: impl FnMut(&[ReplicaStatus]) -> Option<T>,
+    ) -> Result<T> {
+        let poller = Poller::new(condition, timeout);
+        loop {
+            let statuses = self.fetch_statuses().await;
+            if let Some(value) = select(&statuses) {
+                return Ok(value);
+            }
+            if let Err(error) = poller.wait_for_retry().await {
+                let states: Vec<_> = statuses.iter().map(describe_status).collect();
+                anyhow::bail!("{error}; the replicas that answer are [{}]", states.join(", "));
+            }
+        }
+    }
+
+    pub async fn wait_for_any(
+        &self,
+        condition: &str,
+        timeout: Duration,
+        is_match: impl Fn(&ReplicaStatus) -> bool,
+    ) -> Result<ReplicaStatus> {
+        self.wait_until(condition, timeout, |it| it.iter().find(|it| is_match(it)).cloned()).await
+    }
+
+    pub async fn find_leader(&self) -> Option<ReplicaId> {
+        select_leader(&self.fetch_statuses().await).map(|status| status.replica)
+    }
+
+    pub async fn wait_for_leader(&self) -> Result<ReplicaStatus> {
+        self.wait_until("a leader serves", RECOVERY_TIMEOUT, select_leader).await
+    }
+
+    /// Returns only if some replicas have data, and too many others have none for a majority to
+    /// form. They wait for ever, because that is also the state after a majority lost its disks.
+    async fn wait_for_mixed_data(&self) -> anyhow::Error {
+        let mut mixed_seconds = 0;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let statuses = self.fetch_statuses().await;
+            let with_data = statuses.iter().filter(|status| status.term > 0);
+            let with_data: Vec<_> = with_data.map(|status| status.replica.0).collect();
+            let empty_count = statuses.len() - with_data.len();
+            let is_mixed = !with_data.is_empty() && 2 * empty_count >= self.list_replicas().len();
+            mixed_seconds = if is_mixed { mixed_seconds + 1 } else { 0 };
+            if mixed_seconds == MIXED_DATA_SECONDS {
+                return anyhow::anyhow!(
+                    "replicas {with_data:?} have the data of an earlier run, and {empty_count} others have none: stop every replica, and remove every data directory and data.served"
+                );
+            }
+        }
+    }
+
+    /// Returns once every replica serves and has applied what the leader had at the call.
+    pub async fn wait_until_healthy(&self) -> Result<()> {
+        let leader_index = self.wait_for_leader().await?.applied_index;
+        let replica_count = self.list_replicas().len();
+        self.wait_until("every replica serves", RECOVERY_TIMEOUT, |statuses| {
+            let is_healthy =
+                |status: &&ReplicaStatus| status.is_serving && status.applied_index >= leader_index;
+            (statuses.iter().filter(is_healthy).count() == replica_count).then_some(())
+        })
+        .await
+    }
+}
+
+/// Returns the operator's client once every replica serves, also before it is provisioned.
+pub async fn wait_for_replicas(driver: &dyn Driver) -> Result<Client> {
+    let recorder = Recorder { clock: driver.create_clock(), sink: Sink::Discard };
+    let monitor = ReplicaMonitor::new(driver.create_endpoint(Host::Role(OPERATOR))?, recorder);
+    tokio::select! {
+        result = monitor.wait_until_healthy() => result.map(|()| monitor.client.clone()),
+        error = monitor.wait_for_mixed_data() => Err(error),
+    }
+}
+
+/// Returns the status of a replica that has applied every command that was applied before the call.
+pub async fn fetch_current_status(client: &Client) -> Result<ReplicaStatus> {
+    let log_index = client.get_identity().await?.log_index;
+    let poller = Poller::new("a replica has caught up", RECOVERY_TIMEOUT);
+    loop {
+        let status = client.get_status().await?;
+        if status.applied_index >= log_index {
+            return Ok(status);
+        }
+        poller.wait_for_retry().await?;
+    }
+}
+
+fn select_leader(statuses: &[ReplicaStatus]) -> Option<ReplicaStatus> {
+    let leaders = statuses.iter().filter(|it| it.role == ReplicaRole::Leader && it.is_serving);
+    leaders.max_by_key(|status| status.term).cloned()
+}
+
+fn describe_status(status: &ReplicaStatus) -> String {
+    let ReplicaStatus { replica, role, term, applied_index, is_serving, .. } = status;
+    format!("{replica}: {role:?} in term {term} at index {applied_index}, serving: {is_serving}")
+}

@@ -1,0 +1,90 @@
+//! The parameters of a workload.
+
+use anyhow::ensure;
+use kairn_protocol::{DAY_MS, Parameters, limits::*};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadKind {
+    /// Every member funds every batch.
+    Peak,
+    /// As `Peak`, without bursts.
+    Ordinary,
+    /// The dealer stops funding after batch 1, and the others have little spare cash.
+    DealerDefault,
+    /// 2% of each batch's net deliveries are short.
+    DeliveryFails,
+    /// Low balances and caps, with holds, cancellations, withdrawals and every other command.
+    Mixed,
+}
+
+impl std::str::FromStr for WorkloadKind {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        clap::ValueEnum::from_str(name, false)
+    }
+}
+
+/// Equal specifications give equal workloads on every machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkloadSpec {
+    pub kind: WorkloadKind,
+    pub seed: u64,
+    /// The mean number of trades per second.
+    pub rate: u64,
+    /// The number of batches that receive new trades.
+    pub batch_count: u64,
+    pub member_count: usize,
+    pub instrument_count: usize,
+    pub batch_interval_ms: u64,
+    /// The number of batches, from batch 2, that the dealer of `DealerDefault` does not fund.
+    /// Without it, the dealer funds again in the first batch that has no new trades.
+    pub outage_batches: Option<u64>,
+}
+
+impl WorkloadSpec {
+    /// Returns six batches of the association's members and instruments.
+    pub fn new(kind: WorkloadKind) -> Self {
+        Self {
+            kind,
+            seed: 0,
+            rate: 40_000,
+            batch_count: 6,
+            member_count: 320,
+            instrument_count: 60_000,
+            batch_interval_ms: Parameters::default().batch_interval_ms,
+            outage_batches: None,
+        }
+    }
+
+    pub(super) fn validate(&self) -> anyhow::Result<()> {
+        let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
+        let min_members = 2 + u64::from(self.kind == WorkloadKind::Mixed);
+        for (parameter, value, range) in [
+            ("batch_interval_ms", self.batch_interval_ms, 1..=DAY_MS),
+            ("rate", self.rate, 1..=max_rate),
+            ("batch_count", self.batch_count, 1..=10_000_000),
+            ("member_count", self.member_count as u64, min_members..=MAX_MEMBERS as u64),
+            ("instrument_count", self.instrument_count as u64, 1..=MAX_INSTRUMENTS as u64),
+        ] {
+            let (min, max) = (range.start(), range.end());
+            ensure!(
+                range.contains(&value),
+                "{parameter} is {value}, but must be from {min} to {max}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the number of members that have generated trades.
+    pub(super) fn count_traders(&self) -> usize {
+        self.member_count - usize::from(self.kind == WorkloadKind::Mixed)
+    }
+
+    /// Returns the number of trades in the first `batch_count` batches.
+    pub(super) fn count_trades_through(&self, batch_count: u64) -> u64 {
+        self.rate * self.batch_interval_ms * batch_count / 1000
+    }
+}

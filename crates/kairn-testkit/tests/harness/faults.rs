@@ -1,0 +1,213 @@
+//! Every guarantee under chosen faults, with more members and trades than a random seed has.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use kairn_api::Connector;
+use kairn_protocol::*;
+use kairn_testkit::{simulation::*, *};
+use tokio::time::sleep;
+
+/// Returns `seconds` of load from ten members on five replicas.
+pub fn build_settings(seed: u64, seconds: u64) -> Settings {
+    let (batch_interval_ms, funding_timeout_ms) = (1000, 400);
+    let mut settings = Settings::generate(seed);
+    let (rate, batch_count, member_count, instrument_count) = (200, seconds, 10, 40);
+    settings.workload = WorkloadSpec {
+        rate,
+        batch_count,
+        member_count,
+        instrument_count,
+        batch_interval_ms,
+        ..settings.workload
+    };
+    settings.parameters =
+        Parameters { batch_interval_ms, funding_timeout_ms, ..Default::default() };
+    Settings {
+        replica_count: 5,
+        max_network_delay_ms: 3,
+        thread_delay_probability: 0.0,
+        ..settings
+    }
+}
+
+/// Runs `inject_faults` from the third second, with the replicas' ids, the leader's first. No check
+/// may fail, and the load must meet the cases that the checks are for.
+pub fn check_faults(
+    seed: u64,
+    seconds: u64,
+    inject_faults: impl AsyncFnOnce(&Cluster, &[ReplicaId]) -> Result<()> + Send,
+) -> RunResult {
+    let result = simulate(&build_settings(seed, seconds), async |cluster| {
+        sleep(Duration::from_secs(3)).await;
+        let mut replicas = cluster.monitor.list_replicas();
+        replicas.swap(0, cluster.monitor.wait_for_leader().await?.replica.to_index() - 1);
+        inject_faults(cluster, &replicas).await
+    });
+    let verdict = &result.as_ref().unwrap().verdict;
+    assert!(verdict.list_violated().is_empty(), "{verdict}");
+    for name in ["trades_settled", "rolls", "duplicates", "conflicts", "standing_cash_draws"] {
+        assert!(verdict.counts.get(name) > Some(&0), "no {name}:\n{verdict}");
+    }
+    result.unwrap()
+}
+
+/// That is how `kairn bench` injects them.
+#[test]
+fn each_fault_of_the_process_driver_runs_alone_in_the_simulation() {
+    let kinds = [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed];
+    for (seed, kind) in (0..).zip(kinds.into_iter().flat_map(FaultKind::list_in_scope)) {
+        let result =
+            simulate(&Settings::generate(seed), async |it| it.inject_in_turn(&[kind]).await);
+        let report = result.unwrap_or_else(|error| panic!("{kind}: {error:#}")).report;
+        assert_eq!((report.faults[0].kind, report.failures), (kind, Vec::new()));
+    }
+}
+
+#[test]
+fn power_loss_on_a_minority_and_then_on_all_loses_nothing() {
+    check_faults(1, 16, async |cluster, replicas| {
+        for replicas in [&replicas[..2], replicas] {
+            cluster
+                .restart_replicas(replicas, Stop::PowerLoss, sleep(Duration::from_millis(2500)))
+                .await?;
+            cluster.monitor.wait_until_healthy().await?;
+            sleep(Duration::from_millis(1300)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn isolated_minority_refuses_while_the_majority_settles() {
+    check_faults(2, 12, async |cluster, replicas| {
+        let survivor = cluster.monitor.get_probe(replicas[2]);
+        let before = survivor.get_status().await?.pipeline.last_settled;
+        cluster.isolate_replicas(&replicas[..2], sleep(Duration::from_secs(6))).await?;
+        let after = survivor.get_status().await?.pipeline.last_settled;
+        assert!(after.0 >= before.0 + 3, "the majority went from batch {before} to {after}");
+        Ok(())
+    });
+}
+
+#[test]
+fn leader_crash_with_three_batches_in_flight_loses_and_repeats_nothing() {
+    let result = check_faults(3, 12, async |it, _| {
+        it.inject_fault(FaultKind::KillLeaderAtFreeze, false).await
+    });
+    assert_eq!(result.verdict.counts["max_batches_in_flight"], 3);
+    assert_eq!(result.verdict.counts["replica_exits.InjectedCrash"], 2);
+    assert!(result.report.faults.iter().all(|fault| fault.is_under_load));
+}
+
+#[test]
+fn stopping_each_follower_in_turn_barely_delays_acknowledgements() {
+    let result = check_faults(4, 14, async |cluster, replicas| {
+        for follower in replicas[1..].chunks(1) {
+            cluster.restart_replicas(follower, Stop::Kill, sleep(Duration::from_secs(2))).await?;
+            cluster.monitor.wait_until_healthy().await?;
+        }
+        Ok(())
+    });
+    // In simulated time, so this bounds round trips and timeouts, not speed.
+    assert!(result.verdict.counts["ack_p99_ms"] <= 50, "{}", result.verdict);
+}
+
+#[test]
+fn resubmission_after_an_outage_across_midnight_duplicates_nothing() {
+    check_faults(5, 30, async |cluster, replicas| {
+        let genesis = &cluster.monitor.endpoint.network.genesis;
+        let parameters = Parameters { max_clock_step_ms: DAY_MS, ..genesis.parameters.clone() };
+        cluster.restart_replicas(replicas, Stop::PowerLoss, sleep(Duration::from_secs(20))).await?;
+        // The replicas return a day later, and the load repeats trades from before the outage.
+        replicas
+            .iter()
+            .try_for_each(|it| cluster.set_clock_offset(Host::Replica(*it), DAY_MS as i64))?;
+        let query = Query::Network { is_linearizable: true };
+        while let Answer::Network(view) = cluster.monitor.client.query(&query).await?
+            && view.time_ms < genesis.time_ms + DAY_MS
+        {
+            // The workload sets the parameters too.
+            cluster.authorities.execute_command(Command::SetParameters(parameters.clone())).await?;
+            sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn random_faults_violate_no_guarantee() {
+    let summary = run_seeds(0..3, |seed| build_settings(seed, 35), |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+/// The control: a restore that the record does not mention has lost acknowledged trades.
+#[test]
+fn checker_detects_disks_that_lose_synced_writes() {
+    let RunResult { mut records, evidence, .. } =
+        check_faults(6, 8, async |it, _| it.inject_fault(FaultKind::Restore, false).await);
+    let index = records.iter().position(|record| record.exchange == Exchange::Restored).unwrap();
+    let restore = records.remove(index);
+    records
+        .retain(|it| it.end_us > restore.end_us || !matches!(it.exchange, Exchange::Page { .. }));
+    let verdict = check_records(&evidence.genesis, evidence.member_count, &records).unwrap();
+    assert!(verdict.list_violated().contains(&Guarantee::TradeDurability), "{verdict}");
+}
+
+#[test]
+fn fault_report_splits_latencies_by_struck_member_and_not_by_latency() {
+    let mut summaries =
+        simulate(&Settings::generate(0), async |_| Ok(())).unwrap().evidence.summaries;
+    summaries.truncate(2);
+    // The struck member is the faster one. Only the samples at 1.1 s overlap the fault.
+    for (summary, latency_us) in summaries.iter_mut().zip([7_000, 50_001]) {
+        summary.latency_timeline = Default::default();
+        for (time_us, latency_us) in [(900_000, 1), (1_100_000, latency_us), (1_500_000, 1)] {
+            summary.latency_timeline.record_latency(time_us, latency_us);
+        }
+        summary.batches.truncate(1);
+        let batch = &mut summary.batches[0];
+        (batch.final_time_us, batch.finality_us) = (1_100_000 + 2 * latency_us, 2 * latency_us);
+    }
+    let measure_sides = |time_ms, repaired_ms| {
+        let struck_member_ids = [DEALER].into();
+        let mut fault =
+            FaultRecord { time_ms, repaired_ms, struck_member_ids, ..Default::default() };
+        fault.measure_impact(&summaries, &Default::default());
+        let sides = [fault.struck_members, fault.other_members];
+        (sides.map(|it| (it.trade_count, it.ack_ms.p50, it.finality_ms.max)), fault.slow_ack_share)
+    };
+    assert_eq!(measure_sides(1000, 1500), ([(1, 7.0, 14.0), (1, 51.0, 100.002)], 0.5));
+    assert_eq!([measure_sides(0, 1100), measure_sides(1300, 2000)].map(|it| it.0[1].2), [0.0; 2]);
+}
+
+/// Its first channels, as many as it counts, go to an in-memory address without a listener.
+struct FailingConnector(Arc<dyn Connector>, AtomicI32);
+
+impl Connector for FailingConnector {
+    fn create_channel(&self, address: &str, server_key: PublicKey) -> kairn_api::Channel {
+        let is_failing = self.1.fetch_sub(1, Relaxed) > 0;
+        self.0.create_channel(if is_failing { "absent:1" } else { address }, server_key)
+    }
+}
+
+#[test]
+fn stream_is_read_after_four_failed_connections_and_not_after_five() {
+    check_faults(8, 6, async |cluster, replicas| {
+        let mut endpoint = cluster.monitor.endpoint.clone();
+        let connector = Arc::new(FailingConnector(endpoint.connector, 0.into()));
+        endpoint.connector = connector.clone();
+        let monitor = ReplicaMonitor::new(endpoint, cluster.recorder.clone());
+        let log_index = cluster.monitor.client.get_identity().await?.log_index;
+        connector.1.store(9, Relaxed);
+        let copy_stream = || monitor.record_stream_copy(replicas[0], StreamId::NETWORK, log_index);
+        assert!(copy_stream().await.is_err() && connector.1.load(Relaxed) == 4);
+        copy_stream().await
+    });
+}

@@ -1,0 +1,8 @@
+//! Runs the harness against real nodes in simulated time. See `docs/testing.md`.
+
+mod corruption;
+mod documentation;
+mod faults;
+mod rules;
+mod seeds;
+mod workload;
