@@ -170,6 +170,27 @@ def check_member_page(page, member, directory):
     expect(page.locator("#batches tbody tr")).to_have_count(10)
 
 
+def check_member_states(page, cluster, directory):
+    buyer, seller = (member["bic"] for member in cluster["members"])
+    expect(page.locator("#agreements")).to_contain_text("trusted")
+    run_kairn(directory, "agreements", seller, "unlimited", "--mode=matched", "--as", buyer)
+    expect(page.locator("#agreements")).to_contain_text("matched")
+    today = time.strftime("%Y-%m-%d", time.gmtime())
+    for submitter, amount, expected in [
+        (seller, 5, "awaiting our submission"),
+        (buyer, 6, "our terms differ"),
+    ]:
+        (directory / "trades.csv").write_text(
+            "trade_id,trade_date,buyer,seller,isin,quantity,amount\n"
+            f"disputed,{today},{buyer},{seller},{cluster['isins'][0]},1,{amount}\n"
+        )
+        run_kairn(directory, "submit", "trades.csv", "--as", submitter, check=False)
+        expect(page.locator("#pending")).to_contain_text(expected)
+    run_kairn(directory, "operator", "pause")
+    expect(page.locator("#identity")).to_contain_text("settlement is paused")
+    expect(page.locator("#identity .good")).to_have_count(0)
+
+
 @pytest.mark.skipif(BROWSER is None, reason="the browser test needs chromium on PATH")
 def test_pages_show_a_default_in_a_browser(cluster, tmp_path):
     expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
@@ -188,6 +209,7 @@ def test_pages_show_a_default_in_a_browser(cluster, tmp_path):
         check_console(page, cluster)
         page.screenshot(path=tmp_path / "console.png", full_page=True)
         check_member_page(page, member, tmp_path)
+        check_member_states(page, cluster, tmp_path)
         page.screenshot(path=tmp_path / "member.png", full_page=True)
         assert [error for error in errors if "401" not in error] == []
         assert [url for url in requested_urls if not url.startswith(origins)] == []

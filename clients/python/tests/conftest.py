@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
@@ -33,6 +32,30 @@ class Cluster:
         command = [self.executable, *arguments]
         return subprocess.check_output(command, cwd=self.directory, text=True, timeout=120)
 
+    @contextmanager
+    def start_process(self, *arguments, prefix=()):
+        command = [*prefix, self.executable, *arguments]
+        with subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE) as process:
+            try:
+                yield process
+            finally:
+                process.send_signal(signal.SIGINT)
+
+    @contextmanager
+    def start_nodes(self, prefix=()):
+        with self.start_process("cluster", "up", "--json", prefix=prefix) as self.process:
+            assert self.process.stdout.readline(), "the cluster exited before it was ready"
+            yield self
+
+    def find_node_pid(self, config_name):
+        """Returns the process id of the node whose command line has `config_name`."""
+        paths = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+        pids = (int(pid) for path in paths for pid in path.read_text().split())
+        return next(pid for pid in pids if config_name in Path(f"/proc/{pid}/cmdline").read_text())
+
+    def connect_member(self, bic):
+        return MemberClient.from_config(self.get_config_path(bic))
+
     def get_config_path(self, bic):
         return self.network / "members" / bic / "member.toml"
 
@@ -44,63 +67,60 @@ class Cluster:
 
 
 @pytest.fixture(scope="session")
-def start_cluster(tmp_path_factory):
-    """Starts a test network for the time of a `with` block."""
+def create_cluster(tmp_path_factory):
+    """Writes the files of a test network with two members."""
     executable = shutil.which(os.environ.get("KAIRN_BINARY", "kairn"))
     if executable is None:
         pytest.fail("set KAIRN_BINARY to the kairn executable")
 
-    @contextmanager
-    def start(*, replica_count=1, descriptor_limit=None, retention_days=5):
+    def create(replica_count=1):
         cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
         # The port is random, so that concurrent test runs do not race for one range.
         first_port = random.randrange(10_000, 30_000, 20)
         options = [f"--replicas={replica_count}", "--members=2", "--batch-interval-ms=1000"]
         cluster.run_command("init", *options, f"--first-port={first_port}")
-        for path in cluster.network.rglob("network.toml"):
-            setting = f"retention_days = {retention_days}"
-            path.write_text(re.sub(r"retention_days = \d+", setting, path.read_text()))
-        command = [cluster.executable, "cluster", "up", "--json"]
-        if descriptor_limit:
-            command = ["prlimit", f"--nofile={descriptor_limit}", *command]
-        with subprocess.Popen(command, cwd=cluster.directory, stdout=subprocess.PIPE) as process:
-            try:
-                assert process.stdout.readline(), "the cluster exited before it was ready"
-                cluster.process = process
-                yield cluster
-            finally:
-                process.send_signal(signal.SIGINT)
+        return cluster
 
-    return start
+    return create
 
 
 @pytest.fixture(scope="session")
-def cluster(start_cluster):
-    with start_cluster(replica_count=3) as cluster:
+def cluster(create_cluster):
+    with create_cluster(replica_count=3).start_nodes() as cluster:
         yield cluster
 
 
 @pytest.fixture
 def buyer(cluster):
-    with MemberClient.from_config(cluster.get_config_path(BUYER)) as client:
+    with cluster.connect_member(BUYER) as client:
         yield client
 
 
 @pytest.fixture
 def seller(cluster):
-    with MemberClient.from_config(cluster.get_config_path(SELLER)) as client:
+    with cluster.connect_member(SELLER) as client:
         yield client
 
 
 @pytest.fixture
-def build_trade(buyer):
-    """Builds trades with new ids. The test ends once all have settled, so tests are independent."""
+def create_trade():
+    """Builds trades with new ids."""
+
+    def create(**changes):
+        terms = {"buyer": BUYER, "seller": SELLER, "isin": ISIN, "quantity": 1, "amount": 100}
+        identity = {"trade_id": str(uuid.uuid4()), "trade_date": datetime.now(UTC).date()}
+        return Trade(**(terms | identity | changes))
+
+    return create
+
+
+@pytest.fixture
+def build_trade(buyer, create_trade):
+    """Like `create_trade`. The test ends once all have settled, so tests are independent."""
     trades = []
 
     def build(**changes):
-        terms = {"buyer": BUYER, "seller": SELLER, "isin": ISIN, "quantity": 1, "amount": 100}
-        identity = {"trade_id": str(uuid.uuid4()), "trade_date": datetime.now(UTC).date()}
-        trades.append(Trade(**(terms | identity | changes)))
+        trades.append(create_trade(**changes))
         return trades[-1]
 
     yield build

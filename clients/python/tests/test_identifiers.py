@@ -1,6 +1,5 @@
 """One trade or member has one identity, however a request spells it."""
 
-import subprocess
 from datetime import UTC, datetime, timedelta
 
 import httpx
@@ -60,19 +59,3 @@ def test_datetime_is_never_taken_as_a_date(buyer):
             call("T1", now)
     with pytest.raises(TypeError, match="statement_date"):
         buyer.get_statement(now)
-
-
-def test_id_on_two_distant_dates_needs_the_date(start_cluster, capfd):
-    today = datetime.now(UTC).date()
-    terms = {"buyer": "KAAADEFF", "seller": "KAABDEFF", "isin": "XS0000000017", "quantity": 1}
-    with (
-        start_cluster(retention_days=60) as cluster,
-        kairn.MemberClient.from_config(cluster.get_config_path("KAAADEFF")) as buyer,
-    ):
-        for trade_date in [today, today - timedelta(days=40)]:
-            trade = kairn.Trade(trade_id="T1", trade_date=trade_date, amount=2**62, **terms)
-            buyer.submit_trade(trade)
-        with pytest.raises(subprocess.CalledProcessError):
-            cluster.run_command("hold", "T1", "--as=KAAADEFF")
-        assert "pass trade_date" in capfd.readouterr().err
-        assert not any(pending.is_held for pending in buyer.iterate_pending())

@@ -16,8 +16,8 @@ DESCRIPTOR_LIMIT = 4096
 
 
 @pytest.fixture(scope="module")
-def cluster(start_cluster):
-    with start_cluster(descriptor_limit=DESCRIPTOR_LIMIT) as cluster:
+def cluster(create_cluster):
+    with create_cluster().start_nodes(["prlimit", f"--nofile={DESCRIPTOR_LIMIT}"]) as cluster:
         yield cluster
 
 
@@ -51,13 +51,8 @@ def post_parts(start_upload, path, parts):
 
 def read_peak_memory_mib(cluster):
     """Returns the highest resident memory so far of the buyer's node."""
-    tasks = Path(f"/proc/{cluster.process.pid}/task")
-    for pid in (pid for path in tasks.glob("*/children") for pid in path.read_text().split()):
-        if "KAAADEFF" in Path(f"/proc/{pid}/cmdline").read_text():
-            return (
-                int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
-            )
-    pytest.fail("the buyer's node is not running")
+    status = Path(f"/proc/{cluster.find_node_pid('KAAADEFF')}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
 
 
 def encode_trade(**changes):

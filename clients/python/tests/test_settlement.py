@@ -155,3 +155,33 @@ def test_statement_verifies_unless_altered(cluster, buyer, build_trade):
         kairn.verify_statement(json.dumps(altered).encode(), cluster.network, cluster.executable)
     with pytest.raises(kairn.NotFoundError):
         buyer.get_statement(today + timedelta(days=2))
+
+
+@pytest.mark.parametrize(
+    ("name", "replacement"),
+    [
+        ("XS0000000017", "US0378331005"),
+        ("KAAADEFF", "BANKDEFF"),
+        ("KAABDEFF", "BANKDEFF"),
+        ("EUR", "USD"),
+    ],
+)
+def test_statement_with_a_replaced_name_fails(cluster, buyer, create_trade, name, replacement):
+    settle_trade(buyer, create_trade())
+    document = buyer.download_statement(datetime.now(UTC).date())
+    forged = document.replace(name.encode(), replacement.encode())
+    with pytest.raises(kairn.VerificationError, match="names"):
+        kairn.verify_statement(forged, cluster.network, cluster.executable)
+    assert kairn.verify_statement(document, cluster.network, cluster.executable).are_names_certified
+
+
+def test_repeated_key_gets_its_result_after_the_id_became_ambiguous(
+    cluster, buyer, seller, build_trade
+):
+    buyer.submit_trade(trade := build_trade(trade_id="T2", amount=2**63 - 1))
+    seller.cancel_trade("T2", trade.trade_date)
+    arguments = ["cancel", "T2", "--as=KAAADEFF", "--idempotency-key=cancel-T2"]
+    assert cluster.run_command(*arguments) == "trade T2 is cancelled\n"
+    other = build_trade(trade_id="T2", trade_date=trade.trade_date - timedelta(days=1))
+    settle_trade(buyer, other)
+    assert cluster.run_command(*arguments) == "trade T2 is cancelled\n"

@@ -25,7 +25,9 @@ from .errors import (
 )
 from .events import EventPage, decode_event_page
 from .models import (
+    Agreement,
     AgreementLimit,
+    AgreementMode,
     Balances,
     FundingCall,
     NodeStatus,
@@ -51,6 +53,11 @@ DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7300"
 @dataclass(frozen=True, slots=True)
 class _SubmitResponse:
     results: list[TradeResult]
+
+
+@dataclass(frozen=True, slots=True)
+class _QueuedPage:
+    trades: list[Trade]
 
 
 class _EncodedTrade(msgspec.Struct, gc=False):
@@ -86,6 +93,11 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
 
 def _encode_limit(limit: AgreementLimit) -> object:
     return limit if isinstance(limit, str) else {"value": str(check_amount("limit", limit, 0))}
+
+
+def _decode_agreement(item: dict[str, Any]) -> Agreement:
+    limit = int(item["limit"]["value"]) if isinstance(item["limit"], dict) else item["limit"]
+    return Agreement(item["submitter"], limit, item.get("mode", "trusted"))
 
 
 class MemberClient:
@@ -127,18 +139,23 @@ class MemberClient:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def submit_trade(self, trade: Trade) -> TradeResult:
+    def submit_trade(self, trade: Trade, *, holds_conflicts: bool | None = None) -> TradeResult:
         """Submit one trade, and raise RejectedError unless the network acknowledges it."""
-        (result,) = self.submit_trades([trade])
+        (result,) = self.submit_trades([trade], holds_conflicts=holds_conflicts)
         if not result.is_acknowledged:
             raise RejectedError("rejected", f"trade_id {trade.trade_id!r}: {result.reason}")
         return result
 
-    def submit_trades(self, trades: Iterable[Trade]) -> list[TradeResult]:
+    def submit_trades(
+        self, trades: Iterable[Trade], *, holds_conflicts: bool | None = None
+    ) -> list[TradeResult]:
         """Submit any number of trades, and return their results in the same order.
 
         Each trade is acknowledged or rejected by itself. After any exception, it is safe to
         submit all of them again.
+
+        A trade whose terms conflict with its counterparty's holds that party's trade, unless
+        `holds_conflicts` is False. None takes the node's setting, which is on by default.
         """
         results: list[TradeResult] = []
         encoded = map(_encode_trade, trades)
@@ -147,7 +164,7 @@ class MemberClient:
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
             while request:
-                response = executor.submit(self._submit_until_answered, request)
+                response = executor.submit(self._submit_until_answered, request, holds_conflicts)
                 request = _take_request(encoded)
                 try:
                     results += response.result()
@@ -160,14 +177,17 @@ class MemberClient:
                     ) from error
         return results
 
-    def _submit_until_answered(self, trades: list[_EncodedTrade]) -> list[TradeResult]:
+    def _submit_until_answered(
+        self, trades: list[_EncodedTrade], holds_conflicts: bool | None
+    ) -> list[TradeResult]:
+        query = {} if holds_conflicts is None else {"holds_conflicts": str(holds_conflicts).lower()}
         results: dict[int, TradeResult] = {}
         unanswered = list(range(len(trades)))
         for remaining_seconds in iterate_attempts(self._timeout_seconds):
             body = {"trades": [trades[index] for index in unanswered]}
             try:
                 response = self._transport.send_request(
-                    "POST", "/v1/trades", remaining_seconds, body=body
+                    "POST", "/v1/trades", remaining_seconds, query=query, body=body
                 )
             except (ApiError, UnavailableError):
                 if not results:
@@ -199,7 +219,7 @@ class MemberClient:
     ) -> TradeDetails:
         """Return once the node has verified that the trade settled.
 
-        Raises TradeCancelledError if both parties cancelled it. For many trades, use
+        Raises TradeCancelledError if it was cancelled. For many trades, use
         `follow_events`.
         """
         for _ in iterate_attempts(timeout_seconds):
@@ -237,14 +257,14 @@ class MemberClient:
     def list_funding_calls(self) -> list[FundingCall]:
         return decode_json(self._get("/v1/funding-calls"), list[FundingCall])
 
+    def list_agreements(self) -> list[Agreement]:
+        """Return the agreements under which other members may submit trades with this one."""
+        items = decode_json(self._get("/v1/agreements"), list[dict[str, Any]])
+        return list(map(_decode_agreement, items))
+
     def get_agreements(self) -> dict[str, AgreementLimit]:
-        """Return the limit of each member whose trades bind this member, by BIC."""
-        agreements = decode_json(self._get("/v1/agreements"), list[dict[str, Any]])
-        limits = {item["submitter"]: item["limit"] for item in agreements}
-        return {
-            bic: int(limit["value"]) if isinstance(limit, dict) else limit
-            for bic, limit in limits.items()
-        }
+        """Return the limit of each agreement, by the submitter's BIC."""
+        return {agreement.submitter: agreement.limit for agreement in self.list_agreements()}
 
     def get_events(self, after: int, *, wait_seconds: float = 0.0) -> EventPage:
         """Return the next events. A page may be empty while its cursor advances."""
@@ -316,16 +336,25 @@ class MemberClient:
     def cancel_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
     ) -> bool:
-        """Agree irrevocably to cancel a trade, and return whether both parties now have."""
+        """Agree irrevocably to cancel a trade, and return whether it is now cancelled."""
         result = self._instruct_trade("cancel", trade_id, trade_date, idempotency_key)
         return bool(result["is_cancellation_complete"])
 
     def set_agreements(
-        self, limits: Mapping[str, AgreementLimit], *, idempotency_key: str | None = None
+        self,
+        limits: Mapping[str, AgreementLimit],
+        *,
+        mode: AgreementMode | None = None,
+        idempotency_key: str | None = None,
     ) -> None:
-        """Set the limits of the given submitters, by BIC. Other agreements do not change."""
+        """Set the limits of the given submitters, by BIC. Other agreements do not change.
+
+        Without `mode`, an existing agreement keeps its mode, and a new one is "matched".
+        """
         agreements = [
-            {"submitter": bic, "limit": _encode_limit(limit)} for bic, limit in limits.items()
+            {"submitter": bic, "limit": _encode_limit(limit)}
+            | ({} if mode is None else {"mode": mode})
+            for bic, limit in limits.items()
         ]
         self._execute_command("set_agreements", idempotency_key, agreements=agreements)
 
@@ -333,6 +362,15 @@ class MemberClient:
         """Stop or resume the node's automatic answers to funding calls."""
         body = {"is_enabled": is_enabled}
         self._transport.send_request("PUT", "/v1/funding", self._timeout_seconds, body=body)
+
+    def promote_node(self) -> int:
+        """Make this node the member's active one, and return its node epoch."""
+        response = self._transport.send_request("POST", "/v1/promotion", self._timeout_seconds)
+        return int(decode_json(response, dict[str, Any])["node_epoch"])
+
+    def list_queued_trades(self) -> list[Trade]:
+        """Return this node's unanswered trades. After a takeover, submit them to the active one."""
+        return decode_json(self._get("/v1/queued"), _QueuedPage).trades
 
     def _get(self, path: str, **query: object) -> bytes:
         return self._transport.send_request("GET", path, self._timeout_seconds, query=query)

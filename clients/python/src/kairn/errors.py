@@ -29,6 +29,21 @@ class RejectedError(ApiError):
     """The network rejected the command, for example for an insufficient balance."""
 
 
+class NotActiveError(ApiError):
+    """The node is a standby, or another has taken over. Repeat the call at the active node."""
+
+
+class CursorAbandonedError(ApiError):
+    """A restore of the network abandoned events that the caller has read.
+
+    Reverse the events after `resume_cursor`, which include every settlement after `settled_batch`,
+    and read on from there. Both are 0 if the node cannot tell what survived.
+    """
+
+    resume_cursor: int = 0
+    settled_batch: int = 0
+
+
 class UnavailableError(KairnError):
     """The node gave no answer within the timeout. The call changed nothing."""
 
@@ -53,4 +68,4 @@ class VerificationError(KairnError):
 
 
 class TradeCancelledError(KairnError):
-    """Both parties cancelled the trade, so it will never settle."""
+    """The trade was cancelled, so it will never settle."""

@@ -53,6 +53,34 @@ class SuspensionChanged(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class MatchChanged(Event):
+    """The trades now wait for a second submission, or no longer do."""
+
+    trade_numbers: list[int]
+    is_matched: bool
+
+
+@dataclass(frozen=True, slots=True)
+class ConflictHeld(Event):
+    """This member submitted other terms for the trade. The `Instructed` of its hold follows."""
+
+    trade_number: int
+
+
+@dataclass(frozen=True, slots=True)
+class PauseChanged(Event):
+    is_paused: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Restored(Event):
+    """The network was restored from a backup whose last settled batch is `settled_batch`."""
+
+    history_epoch: int
+    settled_batch: int
+
+
+@dataclass(frozen=True, slots=True)
 class FundingCalled(Event):
     batch_id: int
     close_time_ms: int
@@ -100,6 +128,10 @@ EVENT_TYPES: dict[str, type[Event]] = {
     "withdrawn": Withdrawn,
     "instructed": Instructed,
     "suspension_changed": SuspensionChanged,
+    "match_changed": MatchChanged,
+    "conflict_held": ConflictHeld,
+    "pause_changed": PauseChanged,
+    "restored": Restored,
     "funding_called": FundingCalled,
     "settled": Settled,
 }

@@ -11,6 +11,8 @@ MAX_AMOUNT = 2**63 - 1
 Model = TypeVar("Model")
 # The most that the submitter's unsettled trades with this member may be worth.
 AgreementLimit = int | Literal["unlimited", "revoked"]
+# A "matched" trade settles once both parties have submitted it, and a "trusted" one needs only one.
+AgreementMode = Literal["matched", "trusted"]
 
 
 def decode_json(document: bytes | msgspec.Raw, model: type[Model]) -> Model:
@@ -61,6 +63,8 @@ class TradeResult(msgspec.Struct, frozen=True, gc=False):
     batch_id: int | None
     trade_number: int | None
     reason: str | None
+    # The counterparty submitted other terms, and its trade is held until `release_trade`.
+    is_counterparty_trade_held: bool = False
 
     @property
     def is_acknowledged(self) -> bool:
@@ -90,6 +94,9 @@ class PendingTrade:
     is_cancel_requested: bool
     is_cancel_requested_by_counterparty: bool
     has_own_record: bool
+    is_held_for_conflict: bool = False
+    awaits_own_submission: bool = False
+    awaits_counterparty_submission: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -131,6 +138,17 @@ class NodeStatus:
     settled_batch: int
     pending_count: int
     cursor: int
+    role: Literal["active", "standby", "superseded"] = "active"
+    node_epoch: int = 0
+    history_epoch: int = 0
+    network_state: Literal["running", "paused", "unreachable"] = "running"
+
+
+@dataclass(frozen=True, slots=True)
+class Agreement:
+    submitter: str
+    limit: AgreementLimit
+    mode: AgreementMode
 
 
 @dataclass(frozen=True, slots=True)

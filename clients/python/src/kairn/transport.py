@@ -13,6 +13,8 @@ import msgspec
 from .errors import (
     ApiError,
     AuthenticationError,
+    CursorAbandonedError,
+    NotActiveError,
     NotFoundError,
     OutcomeUnknownError,
     RejectedError,
@@ -27,13 +29,22 @@ ERROR_TYPES: dict[str, type[ApiError]] = {
     "unauthenticated": AuthenticationError,
     "not_found": NotFoundError,
     "rejected": RejectedError,
+    "not_active": NotActiveError,
+    "cursor_abandoned": CursorAbandonedError,
 }
+
+
+@dataclass(frozen=True, slots=True)
+class _ResumePoint:
+    cursor: int
+    settled_batch: int
 
 
 @dataclass(frozen=True, slots=True)
 class _ErrorBody:
     code: str
     message: str
+    resume: _ResumePoint | None = None
 
 
 def iterate_attempts(timeout_seconds: float) -> Iterator[float]:
@@ -60,7 +71,10 @@ def _decode_error(response: httpx.Response) -> ApiError:
         body = decode_json(response.content, _ErrorBody)
     except msgspec.DecodeError:
         return ApiError(f"http_{response.status_code}", response.text[:200])
-    return ERROR_TYPES.get(body.code, ApiError)(body.code, body.message)
+    error = ERROR_TYPES.get(body.code, ApiError)(body.code, body.message)
+    if isinstance(error, CursorAbandonedError) and body.resume:
+        error.resume_cursor, error.settled_batch = body.resume.cursor, body.resume.settled_batch
+    return error
 
 
 class Transport:

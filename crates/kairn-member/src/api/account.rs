@@ -3,18 +3,16 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use kairn_protocol::{Agreement, AgreementLimit, BatchId, Holding};
+use kairn_protocol::{BatchId, Holding};
 
 use super::{
     ApiState,
+    cursor::Cursor,
     error::ApiResult,
     names::Names,
-    types::{
-        AgreementLimitView, AgreementView, Balances, FundingCallView, HoldingView, NodeStatus, U64,
-        U128,
-    },
+    types::{Balances, FundingCallView, HoldingView, NodeRoleView, NodeStatus, U64, U128},
 };
-use crate::{Books, CallState};
+use crate::{Books, CallState, NodeRole};
 
 /// Returns the member's identity, and how far its books have come.
 #[utoipa::path(get, path = "/v1/status",
@@ -22,7 +20,9 @@ use crate::{Books, CallState};
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<NodeStatus> {
     let node = state.get_node()?;
     let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
+    let network = state.probe_network(&node).await;
     let books = node.context().books.read().await;
+    let cursor = Cursor::from_books(&node, &books);
     Ok(Json(NodeStatus {
         bic,
         member_id: node.member_id().0,
@@ -33,7 +33,15 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
         is_funding_enabled: node.is_funding_enabled(),
         settled_batch: books.settled_batch().0,
         pending_count: books.count_pending(),
-        cursor: U64(books.cursor()),
+        cursor: cursor.into(),
+        role: match node.role() {
+            NodeRole::Active => NodeRoleView::Active,
+            NodeRole::Standby => NodeRoleView::Standby,
+            NodeRole::Superseded => NodeRoleView::Superseded,
+        },
+        node_epoch: node.node_epoch().0,
+        history_epoch: U64(cursor.epoch.0),
+        network_state: network,
     }))
 }
 
@@ -74,32 +82,6 @@ pub(super) async fn list_funding_calls(
                 authorised_cash: authorised_cash.map(U64),
                 is_open: *is_open,
             });
-        views.collect()
-    });
-    Ok(Json(views.await?))
-}
-
-/// Lists the members whose trades bind this member.
-#[utoipa::path(get, path = "/v1/agreements",
-    responses((status = OK, description = "The agreements", body = Vec<AgreementView>)))]
-pub(super) async fn list_agreements(
-    State(state): State<Arc<ApiState>>,
-) -> ApiResult<Vec<AgreementView>> {
-    let node = state.get_ready_node()?;
-    let agreements = node.read_books(Books::list_agreements).await;
-    let views = state.convert(&node, agreements, |names, agreements: &Vec<Agreement>| {
-        let views = agreements.iter().map(|agreement| AgreementView {
-            submitter: names.get_bic(agreement.submitter),
-            limit: match agreement.limit {
-                AgreementLimit::Revoked => AgreementLimitView::Revoked,
-                AgreementLimit::Value(value) | AgreementLimit::MatchedValue(value) => {
-                    AgreementLimitView::Value(U64(value))
-                }
-                AgreementLimit::Unlimited | AgreementLimit::MatchedUnlimited => {
-                    AgreementLimitView::Unlimited
-                }
-            },
-        });
         views.collect()
     });
     Ok(Json(views.await?))

@@ -149,12 +149,24 @@ impl ApiClient {
         &self,
         trades: &[TradeRequest],
     ) -> Result<Vec<TradeResult>, ApiClientError> {
+        self.submit_trades_with_flag(trades, None).await
+    }
+
+    /// Like [`Self::submit_trades`]. `holds_conflicts` overrides the node's setting.
+    pub async fn submit_trades_with_flag(
+        &self,
+        trades: &[TradeRequest],
+        holds_conflicts: Option<bool>,
+    ) -> Result<Vec<TradeResult>, ApiClientError> {
         #[derive(Serialize)]
         struct Body<'a> {
             trades: &'a [TradeRequest],
         }
-        let mut requests = (trades.chunks(TRADES_PER_REQUEST))
-            .map(|trades| self.create_request(Method::POST, &["trades"]).json(&Body { trades }));
+        let mut requests = (trades.chunks(TRADES_PER_REQUEST)).map(|trades| {
+            self.create_request(Method::POST, &["trades"])
+                .query(&[("holds_conflicts", holds_conflicts)])
+                .json(&Body { trades })
+        });
         let mut results = Vec::with_capacity(trades.len());
         let mut decode_results = |body: &[u8]| {
             let response = serde_json::from_slice::<SubmitResponse>(body);
@@ -224,8 +236,20 @@ impl ApiClient {
         receive_json(self.create_request(Method::POST, &["key-rotation"])).await
     }
 
-    pub async fn list_events(&self, after: u64, wait_ms: u64) -> Result<EventPage, ApiClientError> {
-        self.get(&["events"], &[("after", after), ("wait_ms", wait_ms)]).await
+    pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
+        receive_json(self.create_request(Method::POST, &["promotion"])).await
+    }
+
+    pub async fn list_queued(&self) -> Result<QueuedPage, ApiClientError> {
+        self.get(&["queued"], &()).await
+    }
+
+    pub async fn list_events(
+        &self,
+        after: u128,
+        wait_ms: u64,
+    ) -> Result<EventPage, ApiClientError> {
+        self.get(&["events"], &(("after", U128(after)), ("wait_ms", wait_ms))).await
     }
 
     pub async fn get_statement(&self, date: &str) -> Result<DailyStatement, ApiClientError> {
@@ -261,9 +285,10 @@ async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientErro
     if status.is_success() {
         return Ok(response);
     }
-    let ErrorBody { code, message } = response.json().await.unwrap_or_else(|_| ErrorBody {
+    let ErrorBody { code, message, .. } = response.json().await.unwrap_or_else(|_| ErrorBody {
         code: "http".to_owned(),
         message: format!("the server answered {status}"),
+        resume: None,
     });
     Err(ApiClientError::Response { status: status.as_u16(), code, message })
 }

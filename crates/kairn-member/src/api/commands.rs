@@ -1,26 +1,23 @@
 //! Requests that change the member's account or its node.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
-    Agreement, AgreementLimit, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest,
-    Receipt, RequestKey,
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Receipt, RequestKey,
 };
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     ApiState,
+    agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
     names::Names,
     state::NETWORK_TIMEOUT,
     trades::find_trade,
-    types::{
-        AgreementLimitView, AgreementView, CommandRequest, CommandResult, FundingSetting,
-        KeyRotation, U64,
-    },
+    types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
 };
-use crate::{Books, MemberError, MemberNode, context::Progress, outbox::Message};
+use crate::{Books, MemberError, MemberNode, context::Progress};
 
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 /// Short, so that whoever stops funding during an outage learns soon that the stop applies.
@@ -29,7 +26,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Signs and sends one command, and waits for its outcome.
 ///
-/// The command applies at most once per idempotency key, also after a restart or a lost disk. After a
+/// The command applies at most once per idempotency key, on any node of the member. After a
 /// timeout or a lost connection, repeat the request with the same key.
 #[utoipa::path(post, path = "/v1/commands", request_body = CommandRequest,
     params(("Idempotency-Key" = String, Header, description = "A unique value, such as a UUID")),
@@ -43,14 +40,12 @@ pub(super) async fn execute_command(
     let key = key.ok_or_else(|| ApiError::invalid("the Idempotency-Key header is required"))?;
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
-    let command = resolve_command(&state, &node, request.clone()).await?;
-    let receipt =
-        timeout(NETWORK_TIMEOUT, node.context().execute_back_office_command(command, Some(key)));
-    let receipt = receipt.await.map_err(|_| {
+    let receipt = timeout(NETWORK_TIMEOUT, execute_once(&state, &node, key, &request)).await;
+    let receipt = receipt.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
-    })?;
-    let receipt = receipt.map_err(|error| describe_error(error, &request))?;
-    wait_for_own_commands(&node).await;
+    })??;
+    // Lets the books catch up, so that the caller's next read shows the effect of its command.
+    drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await);
     Ok(Json(match receipt {
         Receipt::Revoked { amount } => {
             CommandResult { revoked_amount: Some(U64(amount)), ..Default::default() }
@@ -76,12 +71,31 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
     ApiError::rejected(rejection.describe(|_| asset.map(String::as_str), trade_id))
 }
 
-/// Lets the books catch up, so that the caller's next read shows the effect of its command.
-async fn wait_for_own_commands(node: &MemberNode) {
-    let (barrier, passed) = oneshot::channel();
-    if node.context().send_message(Message::BooksBarrier(Arc::new(barrier))).is_ok() {
-        drop(timeout(CATCH_UP_TIMEOUT, passed).await);
+/// Looks for a stored result first, because the names in a repeated request may by now resolve to
+/// something else, or to nothing.
+async fn execute_once(
+    state: &ApiState,
+    node: &MemberNode,
+    key: RequestKey,
+    request: &CommandRequest,
+) -> Result<Receipt, ApiError> {
+    let context = node.context();
+    context.wait_until(|| context.is_acting() || context.role.check_active().is_err()).await;
+    let stored = context.find_result(key).await;
+    if let Some(receipt) = stored.map_err(|error| describe_error(error, request))? {
+        return Ok(receipt);
     }
+    let _guard = match request {
+        CommandRequest::SetAgreements { .. } => Some(state.agreement_lock.lock().await),
+        _ => None,
+    };
+    let command = resolve_command(state, node, request.clone()).await?;
+    let receipt = context.execute_back_office_command(command, Some(key)).await;
+    receipt.map_err(|error| match error {
+        // The command may have applied just before the takeover.
+        MemberError::Superseded { .. } => ApiError::outcome_unknown(error),
+        error => describe_error(error, request),
+    })
 }
 
 async fn resolve_command(
@@ -140,27 +154,9 @@ async fn resolve_command(
             Command::Cancel { trade: find_number(trade_id, trade_date).await? }
         }
         CommandRequest::SetAgreements { agreements } => {
-            let resolved = state.convert(node, agreements, |names, views: &Vec<AgreementView>| {
-                views.iter().map(|view| resolve_agreement(names, view)).collect::<Result<_, _>>()
-            });
-            let agreements: Vec<Agreement> = resolved.await??;
-            let submitters: BTreeSet<_> = agreements.iter().map(|it| it.submitter).collect();
-            if submitters.len() < agreements.len() {
-                return Err(ApiError::invalid("agreements names one submitter twice"));
-            }
-            Command::SetAgreements(agreements)
+            Command::SetAgreements(resolve_agreements(state, node, agreements).await?)
         }
     })
-}
-
-fn resolve_agreement(names: &Names, view: &AgreementView) -> Result<Agreement, ApiError> {
-    let unknown = || ApiError::invalid(format!("submitter {:?} is not a member", view.submitter));
-    let limit = match view.limit {
-        AgreementLimitView::Revoked => AgreementLimit::Revoked,
-        AgreementLimitView::Unlimited => AgreementLimit::Unlimited,
-        AgreementLimitView::Value(value) => AgreementLimit::Value(value.0),
-    };
-    Ok(Agreement { submitter: names.find_member(&view.submitter).ok_or_else(unknown)?, limit })
 }
 
 /// Stops or resumes the automatic answers to funding calls. Once confirmed, the setting survives a

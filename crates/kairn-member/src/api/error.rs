@@ -14,7 +14,7 @@ use axum::{
 use kairn_client::ClientError;
 use kairn_http::is_body_timeout;
 
-use super::types::ErrorBody;
+use super::types::{ErrorBody, ResumePoint};
 use crate::MemberError;
 
 /// Messages can quote the request, so they are shortened to this.
@@ -36,6 +36,7 @@ pub(crate) struct ApiError {
     status: StatusCode,
     code: &'static str,
     message: String,
+    resume: Option<Box<ResumePoint>>,
 }
 
 pub(crate) type ApiResult<T> = Result<Json<T>, ApiError>;
@@ -43,7 +44,7 @@ pub(crate) type ApiResult<T> = Result<Json<T>, ApiError>;
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
         let message = shorten_text(&message.to_string(), MAX_MESSAGE_BYTES).into_owned();
-        Self { status, code, message }
+        Self { status, code, message, resume: None }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -67,6 +68,22 @@ impl ApiError {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 
+    pub fn cursor_abandoned(resume: Option<ResumePoint>) -> Self {
+        let message = match &resume {
+            Some(ResumePoint { cursor, settled_batch }) => format!(
+                "the network was restored from a backup, and the cursor is in the history that it \
+                 abandoned: reverse the events that you read after cursor {cursor}, which include \
+                 every settlement after batch {settled_batch}, then continue with after={cursor}"
+            ),
+            None => {
+                "the cursor is not in this network's history: rebuild your records from after=0"
+                    .to_owned()
+            }
+        };
+        let resume = resume.map(Box::new);
+        Self { resume, ..Self::new(StatusCode::GONE, "cursor_abandoned", message) }
+    }
+
     pub fn too_large(message: impl Display) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
     }
@@ -86,7 +103,8 @@ impl ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let body = ErrorBody { code: self.code.to_owned(), message: self.message };
+        let body =
+            ErrorBody { code: self.code.to_owned(), message: self.message, resume: self.resume };
         (self.status, Json(body)).into_response()
     }
 }
@@ -98,8 +116,11 @@ impl From<MemberError> for ApiError {
             MemberError::IdempotencyKeyReused => {
                 Self::new(StatusCode::CONFLICT, "idempotency_key_reused", error)
             }
-            MemberError::Standby | MemberError::Superseded { .. } | MemberError::RulesTooOld(_) => {
-                Self::unavailable(error)
+            MemberError::Standby | MemberError::Superseded { .. } => {
+                Self::new(StatusCode::CONFLICT, "not_active", error)
+            }
+            MemberError::RulesTooOld(_) => {
+                Self::new(StatusCode::CONFLICT, "rules_not_active", error)
             }
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),

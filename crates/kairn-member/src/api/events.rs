@@ -11,19 +11,19 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kairn_protocol::{
-    AssetAmount, Command, Digest, Event, Instruction, LogIndex, MemberId, Outcome, Receipt,
-    RecordedCommand, Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
-    decode_events,
+    AssetAmount, Command, Digest, Event, Instruction, MemberId, Outcome, Receipt, RecordedCommand,
+    Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber, decode_events,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     ApiState,
+    cursor::Cursor,
     error::{ApiError, Query},
     names::{Names, describe_numbers, describe_roll_reason},
     state::NETWORK_TIMEOUT,
-    types::{EventPage, EventView, InstructionKind, RolledTrades, U64},
+    types::{EventPage, EventView, InstructionKind, RolledTrades, U64, U128},
 };
 use crate::{
     BookedTrade, BooksError, MemberNode, read_confirmed_page, signers::SignerHistory,
@@ -37,7 +37,7 @@ const MAX_WAIT_MS: u64 = 60_000;
 #[serde(deny_unknown_fields)]
 pub(super) struct EventParameters {
     /// The `next_cursor` of the previous page. The default, 0, starts at the member's admission.
-    after: Option<U64>,
+    after: Option<U128>,
     /// How long to wait for the cursor to advance, up to 60,000. The default is 0.
     wait_ms: Option<u64>,
 }
@@ -48,6 +48,8 @@ enum CheckedEvent {
 }
 
 /// Returns the next events in log order. A page may be empty while `next_cursor` advances.
+///
+/// A cursor from a history that a restore abandoned gets 410 `cursor_abandoned`.
 #[utoipa::path(get, path = "/v1/events", params(EventParameters),
     responses((status = OK, description = "One page of events", body = EventPage)))]
 pub(super) async fn list_events(
@@ -59,25 +61,46 @@ pub(super) async fn list_events(
         return Err(ApiError::invalid(format!("wait_ms must be at most {MAX_WAIT_MS}")));
     }
     let node = state.get_node()?;
-    let advanced = node.context().wait_for_progress(|progress| progress.cursor > after.0);
+    let after = Cursor::from(after);
+    run_with_timeout(check_foreign_cursor(&node, after)).await?;
+    let advanced = node.context().wait_for_progress(|progress| progress.cursor > after.log_index);
     if tokio::time::timeout(Duration::from_millis(wait_ms), advanced).await.is_err() {
-        return Ok(Json(EventPage { events: Vec::new(), next_cursor: after }).into_response());
+        let page = EventPage { events: Vec::new(), next_cursor: after.into() };
+        return Ok(Json(page).into_response());
     }
-    state.read_responses.run_handler(build_response(state.clone(), node, after.0)).await
+    state.read_responses.run_handler(build_response(state.clone(), node, after)).await
+}
+
+async fn run_with_timeout<T>(
+    read: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let result = tokio::time::timeout(NETWORK_TIMEOUT, read).await;
+    result.map_err(|_| ApiError::unavailable("no replica serves this part of the stream"))?
+}
+
+/// Checks a cursor that this node cannot have issued lately, for which a request might otherwise wait
+/// without an error.
+async fn check_foreign_cursor(node: &MemberNode, after: Cursor) -> Result<(), ApiError> {
+    let books_cursor = Cursor::from_books(node, &*node.context().books.read().await);
+    if after.epoch != books_cursor.epoch || after.log_index > books_cursor.log_index {
+        after.check_history(&node.list_history_epochs().await?)?;
+        if after.log_index > node.client().get_identity().await?.log_index {
+            return Err(ApiError::cursor_abandoned(None));
+        }
+    }
+    Ok(())
 }
 
 async fn build_response(
     state: Arc<ApiState>,
     node: MemberNode,
-    after: LogIndex,
+    after: Cursor,
 ) -> Result<Response, ApiError> {
-    let page = tokio::time::timeout(NETWORK_TIMEOUT, read_page(&state, &node, after)).await;
-    let page =
-        page.map_err(|_| ApiError::unavailable("no replica serves this part of the stream"))??;
-    let response = state.convert(&node, page, |names, (checked, cursor): &(Vec<_>, _)| {
+    let (checked, cursor) = run_with_timeout(read_page(&state, &node, after)).await?;
+    let response = state.convert(&node, checked, move |names, checked: &Vec<_>| {
         let mut events = Vec::new();
         checked.iter().for_each(|event| describe_event(names, event, &mut events));
-        Json(EventPage { events, next_cursor: U64(*cursor) }).into_response()
+        Json(EventPage { events, next_cursor: cursor.into() }).into_response()
     });
     response.await
 }
@@ -85,24 +108,32 @@ async fn build_response(
 async fn read_page(
     state: &Arc<ApiState>,
     node: &MemberNode,
-    after: LogIndex,
-) -> Result<(Vec<CheckedEvent>, LogIndex), ApiError> {
-    let (books_cursor, signers) =
-        node.read_books(|books| (books.cursor(), books.checkpoint().signers.clone())).await;
+    after: Cursor,
+) -> Result<(Vec<CheckedEvent>, Cursor), ApiError> {
+    let books = node.context().books.read().await;
+    let (end, signers) = (Cursor::from_books(node, &books), books.checkpoint().signers.clone());
+    drop(books);
     let member = node.member_id();
     // The books may have gone back since the caller saw them pass `after`.
-    if books_cursor <= after {
+    if end.log_index <= after.log_index {
         return Ok((Vec::new(), after));
     }
     let kairn_client::EventPage { replica, through_index, frames } =
-        read_confirmed_page(node.client(), member, after, books_cursor).await?;
+        read_confirmed_page(node.client(), member, after.log_index, end.log_index).await?;
+    // The epochs are read after the page, so they include any restore that the page comes from.
+    let epochs = node.list_history_epochs().await?;
+    after.check_history(&epochs)?;
+    let next = Cursor { log_index: through_index, ..end };
+    next.check_history(&epochs).map_err(|_| {
+        ApiError::unavailable("the network was restored, and this node holds the abandoned history")
+    })?;
     let state = state.clone();
     let check = move || check_events(&state, &signers, member, &frames);
     let events = node.context().disk.environment.run_blocking(check).await.map_err(|error| {
         node.client().ban_replica(replica);
         ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
     })?;
-    Ok((events, through_index))
+    Ok((events, next))
 }
 
 fn check_events(
@@ -151,6 +182,20 @@ fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView
         }
         Event::SuspensionChanged { is_suspended } => {
             views.push(EventView::SuspensionChanged { is_suspended })
+        }
+        Event::MatchChanged { ref trades, is_matched } => {
+            let trade_numbers = trades.iter().map(|number| U64(number.0)).collect();
+            views.push(EventView::MatchChanged { trade_numbers, is_matched })
+        }
+        Event::ConflictHeld { trade } => {
+            views.push(EventView::ConflictHeld { trade_number: U64(trade.0) });
+            views.push(describe_instruction(trade, Instruction::Hold, true))
+        }
+        Event::PauseChanged { is_paused } => views.push(EventView::PauseChanged { is_paused }),
+        Event::EpochBegan(epoch) => {
+            let (history_epoch, settled_batch) = (U64(epoch.id.0), epoch.last_settled.0);
+            views.push(EventView::Restored { history_epoch, settled_batch });
+            views.push(EventView::PauseChanged { is_paused: true })
         }
         Event::FundingCalled(ref call) => views.push(EventView::FundingCalled {
             batch_id: call.batch_id.0,

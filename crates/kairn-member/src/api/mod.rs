@@ -1,15 +1,18 @@
 //! The back-office HTTP/JSON API, and its Rust client. `/openapi.json` describes every route.
 
 mod account;
+mod agreements;
 mod batches;
 mod client;
 mod commands;
+mod cursor;
 mod error;
 mod events;
 mod monitoring;
 pub(crate) mod names;
 mod responses;
 mod server;
+mod standby;
 mod state;
 mod statements;
 mod submission;
@@ -22,3 +25,5 @@ pub use server::build_openapi;
 pub(crate) use server::serve_api;
 pub(crate) use state::{ApiState, RotationReply};
 pub use trade_decoder::MAX_REQUEST_TRADES;
+
+pub use crate::statement::format_trade_file;

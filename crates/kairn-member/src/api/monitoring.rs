@@ -1,17 +1,12 @@
 //! Health checks and Prometheus metrics.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use axum::{extract::State, response::Response};
 use kairn_http::encode_metrics;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use super::{ApiState, error::ApiError};
-
-const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+use super::{ApiState, error::ApiError, types::NetworkState};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/livez", security(()),
@@ -26,17 +21,10 @@ pub(super) async fn check_liveness() -> &'static str {
 pub(super) async fn check_readiness(
     State(state): State<Arc<ApiState>>,
 ) -> Result<&'static str, ApiError> {
-    let (node, arrival_time) = (state.get_ready_node()?, Instant::now());
-    // The route needs no token. So concurrent requests share one query, and the error omits the
-    // cause, which names replicas.
-    let mut last_probe = state.last_probe.lock().await;
-    if last_probe.is_none_or(|(end_time, _)| end_time < arrival_time) {
-        let identity = node.client().with_timeout(READINESS_TIMEOUT).get_identity().await;
-        *last_probe = Some((Instant::now(), identity.is_ok()));
-    }
-    match *last_probe {
-        Some((_, true)) => Ok("ok\n"),
-        _ => Err(ApiError::unavailable("the cluster does not answer")),
+    match state.probe_network(&state.get_ready_node()?).await {
+        // The route needs no token, so it does not pass on the cause, which names replicas.
+        NetworkState::Unreachable => Err(ApiError::unavailable("the cluster does not answer")),
+        NetworkState::Running | NetworkState::Paused => Ok("ok\n"),
     }
 }
 

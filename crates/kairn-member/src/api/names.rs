@@ -8,6 +8,12 @@ use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, Trade
 use super::types::{AssetTotal, I128, PendingTradeView, PositionView, TradeView, U64, U128};
 use crate::{BookedTrade, PendingTrade, TradeInstructions};
 
+pub(crate) struct InstructedTrade {
+    pub pending: PendingTrade,
+    pub instructions: TradeInstructions,
+    pub is_held_for_conflict: bool,
+}
+
 pub(crate) struct Names {
     directory: Arc<Directory>,
     pub member: MemberId,
@@ -68,7 +74,7 @@ impl Names {
 
     pub fn describe_pending(
         &self,
-        (pending, instructions): &(PendingTrade, TradeInstructions),
+        InstructedTrade { pending, instructions, is_held_for_conflict }: &InstructedTrade,
     ) -> PendingTradeView {
         PendingTradeView {
             trade: self.describe_trade(&pending.trade),
@@ -78,6 +84,9 @@ impl Names {
             is_cancel_requested: instructions.own.is_cancel_requested,
             is_cancel_requested_by_counterparty: instructions.counterparty.is_cancel_requested,
             has_own_record: pending.has_own_record,
+            is_held_for_conflict: *is_held_for_conflict,
+            awaits_own_submission: pending.is_unmatched && !pending.trade.is_own_submission,
+            awaits_counterparty_submission: pending.is_unmatched && pending.trade.is_own_submission,
         }
     }
 

@@ -14,7 +14,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{error::ApiError, state::NETWORK_TIMEOUT};
+use super::{ApiState, error::ApiError, names::Names, state::NETWORK_TIMEOUT};
+use crate::MemberNode;
 
 /// The number of array items that a streamed response encodes at a time.
 pub(super) const CHUNK_ITEMS: usize = 1000;
@@ -89,6 +90,41 @@ pub(super) fn stream_json<T: Serialize>(
     ([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)).into_response()
 }
 
+/// Like [`stream_json`], with the views that `describe_item` returns for `items`.
+pub(super) async fn stream_named_items<I: Send + Sync + 'static, T: Serialize + Send + 'static>(
+    state: Arc<ApiState>,
+    node: MemberNode,
+    document: impl Serialize,
+    items: Vec<I>,
+    describe_item: fn(&Names, &I) -> T,
+) -> Result<Response, ApiError> {
+    let describe_chunk = move |names: &Names, chunk: &Vec<I>| -> Vec<T> {
+        chunk.iter().map(|item| describe_item(names, item)).collect()
+    };
+    let mut chunks = Box::pin(stream::iter(items).chunks(CHUNK_ITEMS).then(move |chunk| {
+        let (state, node) = (state.clone(), node.clone());
+        async move { state.convert(&node, chunk, describe_chunk).await }
+    }));
+    // If the directory is unavailable, the first chunk fails while the status can still say so.
+    let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
+    Ok(stream_json(&document, first_chunk.chain(chunks)))
+}
+
 pub(super) fn encode_json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("all keys are strings")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn permit_is_held_until_the_response_data_is_dropped() {
+        let limit = ResponseLimit::new(1);
+        let response = limit.run_handler(async { "first" }).await.unwrap();
+        let unsent_data = response.into_body().into_data_stream().next().await;
+        assert!(limit.run_handler(async { "second" }).await.is_err());
+        drop(unsent_data);
+        assert!(limit.run_handler(async { "third" }).await.is_ok());
+    }
 }

@@ -16,11 +16,11 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    ApiState, account, batches, commands,
+    ApiState, account, agreements, batches, commands,
     error::ApiError,
     events, monitoring,
     responses::{ResponseLimit, encode_json, limit_responses},
-    statements, submission, trades,
+    standby, statements, submission, trades,
     types::ErrorBody,
 };
 use crate::ApiConfig;
@@ -38,7 +38,7 @@ fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<A
     OpenApiRouter::new()
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
-        .routes(routes!(account::list_agreements))
+        .routes(routes!(agreements::list_agreements))
         .routes(routes!(batches::list_batches))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
         .routes(routes!(account::get_status))
@@ -48,6 +48,8 @@ fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<A
         .routes(routes!(commands::execute_command))
         .routes(routes!(commands::set_funding))
         .routes(routes!(commands::rotate_key))
+        .routes(routes!(standby::promote_node))
+        .routes(routes!(standby::list_queued))
         .routes(routes!(events::list_events))
         .routes(routes!(statements::get_statement))
         .routes(routes!(monitoring::get_metrics))

@@ -5,16 +5,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kairn_client::DirectoryCache;
+use kairn_client::{ClientError, DirectoryCache};
 use kairn_protocol::{Genesis, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::{error::ApiError, names::Names, responses::ResponseLimit};
+use super::{error::ApiError, names::Names, responses::ResponseLimit, types::NetworkState};
 use crate::{MemberError, MemberNode};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most memory that the submissions in progress use together.
 const SUBMISSION_BUDGET_BYTES: usize = 640 << 20;
 const MAX_READ_RESPONSES: usize = 32;
@@ -33,8 +34,10 @@ pub(crate) struct ApiState {
     pub(super) read_responses: ResponseLimit,
     /// For statements and large pages of pending trades.
     pub(super) bulk_responses: ResponseLimit,
-    /// When the last readiness query ended, and whether it succeeded. It is held during a query.
-    pub(super) last_probe: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    /// Serialises the changes of agreements, each of which reads the modes that the last one set.
+    pub(super) agreement_lock: tokio::sync::Mutex<()>,
+    /// When the last probe ended, and its result. It is held during a probe.
+    last_probe: tokio::sync::Mutex<Option<(Instant, NetworkState)>>,
     directory: DirectoryCache,
 }
 
@@ -47,6 +50,7 @@ impl ApiState {
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
+            agreement_lock: Default::default(),
             last_probe: Default::default(),
             directory: DirectoryCache::default(),
         })
@@ -69,7 +73,7 @@ impl ApiState {
         &self,
         node: &MemberNode,
         input: impl Into<Arc<I>>,
-        convert: fn(&Names, &I) -> T,
+        convert: impl Fn(&Names, &I) -> T + Copy + Send + Sync + 'static,
     ) -> Result<T, ApiError> {
         let input = input.into();
         let run = |directory| {
@@ -81,6 +85,26 @@ impl ApiState {
             return Ok(output);
         }
         Ok(run(self.directory.refresh(node.client()).await?).await.0)
+    }
+
+    /// Asks a majority of replicas. Concurrent calls share one query, since `/readyz` needs no token.
+    pub(super) async fn probe_network(&self, node: &MemberNode) -> NetworkState {
+        let arrival_time = Instant::now();
+        let mut last_probe = self.last_probe.lock().await;
+        if let Some((_, state)) = last_probe.filter(|(end_time, _)| *end_time >= arrival_time) {
+            return state;
+        }
+        let client = node.client().with_timeout(PROBE_TIMEOUT);
+        let state = match client.get_network().await {
+            Ok(network) if network.is_paused => NetworkState::Paused,
+            Ok(_) => NetworkState::Running,
+            // A replica that does not know the query cannot be paused.
+            Err(ClientError::InvalidRequest(_)) if client.get_identity().await.is_ok() => {
+                NetworkState::Running
+            }
+            Err(_) => NetworkState::Unreachable,
+        };
+        last_probe.insert((Instant::now(), state)).1
     }
 
     pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {

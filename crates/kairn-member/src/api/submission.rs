@@ -40,6 +40,9 @@ const MAX_ECHOED_ID_BYTES: usize = 128;
 pub(super) struct SubmitParameters {
     /// How long to wait for acknowledgements. The default is 30,000.
     timeout_ms: Option<u32>,
+    /// Whether a trade whose terms conflict with those that its counterparty submitted holds that
+    /// party's trade. The default is the node's `holds_conflicts`, which is true unless configured.
+    holds_conflicts: Option<bool>,
 }
 
 /// Submits 1 to 1,000,000 trades, each of which is accepted or rejected by itself.
@@ -64,7 +67,7 @@ pub(super) async fn submit_trades(
     let timeout = parameters
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
-    let progress = submit_with_timeout(&node, trades, timeout).await?;
+    let progress = submit_with_timeout(&node, trades, parameters.holds_conflicts, timeout).await?;
     let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
     let chunks = chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &progress)));
     Ok(stream_json(&SubmitResponse { results: Vec::new() }, stream::iter(chunks)))
@@ -104,12 +107,14 @@ async fn read_submission(
 async fn submit_with_timeout(
     node: &MemberNode,
     trades: Vec<NewTrade>,
+    holds_conflicts: Option<bool>,
     timeout: Duration,
 ) -> Result<SubmissionProgress, ApiError> {
     let deadline = tokio::time::Instant::now() + timeout;
-    let mut submission = tokio::time::timeout_at(deadline, node.submit_trades(trades))
-        .await
-        .map_err(|_| ApiError::unavailable("the outbox is full; no trade was taken"))??;
+    let mut submission =
+        tokio::time::timeout_at(deadline, node.submit_trades_with_flag(trades, holds_conflicts))
+            .await
+            .map_err(|_| ApiError::unavailable("the outbox is full; no trade was taken"))??;
     let answered = tokio::time::timeout_at(deadline, submission.wait_until_answered()).await;
     let mut progress = submission.get_progress();
     if !matches!(answered, Ok(Ok(()))) && node.context().flush_outbox().await.is_err() {
@@ -176,6 +181,7 @@ impl Rows {
                 batch_id: None,
                 trade_number: None,
                 reason: None,
+                is_counterparty_trade_held: false,
             };
             match row.trade_index.clone() {
                 Ok(trade_index) => fill_result(&mut result, progress, trade_index),
@@ -189,6 +195,8 @@ impl Rows {
 
 fn fill_result(result: &mut TradeResult, progress: &SubmissionProgress, trade_index: usize) {
     let ack = progress.acks[trade_index];
+    result.is_counterparty_trade_held =
+        ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
     result.status = match ack {
         Some(TradeAck::Accepted(_)) => SubmissionStatus::Accepted,
         Some(TradeAck::Duplicate(_)) => SubmissionStatus::Duplicate,
@@ -240,4 +248,25 @@ fn resolve_terms(names: &Names, request: &TradeRequest) -> Result<TradeTerms, Tr
         names.find_instrument(&request.isin).ok_or(TradeRejection::UnknownInstrument)?;
     let (quantity, amount) = (request.quantity.0, request.amount.0);
     Ok(TradeTerms { side, counterparty, instrument, quantity, amount })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reserve_rows(row_count: usize, budget: &Arc<Semaphore>) -> Option<Rows> {
+        let mut rows = Rows::default();
+        (0..row_count).for_each(|index| rows.push_row(&"T".repeat(52), Ok(index)));
+        rows.reserve_memory(budget).ok().map(|()| rows)
+    }
+
+    #[test]
+    fn full_budget_refuses_only_large_submissions() {
+        assert!(reserve_rows(1000, &Arc::new(Semaphore::new(0))).is_some());
+        let budget = Arc::new(Semaphore::new(3 << 20));
+        let first = reserve_rows(10_000, &budget).unwrap();
+        assert!(reserve_rows(10_000, &budget).is_none());
+        drop(first);
+        assert!(reserve_rows(10_000, &budget).is_some());
+    }
 }

@@ -13,11 +13,11 @@ use utoipa::IntoParams;
 use super::{
     ApiState, MAX_REQUEST_TRADES,
     error::{ApiError, ApiResult, Query},
-    names::Names,
-    responses::{CHUNK_ITEMS, stream_json},
+    names::{InstructedTrade, Names},
+    responses::stream_named_items,
     types::{PendingPage, TradeDetails, TradeState, U64},
 };
-use crate::{Books, MemberNode, PendingTrade, TradeInstructions};
+use crate::{Books, MemberNode, PendingTrade};
 
 const DEFAULT_PAGE_TRADES: usize = 1000;
 /// A page with more trades counts as a bulk response.
@@ -121,8 +121,11 @@ fn search_pending(
     found.collect()
 }
 
-fn add_instructions(books: &Books, pending: PendingTrade) -> (PendingTrade, TradeInstructions) {
-    (pending, books.get_instructions(pending.trade.number))
+fn add_instructions(books: &Books, pending: PendingTrade) -> InstructedTrade {
+    let number = pending.trade.number;
+    let (instructions, is_held_for_conflict) =
+        (books.get_instructions(number), books.is_conflict_held(number));
+    InstructedTrade { pending, instructions, is_held_for_conflict }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -221,21 +224,12 @@ async fn stream_pending(
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| add_instructions(books, pending)).collect();
-        let next = pending.next().and(trades.last()).map(|(last, _)| U64(last.trade.number.0));
+        let next = pending.next().and(trades.last()).map(|last| U64(last.pending.trade.number.0));
         (trades, next, books.count_pending(), books.shortfalls().to_vec())
     });
     let (trades, next, total_count, shortfalls) = page.await;
     let describe = |names: &Names, shortfalls: &Vec<_>| names.describe_shortfalls(shortfalls);
     let shortfalls = state.convert(&node, shortfalls, describe).await?;
-    let mut chunks = Box::pin(stream::iter(trades).chunks(CHUNK_ITEMS).then(move |chunk| {
-        let (state, node) = (state.clone(), node.clone());
-        let describe = |names: &Names, chunk: &Vec<_>| -> Vec<_> {
-            chunk.iter().map(|pending| names.describe_pending(pending)).collect()
-        };
-        async move { state.convert(&node, chunk, describe).await }
-    }));
-    // If the directory is unavailable, the first chunk fails while the status can still say so.
-    let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
     let page = PendingPage { trades: Vec::new(), next, total_count, shortfalls };
-    Ok(stream_json(&page, first_chunk.chain(chunks)))
+    stream_named_items(state, node, page, trades, Names::describe_pending).await
 }

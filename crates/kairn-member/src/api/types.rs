@@ -74,6 +74,16 @@ define_keywords! {
     TradeState { Pending, Settled, Cancelled }
     MovementKind { Deposit, Withdrawal, Transfer }
     InstructionKind { Hold, Release, Cancel }
+    /// `matched`: the submitter's trade settles only once this member has submitted equal terms.
+    /// `trusted`: the submitter's trade binds this member by itself.
+    AgreementModeView { Matched, Trusted }
+    /// Only the `active` node submits, sends commands and funds. `superseded` was active before.
+    #[derive(Default)]
+    NodeRoleView { #[default] Active, Standby, Superseded }
+    /// `paused`: trades and commands are taken, but no batch closes until the operator resumes.
+    /// `unreachable`: no majority of replicas answers.
+    #[derive(Default)]
+    NetworkState { #[default] Running, Paused, Unreachable }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -81,6 +91,16 @@ pub struct ErrorBody {
     /// A stable keyword, such as `rejected` or `outcome_unknown`.
     pub code: String,
     pub message: String,
+    /// Only with `cursor_abandoned`, if the node knows where the two histories part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resume: Option<Box<ResumePoint>>,
+}
+
+/// The end of the part of an abandoned history that survived.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ResumePoint {
+    pub cursor: U128,
+    pub settled_batch: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -95,15 +115,37 @@ pub struct NodeStatus {
     pub settled_batch: u64,
     pub pending_count: u64,
     /// Pass it to `/v1/events` to get the events from now on.
-    pub cursor: U64,
+    pub cursor: U128,
+    #[serde(default)]
+    pub role: NodeRoleView,
+    /// It rises with each start or promotion of an active node, and is 0 before rules 4.
+    #[serde(default)]
+    pub node_epoch: u32,
+    /// It is 0 until the network is restored from a backup.
+    #[serde(default)]
+    pub history_epoch: U64,
+    #[serde(default)]
+    pub network_state: NetworkState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Promotion {
+    pub node_epoch: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QueuedPage {
+    pub trades: Vec<TradeRequest>,
+    pub total_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TradeRequest {
-    /// 1 to 52 printable ASCII characters. With `trade_date`, it identifies the trade.
+    /// 1 to 52 printable ASCII characters, without a space at either end.
+    /// With `trade_date`, it identifies the trade.
     pub trade_id: String,
-    /// `YYYY-MM-DD`.
+    /// `YYYY-MM-DD`, without a time.
     pub trade_date: String,
     pub buyer: String,
     pub seller: String,
@@ -127,6 +169,10 @@ pub struct TradeResult {
     pub batch_id: Option<u64>,
     pub trade_number: Option<U64>,
     pub reason: Option<String>,
+    /// The trade was rejected because the counterparty submitted other terms, and this member now
+    /// holds that trade until it releases it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_counterparty_trade_held: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -153,7 +199,8 @@ pub struct TradeView {
 pub struct PendingTradeView {
     pub trade: TradeView,
     /// Why the trade last rolled: `own_cash`, `own_securities`, `counterparty_cash`,
-    /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended` or `cancelling`.
+    /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended`, `cancelling`,
+    /// `own_unmatched`, `counterparty_unmatched`, `own_not_authorised` or `own_no_answer`.
     pub roll_reason: Option<String>,
     pub is_held: bool,
     pub is_held_by_counterparty: bool,
@@ -161,6 +208,15 @@ pub struct PendingTradeView {
     pub is_cancel_requested_by_counterparty: bool,
     /// Whether this member has submitted the trade.
     pub has_own_record: bool,
+    /// Whether `is_held` was set by this member's submission of other terms.
+    #[serde(default)]
+    pub is_held_for_conflict: bool,
+    /// The trade is unmatched: it cannot settle until this member submits equal terms.
+    #[serde(default)]
+    pub awaits_own_submission: bool,
+    /// The trade is unmatched, so this member can cancel it alone.
+    #[serde(default)]
+    pub awaits_counterparty_submission: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -253,6 +309,10 @@ pub enum AgreementLimitView {
 pub struct AgreementView {
     pub submitter: String,
     pub limit: AgreementLimitView,
+    /// Without it, an existing agreement keeps its mode, and a new one is `matched`.
+    // A request's digest is part of its idempotency key, so an absent field must not change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mode: Option<AgreementModeView>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -285,7 +345,8 @@ pub enum CommandRequest {
         trade_id: String,
         trade_date: Option<String>,
     },
-    /// Agrees to cancel a trade, which takes effect once both parties have. It cannot be withdrawn.
+    /// Agrees to cancel a trade, which takes effect once both parties have, or at once if it
+    /// awaits the counterparty's submission. It cannot be withdrawn.
     Cancel {
         trade_id: String,
         trade_date: Option<String>,
@@ -359,6 +420,23 @@ pub enum EventView {
     SuspensionChanged {
         is_suspended: bool,
     },
+    /// The trades now wait for a second submission, or no longer do.
+    MatchChanged {
+        trade_numbers: Vec<U64>,
+        is_matched: bool,
+    },
+    /// This member submitted other terms for the counterparty's trade. Its `instructed` hold follows.
+    ConflictHeld {
+        trade_number: U64,
+    },
+    PauseChanged {
+        is_paused: bool,
+    },
+    /// The network was restored from a backup whose last settled batch is `settled_batch`.
+    Restored {
+        history_epoch: U64,
+        settled_batch: u64,
+    },
     FundingCalled {
         batch_id: u64,
         close_time_ms: u64,
@@ -380,8 +458,9 @@ pub enum EventView {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct EventPage {
     pub events: Vec<EventView>,
-    /// The value of `after` for the next request. It stays valid across restarts and lost disks.
-    pub next_cursor: U64,
+    /// The value of `after` for the next request. It is valid on every node of the member.
+    /// Store it as text: it can have 39 digits.
+    pub next_cursor: U128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

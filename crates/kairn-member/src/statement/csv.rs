@@ -1,10 +1,10 @@
-//! The daily statement as CSV.
+//! The daily statement, and lists of trades, as CSV.
 
 use std::borrow::Cow;
 
 use serde::Serialize;
 
-use crate::api::types::DailyStatement;
+use crate::api::types::{DailyStatement, TradeRequest};
 
 const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
                       trade_id,trade_date,side,quantity,amount,roll_reason\n";
@@ -81,9 +81,18 @@ pub fn format_csv(statement: &DailyStatement) -> Vec<u8> {
             ..Row::default()
         }
     });
-    let mut writer =
-        csv::WriterBuilder::new().has_headers(false).from_writer(HEADER.as_bytes().to_vec());
-    for row in list_balances(true).chain(movements).chain(list_balances(false)).chain(pending) {
+    let rows = list_balances(true).chain(movements).chain(list_balances(false)).chain(pending);
+    format_rows(HEADER, rows)
+}
+
+/// Returns `trades` as a file for `kairn submit`.
+pub fn format_trade_file(trades: &[TradeRequest]) -> Vec<u8> {
+    format_rows("trade_id,trade_date,buyer,seller,isin,quantity,amount\n", trades.iter())
+}
+
+fn format_rows(header: &str, rows: impl Iterator<Item: Serialize>) -> Vec<u8> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(header));
+    for row in rows {
         writer.serialize(row).expect("a row is flat, and the output is memory");
     }
     writer.into_inner().expect("the output is memory")

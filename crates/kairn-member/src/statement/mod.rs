@@ -12,7 +12,7 @@ pub use report::VerificationReport;
 use serde::{Deserialize, Serialize};
 pub use verify::{VerificationError, verify_daily_statement};
 
-pub use self::csv::format_csv;
+pub use self::csv::{format_csv, format_trade_file};
 use crate::{
     BooksError, Movement,
     api::{

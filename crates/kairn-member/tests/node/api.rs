@@ -5,6 +5,7 @@ use kairn_member::{
     MemberConfig, TlsConfig,
     api::{ApiClient, types::*},
 };
+use kairn_protocol::TradeDate;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -118,6 +119,7 @@ async fn commands_apply_once_per_idempotency_key() {
     let agreements = vec![AgreementView {
         submitter: get_bic(SELLER),
         limit: AgreementLimitView::Value(U64(3)),
+        mode: Some(AgreementModeView::Trusted),
     }];
     api.execute_command(&CommandRequest::SetAgreements { agreements: agreements.clone() }, "s")
         .await
@@ -173,6 +175,20 @@ async fn pending_trades_are_held_released_and_cancelled() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trade_id_on_two_distant_dates_needs_the_date() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let trade = fixture.create_trade("T1", 1 << 62);
+    let trade_date = TradeDate(fixture.date.0 - 40).to_string();
+    let trades = [TradeRequest { trade_date, ..trade.clone() }, trade];
+    let results = buyer.api.submit_trades(&trades).await.unwrap();
+    assert!(results.iter().all(|result| result.status == SubmissionStatus::Accepted));
+    let hold = CommandRequest::Hold { trade_id: "T1".to_owned(), trade_date: None };
+    let message = buyer.api.execute_command(&hold, "hold").await.unwrap_err().to_string();
+    assert!(message.contains("pass trade_date") && message.contains(&trades[0].trade_date));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_route_but_the_probes_needs_the_token() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
@@ -180,7 +196,7 @@ async fn every_route_but_the_probes_needs_the_token() {
         send_json(&buyer, Method::GET, "/openapi.json", Some("wrong"), Value::Null).await;
     let document: Value = serde_json::from_str(&document).unwrap();
     assert_eq!(document["components"]["schemas"]["U64"]["type"], "string");
-    assert_eq!(document["paths"].as_object().unwrap().len(), 16);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 18);
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
             let method = method.to_uppercase().parse().unwrap();

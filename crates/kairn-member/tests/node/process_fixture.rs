@@ -62,7 +62,8 @@ impl ProcessFixture {
         let directory = tempfile::tempdir().unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let parameters = Parameters { batch_interval_ms: 200, ..Parameters::default() };
+        let parameters =
+            Parameters { batch_interval_ms: 200, retention_days: 60, ..Parameters::default() };
         let mut network = MemoryCluster::new(0, 1, parameters).config;
         (network.genesis.time_ms, network.replicas[0].address) = (start_time_ms, address.clone());
         network.save(&directory.path().join("network.toml")).unwrap();

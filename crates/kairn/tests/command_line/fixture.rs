@@ -219,8 +219,8 @@ impl Workspace {
         workspace.get_text(&format!("deposit {BUYER} EUR 10000"));
         workspace.get_text(&format!("deposit {SELLER} {ISIN} 100"));
         workspace.write_file("agreements.csv", &format!("submitter,limit\n{BUYER},unlimited\n"));
-        let agreements =
-            workspace.get_json(&format!("agreements --file agreements.csv --as {SELLER}"));
+        let agreements = workspace
+            .get_json(&format!("agreements --file agreements.csv --mode trusted --as {SELLER}"));
         assert_eq!(agreements[0]["submitter"], BUYER);
         workspace
     }

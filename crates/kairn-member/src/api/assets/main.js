@@ -9,12 +9,32 @@ const MAX_ROW_COUNT = 200;
 const ROLL_REASONS = {
   own_cash: ["our cash is short", "bad"],
   own_securities: ["our securities are short", "bad"],
-  counterparty_cash: ["their cash is short", "warning"],
-  counterparty_securities: ["their securities are short", "warning"],
+  counterparty_cash: ["their cash is not covered", "warning"],
+  counterparty_securities: ["their securities are not covered", "warning"],
   own_hold: ["held by us", "neutral"],
   counterparty_hold: ["held by them", "neutral"],
   suspended: ["a party is suspended", "bad"],
   cancelling: ["being cancelled", "neutral"],
+  own_unmatched: ["awaiting our submission", "bad"],
+  counterparty_unmatched: ["awaiting their submission", "warning"],
+  own_not_authorised: ["not authorised by us", "bad"],
+  own_no_answer: ["our node did not answer", "bad"],
+};
+/** The roll reasons that apply for exactly as long as a flag of the trade is set, by priority. */
+const REASON_FLAGS = {
+  own_hold: "is_held",
+  counterparty_hold: "is_held_by_counterparty",
+  own_unmatched: "awaits_own_submission",
+  counterparty_unmatched: "awaits_counterparty_submission",
+};
+const ROLES = {
+  active: ["active", "good"],
+  standby: ["standby", "neutral"],
+  superseded: ["another node has taken over", "bad"],
+};
+const NETWORK_PROBLEMS = {
+  paused: ["settlement is paused", "warning"],
+  unreachable: ["the network does not answer", "bad"],
 };
 
 /** The newest batch in the table of recent batches, whose rows the node reads from its disk. */
@@ -30,10 +50,14 @@ function showTable(id, columns, rows, emptyText, totalCount = rows.length) {
 
 function showSummary(status, holdings, shortfalls) {
   const { bic, currency } = status;
+  const [roleText, roleTone] = ROLES[status.role];
+  const problem = NETWORK_PROBLEMS[status.network_state];
   setContent(
     "identity",
     `Member ${bic}`,
-    status.is_suspended ? createBadge("suspended", "bad") : createBadge("active", "good"),
+    createBadge(roleText, roleTone === "good" && (problem || status.is_suspended) ? "neutral" : roleTone),
+    status.is_suspended ? createBadge("suspended", "bad") : "",
+    problem ? createBadge(...problem) : "",
     status.is_funding_enabled ? "" : createBadge("funding is stopped", "warning"),
     createNote(`Network ${format.formatDigest(status.network_id)}`),
   );
@@ -83,24 +107,49 @@ function showBalances(holdings, shortfalls, { currency }) {
 }
 
 function describeReason(pending) {
-  const hold = pending.is_held ? "own_hold" : pending.is_held_by_counterparty ? "counterparty_hold" : null;
-  const reason = hold ?? pending.roll_reason;
+  if (pending.is_held_for_conflict) return createBadge("held: our terms differ", "bad");
+  const reason = Object.keys(REASON_FLAGS).find((key) => pending[REASON_FLAGS[key]]) ?? pending.roll_reason;
   if (reason === null) return createBadge("awaiting its first batch", "active");
+  if (pending[REASON_FLAGS[reason]] === false) return createBadge("awaiting its next batch", "active");
   return createBadge(...(ROLL_REASONS[reason] ?? [reason, "neutral"]));
 }
 
-function showPending(page, { bic, currency }) {
-  const columns = [
+/** Returns the columns for rows with a `trade`. `stateColumns` follow the id. */
+function createTradeColumns({ bic, currency }, ...stateColumns) {
+  return [
     ["Trade id", ({ trade }) => trade.trade_id, "code"],
-    ["Batch", ({ trade }) => trade.batch_id],
+    ...stateColumns,
+    ["Trade date", ({ trade }) => trade.trade_date],
     ["Side", ({ trade }) => (trade.buyer === bic ? "Buy" : "Sell")],
     ["Counterparty", ({ trade }) => (trade.buyer === bic ? trade.seller : trade.buyer), "code"],
     ["ISIN", ({ trade }) => trade.isin, "code"],
-    ["Reason", describeReason],
     ["Quantity", ({ trade }) => format.formatInteger(trade.quantity), "number"],
     ["Amount", ({ trade }) => format.formatCash(trade.amount, currency), "number"],
   ];
+}
+
+function showPending(page, status) {
+  const columns = createTradeColumns(status, ["Reason", describeReason], ["Batch", ({ trade }) => trade.batch_id]);
   showTable("pending", columns, page.trades, "No trade is pending.", page.total_count);
+}
+
+/** While the node can send, a trade is queued only for milliseconds, so the table is hidden. */
+async function showQueued(status) {
+  const isShown = status.network_state === "unreachable" || status.role === "superseded";
+  document.getElementById("queued").parentElement.hidden = !isShown;
+  if (!isShown) return;
+  const page = await fetchJson(`v1/queued?limit=${MAX_ROW_COUNT}`);
+  const rows = page.trades.map((trade) => ({ trade }));
+  showTable("queued", createTradeColumns(status), rows, "No trade is queued.", page.total_count);
+}
+
+function showAgreements(agreements, { currency }) {
+  const columns = [
+    ["Submitter", ({ submitter }) => submitter, "code"],
+    ["Mode", ({ mode }) => createBadge(mode, mode === "matched" ? "good" : "warning")],
+    ["Limit", ({ limit }) => (limit.value ? format.formatCash(limit.value, currency) : limit), "number"],
+  ];
+  showTable("agreements", columns, agreements, "No other member may submit a trade with us.");
 }
 
 async function showBatches({ settled_batch, currency }) {
@@ -120,13 +169,14 @@ async function showBatches({ settled_batch, currency }) {
 
 async function refreshPage() {
   const status = await fetchJson("v1/status");
-  const paths = ["v1/balances", "v1/funding-calls", `v1/pending?limit=${MAX_ROW_COUNT}`];
-  const [{ holdings }, calls, page] = await Promise.all(paths.map(fetchJson));
+  const paths = ["v1/balances", "v1/funding-calls", `v1/pending?limit=${MAX_ROW_COUNT}`, "v1/agreements"];
+  const [{ holdings }, calls, page, agreements] = await Promise.all(paths.map(fetchJson));
   showSummary(status, holdings, page.shortfalls);
   showCalls(calls, status);
   showBalances(holdings, page.shortfalls, status);
   showPending(page, status);
-  await showBatches(status);
+  showAgreements(agreements, status);
+  await Promise.all([showBatches(status), showQueued(status)]);
 }
 
 runPage(refreshPage, REFRESH_INTERVAL_MS, "api.token_file");

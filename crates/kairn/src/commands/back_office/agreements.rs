@@ -1,12 +1,12 @@
-//! `kairn agreements`: who may submit trades that bind the member.
+//! `kairn agreements`: who may submit trades with the member.
 
 use std::{hash::Hash, path::PathBuf};
 
 use kairn_member::api::{
     ApiClient,
-    types::{AgreementLimitView, AgreementView, CommandRequest, U64},
+    types::{AgreementLimitView, AgreementModeView, AgreementView, CommandRequest, U64},
 };
-use kairn_protocol::{normalize_bic, parse_bic};
+use kairn_protocol::{ParseError, normalize_bic, parse_bic};
 use kairn_table::{InputError, Row};
 
 use super::instructions::IdempotencyArgs;
@@ -17,6 +17,7 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").args(["submitter", "file"]).multiple(true))]
 pub struct AgreementsArgs {
     /// The BIC of the member whose agreement to set
     #[arg(requires = "limit")]
@@ -24,7 +25,12 @@ pub struct AgreementsArgs {
     /// The most that its unsettled trades with this member may be worth, or `unlimited` or `revoked`
     #[arg(value_parser = parse_limit)]
     limit: Option<AgreementLimitView>,
-    /// A CSV file with the columns submitter and limit. Agreements that it omits stay as they are
+    /// `matched`: its trades settle only once this member submits them too. `trusted`: they bind this
+    /// member by themselves [default: the current mode, or `matched` for a new agreement]
+    #[arg(long, value_parser = parse_mode, requires = "changes")]
+    mode: Option<AgreementModeView>,
+    /// A CSV file with the columns submitter, limit and optionally mode. Agreements that it omits stay
+    /// as they are
     #[arg(long)]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -44,8 +50,17 @@ fn parse_limit(text: &str) -> Result<AgreementLimitView, String> {
     }
 }
 
+fn parse_mode(text: &str) -> Result<AgreementModeView, ParseError> {
+    match text.to_ascii_lowercase().as_str() {
+        "matched" => Ok(AgreementModeView::Matched),
+        "trusted" => Ok(AgreementModeView::Trusted),
+        _ => Err(ParseError::new(text, "is neither `matched` nor `trusted`")),
+    }
+}
+
 impl Record for AgreementView {
     const REQUIRED_COLUMNS: &[&str] = &["submitter", "limit"];
+    const OPTIONAL_COLUMNS: &[&str] = &["mode"];
     const KEY_NAME: &str = "submitter";
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
@@ -61,10 +76,18 @@ impl Record for AgreementView {
     }
 }
 
-fn parse_agreement(row: Row) -> Result<AgreementView, InputError> {
+fn parse_agreement(
+    row: Row,
+    option_mode: Option<AgreementModeView>,
+) -> Result<AgreementView, InputError> {
     row.parse_field(0, parse_bic)?;
     let limit = parse_limit(row.get_text(1)?).map_err(|cause| row.build_error(cause))?;
-    Ok(AgreementView { submitter: row.get_text(0)?.to_owned(), limit })
+    let mode =
+        (!row.get_text(2)?.is_empty()).then(|| row.parse_field(2, parse_mode)).transpose()?;
+    if mode.zip(option_mode).is_some_and(|(mode, option_mode)| mode != option_mode) {
+        return Err(row.build_field_error(2, "contradicts --mode"));
+    }
+    Ok(AgreementView { submitter: row.get_text(0)?.to_owned(), limit, mode: mode.or(option_mode) })
 }
 
 pub async fn update_agreements(
@@ -72,13 +95,14 @@ pub async fn update_agreements(
     args: AgreementsArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut agreements = Vec::new();
+    let (mut agreements, mode) = (Vec::new(), args.mode);
     if let Some(path) = &args.file {
         let (file, currency) = (InputFile::load(path)?, client.get_status().await?.currency);
-        agreements = file.read_records(&args.file_args, &currency, parse_agreement)?.rows;
+        let parse_row = move |row: Row| parse_agreement(row, mode);
+        agreements = file.read_records(&args.file_args, &currency, parse_row)?.rows;
     }
     let single = args.submitter.zip(args.limit);
-    agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit }));
+    agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit, mode }));
     if !agreements.is_empty() {
         let request = CommandRequest::SetAgreements { agreements };
         args.idempotency.execute_command(client, &request).await?;
@@ -91,7 +115,11 @@ pub async fn update_agreements(
             AgreementLimitView::Unlimited => "unlimited".to_owned(),
             AgreementLimitView::Value(value) => value.to_string(),
         };
-        [agreement.submitter.clone(), limit]
+        [
+            agreement.submitter.clone(),
+            limit,
+            agreement.mode.unwrap_or(AgreementModeView::Trusted).to_string(),
+        ]
     });
-    output.print(&current, || format_table(["submitter", ">limit"], rows))
+    output.print(&current, || format_table(["submitter", ">limit", "mode"], rows))
 }

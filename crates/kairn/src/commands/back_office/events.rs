@@ -13,7 +13,7 @@ const LONG_POLL_MS: u64 = 20_000;
 pub struct EventsArgs {
     /// The last cursor of an earlier run. 0 starts at the member's admission
     #[arg(long, default_value_t = 0, value_name = "CURSOR")]
-    after: u64,
+    after: u128,
     /// Keep printing new events until Ctrl-C
     #[arg(long)]
     follow: bool,
@@ -69,6 +69,19 @@ fn describe_event(event: &EventView) -> String {
         }
         EventView::SuspensionChanged { is_suspended: true } => "suspended".to_owned(),
         EventView::SuspensionChanged { is_suspended: false } => "reinstated".to_owned(),
+        EventView::MatchChanged { trade_numbers, is_matched } => {
+            let state = if *is_matched { "matched" } else { "unmatched" };
+            let lines = trade_numbers.iter().map(|number| format!("trade {number} is {state}"));
+            lines.collect::<Vec<_>>().join("\n")
+        }
+        EventView::ConflictHeld { trade_number } => {
+            format!("trade {trade_number} conflicts with this member's terms")
+        }
+        EventView::PauseChanged { is_paused: true } => "settlement is paused".to_owned(),
+        EventView::PauseChanged { is_paused: false } => "settlement has resumed".to_owned(),
+        EventView::Restored { history_epoch, settled_batch } => {
+            format!("restored to batch {settled_batch}, as history epoch {history_epoch}")
+        }
         EventView::FundingCalled { batch_id, positions, .. } => {
             format!("funding call of batch {batch_id}: {} positions", positions.len())
         }

@@ -60,12 +60,21 @@ impl IdempotencyArgs {
     ) -> anyhow::Result<CommandResult> {
         let generate_key = || format!("cli-{:016x}", Environment::from_system().generate_u64());
         let key = self.idempotency_key.unwrap_or_else(generate_key);
-        check_node_is_reachable(client).await?;
         let unknown = OutcomeUnknown(format!("--idempotency-key {key}"));
-        match unknown.run_request(client.execute_command(request, &key)).await? {
-            Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
-            result => result.context(unknown),
-        }
+        send_repeatable_request(client, client.execute_command(request, &key), unknown).await
+    }
+}
+
+/// Runs `request`, and adds `unknown` to each failure after which it may have applied.
+pub async fn send_repeatable_request<T>(
+    client: &ApiClient,
+    request: impl Future<Output = Result<T, ApiClientError>>,
+    unknown: OutcomeUnknown,
+) -> anyhow::Result<T> {
+    check_node_is_reachable(client).await?;
+    match unknown.run_request(request).await? {
+        Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
+        result => result.context(unknown),
     }
 }
 

@@ -6,6 +6,7 @@ mod events;
 mod instructions;
 mod node_args;
 mod reports;
+mod standby;
 mod statement;
 mod submit;
 
@@ -37,12 +38,16 @@ pub enum BackOfficeCommand {
     Hold(WithNode<TradeInstructionArgs>),
     /// Member: lift one's own hold
     Release(WithNode<TradeInstructionArgs>),
-    /// Member: agree to cancel an unsettled trade. It takes effect once both parties have
+    /// Member: agree to cancel an unsettled trade. It needs both parties, unless it is unmatched
     Cancel(WithNode<TradeInstructionArgs>),
-    /// Member: list or set the agreements under which others may submit trades that bind it
+    /// Member: list or set the agreements under which others may submit trades with it
     Agreements(WithNode<agreements::AgreementsArgs>),
     /// Member: make the node replace its signing key
     RotateKey(NodeArgs),
+    /// Member: make this node the active one. The member's other nodes can then no longer act
+    Promote(NodeArgs),
+    /// Member: write the node's unanswered trades, as a CSV file for `submit`
+    Queued(NodeArgs),
     /// Member: write the statement of one day, as CSV, or with --json as a proof for `verify`
     Statement(WithNode<statement::StatementArgs>),
     /// Check a JSON statement against the replicas' signatures, offline
@@ -66,6 +71,8 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Cancel(it) => it.run(instructions::cancel_trade, output),
         Agreements(it) => it.run(agreements::update_agreements, output),
         RotateKey(node) => node.run(instructions::rotate_key, output),
+        Promote(node) => node.run(standby::promote_node, output),
+        Queued(node) => node.run(standby::list_queued, output),
         Statement(it) => it.run(statement::write_statement, output),
         Verify(args) => statement::verify_statement(args, output),
     }

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use kairn_api::load_secret;
 use kairn_member::{MemberConfig, api::ApiClient};
+use kairn_protocol::find_by_bic;
 
 use crate::{output::Output, session::NetworkArgs};
 
@@ -73,9 +74,11 @@ impl NodeArgs {
         match (&self.config, &self.member) {
             (Some(path), _) => Ok(path.clone()),
             (None, Some(bic)) => {
-                let path = directory.join("members").join(bic).join("member.toml");
-                ensure!(path.exists(), "{} does not exist; see `kairn directory`", path.display());
-                Ok(path)
+                let get_path = |bic: &str| directory.join("members").join(bic).join("member.toml");
+                let path = find_by_bic(bic, |bic| Some(get_path(bic)).filter(|path| path.exists()));
+                path.with_context(|| {
+                    format!("{} does not exist; see `kairn directory`", get_path(bic).display())
+                })
             }
             (None, None) if own_file.exists() => Ok(own_file),
             (None, None) => {

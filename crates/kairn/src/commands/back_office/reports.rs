@@ -46,12 +46,15 @@ enum FundingAction {
 /// Returns why a trade is still pending, and the instructions on it.
 fn describe_pending(view: &PendingTradeView) -> String {
     let flags = [
-        (view.is_held, "held"),
+        (view.awaits_own_submission, "awaits this member's submission"),
+        (view.awaits_counterparty_submission, "awaits the counterparty's submission"),
+        (view.is_held_for_conflict, "held because this member submitted other terms"),
+        (view.is_held && !view.is_held_for_conflict, "held"),
         (view.is_held_by_counterparty, "held by the counterparty"),
         (view.is_cancel_requested, "cancellation requested"),
         (view.is_cancel_requested_by_counterparty, "cancellation requested by the counterparty"),
     ];
-    let reason = view.roll_reason.as_ref().map(|reason| format!("rolled: {reason}"));
+    let reason = view.roll_reason.as_ref().map(|reason| format!("last rolled: {reason}"));
     let mut notes = vec![reason.unwrap_or_else(|| "awaits its first batch".to_owned())];
     notes.extend(flags.iter().filter(|(is_set, _)| *is_set).map(|(_, note)| note.to_string()));
     notes.join("; ")
@@ -142,6 +145,8 @@ pub async fn show_funding(
     output.print(&json!({ "node": node, "calls": calls }), || {
         let fields = format_fields([
             ("member", node.bic.clone()),
+            ("role", node.role.to_string()),
+            ("network", node.network_state.to_string()),
             ("ready", format_flag(node.is_ready)),
             ("suspended", format_flag(node.is_suspended)),
             ("funding enabled", format_flag(node.is_funding_enabled)),

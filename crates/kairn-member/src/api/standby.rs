@@ -1,0 +1,79 @@
+//! The takeover by another node of the member.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, response::Response};
+use kairn_protocol::TradeNumber;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::{
+    ApiState,
+    error::{ApiError, ApiResult, Query},
+    names::Names,
+    responses::stream_named_items,
+    state::NETWORK_TIMEOUT,
+    types::{Promotion, QueuedPage, TradeRequest, U64},
+};
+use crate::NewTrade;
+
+/// Makes this node the member's active one. No other node can act afterwards.
+///
+/// On the active node it changes nothing, so repeating it is safe.
+#[utoipa::path(post, path = "/v1/promotion",
+    responses((status = OK, description = "This node is active", body = Promotion)))]
+pub(super) async fn promote_node(State(state): State<Arc<ApiState>>) -> ApiResult<Promotion> {
+    let node = state.get_node()?;
+    let epoch = timeout(NETWORK_TIMEOUT, node.promote()).await;
+    let epoch =
+        epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))?;
+    Ok(Json(Promotion { node_epoch: epoch?.0 }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct QueuedParameters {
+    /// The most trades to list. The default is all.
+    limit: Option<usize>,
+}
+
+/// Lists the trades in this node's outbox that the network has not answered.
+///
+/// After a takeover, submit the former node's to the active one.
+#[utoipa::path(get, path = "/v1/queued", params(QueuedParameters),
+    responses((status = OK, description = "The trades", body = QueuedPage)))]
+pub(super) async fn list_queued(
+    State(state): State<Arc<ApiState>>,
+    Query(parameters): Query<QueuedParameters>,
+) -> Result<Response, ApiError> {
+    let limit = parameters.limit.unwrap_or(usize::MAX);
+    state.bulk_responses.run_handler(stream_queued(state.clone(), limit)).await
+}
+
+async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, ApiError> {
+    let node = state.get_node()?;
+    let mut trades = node.list_queued_trades().await?;
+    // A back office that repeats an unanswered request queues its trades again.
+    let mut seen = FxHashMap::default();
+    trades.retain(|it| seen.insert((it.trade_date, it.trade_id), it.terms) != Some(it.terms));
+    drop(seen);
+    let page = QueuedPage { trades: Vec::new(), total_count: trades.len() as u64 };
+    trades.truncate(limit);
+    stream_named_items(state, node, page, trades, describe_queued).await
+}
+
+fn describe_queued(names: &Names, queued: &NewTrade) -> TradeRequest {
+    let trade = queued.terms.to_trade(names.member, TradeNumber(0));
+    TradeRequest {
+        trade_id: queued.trade_id.to_string(),
+        trade_date: queued.trade_date.to_string(),
+        buyer: names.get_bic(trade.buyer),
+        seller: names.get_bic(trade.seller),
+        isin: names.get_asset_name(trade.instrument),
+        quantity: U64(trade.quantity),
+        amount: U64(trade.amount),
+    }
+}

@@ -1,0 +1,24 @@
+//! `kairn promote` and `kairn queued`: the takeover by another node of the member.
+
+use kairn_member::api::{ApiClient, format_trade_file};
+
+use super::instructions::send_repeatable_request;
+use crate::{exit::OutcomeUnknown, output::Output};
+
+pub async fn promote_node(client: &ApiClient, output: Output) -> anyhow::Result<()> {
+    let unknown = OutcomeUnknown("the same arguments".to_owned());
+    let promotion = send_repeatable_request(client, client.promote_node(), unknown).await?;
+    output.print(&promotion, || {
+        format!(
+            "this node is active, in node epoch {}\n\
+             Repeat here what the former node left unanswered; `kairn queued` lists its trades.",
+            promotion.node_epoch
+        )
+    })
+}
+
+pub async fn list_queued(client: &ApiClient, output: Output) -> anyhow::Result<()> {
+    let page = client.list_queued().await?;
+    let text = String::from_utf8(format_trade_file(&page.trades))?;
+    output.print(&page, || text)
+}

@@ -1,0 +1,19 @@
+# Event cursors across a restore
+
+## Problem
+
+A cursor was a log index, and a restored network uses the lost indexes again. On release 0.4.0, a cursor from after the backup got HTTP 200 and missed the new history's
+settlements below it. `test_cursor_of_an_abandoned_history_gets_an_error` has the steps.
+
+## Options
+
+| option | result |
+|---|---|
+| A separate `epoch` parameter | A program that does not send it stays exposed. |
+| Text, such as `7-5120` | Existing programs parse and compare cursors as integers. |
+| A hash of the epoch in the high bits of 64 | It fits a `BIGINT`, but two restores can collide, and cursors no longer ascend. |
+| The epoch in the high 64 bits of 128 | Chosen. It is exact and ascending, and equals the log index until the first restore, so stored cursors stay valid. |
+
+The cost is that a program which stores cursors in 64 bits fails, visibly, after a restore.
+
+The node reads the list of epochs after it has read the page. A check before a long poll would miss a restore during it. This adds one linearizable query to each page.
