@@ -15,6 +15,19 @@ tests:
         exp_samples: [{ labels: '{alertname="KairnNoSpareReplica"}', value: 1 }]
       - { expr: *firing, eval_time: 8m, exp_samples: [] }
 
+  - name: a slow clock and a pending permission have alerts
+    interval: 1m
+    input_series:
+      - { series: 'kairn_replica_serving{instance="1"}', values: 1x12 }
+      - { series: 'kairn_replica_clock_skew_seconds{instance="1"}', values: -2x12 }
+      - { series: 'kairn_replica_lost_majority_allowed{instance="1"}', values: 1x12 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="KairnClockSkew"}', value: 1 }
+          - { labels: '{alertname="KairnLostMajorityAllowed"}', value: 1 }
+
   - name: each fault of storage has an alert
     interval: 1m
     input_series:

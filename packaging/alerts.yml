@@ -17,6 +17,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: One more replica failure stops the network.
+      - alert: KairnClockSkew
+        expr: abs(kairn_replica_clock_skew_seconds) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A replica's clock differs from the majority's by more than a second.
+      - alert: KairnLostMajorityAllowed
+        expr: kairn_replica_lost_majority_allowed == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A replica still has the permission to start with a majority of disks lost.
       - alert: KairnReplicaNotServing
         expr: up{job="kairn-replica"} == 0 or kairn_replica_serving == 0
         for: 2m
