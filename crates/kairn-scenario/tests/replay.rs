@@ -110,6 +110,20 @@ fn first_row_wins_and_invalid_rows_are_rejected_alone() {
 }
 
 #[test]
+fn first_row_of_each_pair_wins_when_pairs_share_an_id() {
+    let fixture = Fixture::new();
+    fixture.write_file("members.csv", "member,batch_cash_limit\n$A,60\n$B,0\n$C,\nDDDDDEFF,");
+    fixture.write_trades(
+        "0,a,$A,$A,$B,$X,1,1\n0,a,DDDDDEFF,$C,DDDDDEFF,$X,1,1\n0,a,$C,$C,DDDDDEFF,$X,1,2\n\
+         1000,a,$C,$C,DDDDDEFF,$X,1,1",
+    );
+    assert_eq!(fixture.replay(true).unwrap(), TradeTotals { accepted: 2, settled: 1, pending: 1 });
+    let acks = fixture.read_rows("acks.csv");
+    let statuses: Vec<_> = acks.iter().map(|ack| ack.split(',').nth(2).unwrap()).collect();
+    assert_eq!(statuses, ["accepted", "accepted", "rejected", "duplicate"]);
+}
+
+#[test]
 fn batch_authorisation_is_drawn_before_the_standing_cap() {
     let fixture = Fixture::new();
     fixture.write_trades("0,a,$A,$A,$B,$X,5,70");
