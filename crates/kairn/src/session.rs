@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use kairn_api::{NetworkConfig, load_key};
 use kairn_client::{Client, ClientError};
-use kairn_protocol::{Answer, NetworkView, Query, find_by_bic};
+use kairn_protocol::{NetworkView, find_by_bic};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NetworkArgs {
@@ -108,10 +108,8 @@ impl SessionArgs {
 
 /// Returns `None` if the answering replica does not know the query, so that rules 4 are not active.
 pub async fn find_network_view(client: &Client) -> Result<Option<NetworkView>, ClientError> {
-    match client.query(&Query::Network { is_linearizable: true }).await {
-        Ok(Answer::Network(network)) => Ok(Some(network)),
-        Ok(_) => Err(ClientError::InvalidResponse("the answer is for another query".to_owned())),
+    match client.get_network().await {
         Err(ClientError::InvalidRequest(_)) => Ok(None),
-        Err(error) => Err(error),
+        result => result.map(Some),
     }
 }

@@ -11,6 +11,7 @@ use kairn_protocol::{TradeDate, find_by_bic, parse_trade_date, parse_trade_id};
 use kairn_table::{InputError, Row};
 use serde::Serialize;
 
+use super::instructions::send_repeatable_request;
 use crate::{
     exit::OutcomeUnknown,
     input::{Direction, FileArgs, InputFile, Record, Records, Terms, Totals},
@@ -30,6 +31,9 @@ pub struct SubmitArgs {
     /// its date and id, so a file that is submitted again on another day must keep its date
     #[arg(long, value_name = "YYYY-MM-DD")]
     trade_date: Option<TradeDate>,
+    /// Do not hold a counterparty's trade whose terms differ from a row's
+    #[arg(long)]
+    no_conflict_hold: bool,
     #[command(flatten)]
     file_args: FileArgs,
 }
@@ -42,6 +46,8 @@ struct SubmissionReport {
     duplicate: usize,
     rejected: usize,
     unknown: usize,
+    /// The number of rejected rows that hold the trade that the counterparty submitted.
+    held: usize,
     /// One per row, in order.
     results: Vec<TradeResult>,
 }
@@ -60,7 +66,9 @@ pub async fn submit_trades(
     let Records { rows, lines, totals } =
         file.read_records(&args.file_args, &node.currency, parse_row)?;
     let trades: Vec<_> = rows.into_iter().map(|row| row.request).collect();
-    let results = client.submit_trades(&trades).await.context(unknown.clone())?;
+    let request = client.submit_trades_with_flag(&trades, args.no_conflict_hold.then_some(false));
+    let results = send_repeatable_request(client, request, unknown.clone()).await;
+    let results = results.context("not every row was answered; submit the file again")?;
 
     let mut report = SubmissionReport { totals, ..SubmissionReport::default() };
     for result in &results {
@@ -70,6 +78,7 @@ pub async fn submit_trades(
             SubmissionStatus::Rejected => &mut report.rejected,
             SubmissionStatus::Queued | SubmissionStatus::Unknown => &mut report.unknown,
         } += 1;
+        report.held += usize::from(result.is_counterparty_trade_held);
     }
     report.results = results;
     output.print(&report, || format_report(&report, &lines))?;
@@ -142,7 +151,7 @@ fn parse_trade(
 
 /// Lists every row of a short file, and of a long one only the rows that need attention.
 fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
-    let SubmissionReport { totals, accepted, duplicate, rejected, unknown, results } = report;
+    let SubmissionReport { totals, accepted, duplicate, rejected, unknown, held, results } = report;
     let listed = (lines.iter().zip(results))
         .filter(|(_, result)| results.len() <= MAX_LISTED_ROWS || result.batch_id.is_none());
     let rows = listed.take(MAX_LISTED_ROWS).map(|(line, result)| {
@@ -157,5 +166,12 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
     let table = format_table([">line", "trade", "status", ">batch", "reason"], rows);
     let note = if rejected + unknown > MAX_LISTED_ROWS { " (--json lists every row)" } else { "" };
     let counts = format!("{accepted} accepted, {duplicate} duplicate, {rejected} rejected");
-    format!("{table}\n{totals}\n{counts}, {unknown} unknown{note}")
+    let hold_note = match held {
+        0 => String::new(),
+        _ => format!(
+            "\ntrades that are now held because the counterparty submitted other terms: {held}; \
+             use `kairn release` to accept those terms, or `kairn cancel`"
+        ),
+    };
+    format!("{table}\n{totals}\n{counts}, {unknown} unknown{note}{hold_note}")
 }

@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
-use kairn_protocol::{Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4};
+use kairn_protocol::{BatchId, Command, MemberId, NetworkView, Parameters, RULES_4};
 use serde_json::json;
 
 use crate::{
@@ -150,8 +150,7 @@ async fn list_outdated_members(client: &Client, version: u32) -> Result<Vec<Stri
     let members = (0..).map(MemberId).zip(directory.bics);
     stream::iter(members.filter(|(member, _)| !directory.suspended_members.contains(member)))
         .map(async |(member, bic)| {
-            let answer = client.query(&Query::Node { member }).await?;
-            Ok(matches!(answer, Answer::Node(node) if node.reported_rules < version).then_some(bic))
+            Ok((client.get_node(member).await?.reported_rules < version).then_some(bic))
         })
         .buffered(MAX_CONCURRENT_QUERIES)
         .try_filter_map(async |bic| Ok(bic))
