@@ -174,3 +174,23 @@ fn the_files_of_the_other_commands_are_checked_too() {
     let expected = "line 3: repeats the submitter of line 2";
     workspace.expect_error("agreements --as BUYRDEFF --file a.csv", 1, expected);
 }
+
+#[test]
+fn a_conflicting_row_holds_the_counterparty_trade_unless_disabled() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["HELD", "T1"]);
+    for (trade_id, option, expected_held) in [("HELD", "", 1), ("T1", "--no-conflict-hold", 0)] {
+        let trade = format_trade(&workspace, trade_id);
+        workspace.write_file("trades.csv", &format!("{TRADES_HEADER}\n{trade}\n"));
+        let output =
+            workspace.run_command(&format!("submit trades.csv --json --as {SELLER} {option}"));
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert_eq!([&report["rejected"], &report["held"]], [1, expected_held]);
+    }
+    workspace.start_batches();
+    workspace.wait_for_trade_status("T1", "settled");
+    workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
+    workspace.get_text(&format!("release HELD --as {SELLER}"));
+    workspace.wait_for_trade_status("HELD", "settled");
+}

@@ -1,6 +1,6 @@
 //! A deposit is credited once, however often its command runs.
 
-use std::{process::Stdio, time::Duration};
+use std::{io::Write, process::Stdio, time::Duration};
 
 use crate::fixture::*;
 
@@ -51,8 +51,13 @@ fn repeated_deposits_credit_once_under_rules_3() {
 }
 
 #[test]
+fn repeated_deposits_credit_once_under_rules_4() {
+    check_repeated_deposits(4);
+}
+
+#[test]
 fn a_deposit_that_is_repeated_after_sigkill_credits_once() {
-    for rules_version in [3, kairn_protocol::RULES_VERSION] {
+    for rules_version in [3, 4] {
         let workspace = Workspace::start_trading_network_with_rules(rules_version);
         let mut expected = 10_000;
         // The delay grows until the process ends first, so the kills cover its whole run.
@@ -71,4 +76,33 @@ fn a_deposit_that_is_repeated_after_sigkill_credits_once() {
         }
         assert_buyer_cash(&workspace, expected);
     }
+}
+
+#[test]
+fn rules_4_need_no_local_state() {
+    let workspace = Workspace::start_trading_network("");
+    for (journal, expected_count) in [("first", 1), ("second", 0)] {
+        let deposit = format!("deposit {BUYER} EUR 5 --reference R1 --journal {journal}");
+        assert_eq!(workspace.get_json(&deposit)["deposit_count"], expected_count);
+        assert!(!workspace.get_path(journal).exists());
+    }
+}
+
+#[test]
+fn a_reference_survives_a_torn_journal_and_the_activation_of_rules_4() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let count_deposits = |reference: &str| {
+        let deposit = format!("deposit {BUYER} EUR 5 --reference {reference} --journal journal");
+        workspace.get_json(&deposit)["deposit_count"].clone()
+    };
+    assert_eq!(count_deposits("R1"), 1);
+    let journal = std::fs::File::options().append(true).open(workspace.get_path("journal"));
+    journal.unwrap().write_all(b"{\"sequence\":").unwrap();
+    assert_eq!(["R1", "R2"].map(count_deposits), [0, 1]);
+
+    workspace.wait_until("operator activate-rules 4", |_| true);
+    workspace.start_batches();
+    workspace.wait_until("batch", |batch| batch["certificate"]["result"]["rules_version"] == 4);
+    assert_eq!(["R1", "R2", "R3", "R3"].map(count_deposits), [0, 0, 1, 0]);
+    assert_buyer_cash(&workspace, 10_015);
 }
