@@ -2,8 +2,8 @@
 
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Digest, Identity, MemberId, Principal, Query, RequestView,
-    StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
+    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
+    RequestView, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
 };
 use tonic::Status;
 
@@ -50,6 +50,14 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             }
             Answer::Network(access.run_read(|node| node.admission.lock().to_network_view()).await)
         }
+        // The operator must know whose upgrade an activation waits for, and nothing else.
+        Query::Node { member } if access.principal == Principal::Operator => {
+            access.synchronize_admission().await?;
+            check_member_exists(access, member)?;
+            let read_node = move |node: &Node| node.admission.lock().get_node(member, None);
+            let reported_rules = access.run_read(read_node).await.reported_rules;
+            Answer::Node(NodeView { reported_rules, ..NodeView::default() })
+        }
         Query::Node { member } => {
             synchronize_member(access, member).await?;
             let read_node = move |node: &Node| {
@@ -91,6 +99,10 @@ async fn synchronize_unless_settled(access: &Access, batch_id: BatchId) -> Resul
 async fn synchronize_member(access: &Access, member: MemberId) -> Result<(), Status> {
     access.check_readable(member.into())?;
     access.synchronize_settlement().await?;
+    check_member_exists(access, member)
+}
+
+fn check_member_exists(access: &Access, member: MemberId) -> Result<(), Status> {
     if member.to_index() >= access.node.get_directory().member_count() {
         return Err(to_invalid_argument(format!("member {member} does not exist")));
     }
