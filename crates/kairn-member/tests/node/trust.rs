@@ -6,7 +6,7 @@ use futures::FutureExt;
 use kairn_member::{BooksError, FundingPolicy, MemberError, Rollback, read_confirmed_page};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
-use kairn_replica::testing::describe_replica;
+use kairn_replica::{backup::allow_lost_majority, testing::describe_replica};
 use tokio::time::sleep;
 
 use crate::{
@@ -271,4 +271,31 @@ async fn stops_when_the_cluster_has_lost_an_acknowledged_trade() {
     await_bounded(buyer.execute_command(Command::ReportReady, None)).await.unwrap();
     let error = await_bounded(buyer.wait_for_failure()).await;
     assert!(matches!(error, MemberError::RolledBack(Rollback::Acknowledgement(_))), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterparty() {
+    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
+    let mut fixture = Fixture::start(14, parameters).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    sleep(BATCH_INTERVAL).await;
+    let mut backup = back_up_cluster(&fixture);
+    backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
+    submit_trades(&seller, 0..1).await;
+    sleep(BATCH_INTERVAL).await;
+    assert_buyer_books(&buyer, 0, 1).await;
+    for (id, disk) in &backup {
+        let environment = fixture.cluster.create_environment(disk);
+        allow_lost_majority(&environment, &fixture.cluster.machines[id].config).unwrap();
+    }
+    restore_cluster(&mut fixture, backup);
+    let error = await_bounded(buyer.wait_for_failure()).await;
+    assert!(matches!(error, MemberError::RolledBack(Rollback::Restored { .. })), "{error}");
+    // The checkpoint precedes the loss, so a restart continues in the new history.
+    fixture.cut_power(buyer);
+    let buyer = fixture.start_node(BUYER).await;
+    sleep(Duration::from_secs(25)).await;
+    assert!(buyer.is_ready());
+    assert_buyer_books(&buyer, 0, 0).await;
 }
