@@ -38,6 +38,10 @@ A stored command is of an earlier epoch after a restart, so it would have to be 
 would then override a later hold. The caller of an unanswered command has to repeat it anyway. So the outbox stores only
 trade groups, and a command no longer waits for a sync.
 
+**Wrong guess.** Sending an old trade again seemed harmless, because its id de-duplicates it. The simulation then restored a disk with 56 queued
+trades that had since been rejected for a suspension. They were accepted, and settled. The node now reads its stream first, and drops each row that
+has an answer there, however it was grouped. If the outbox is older than the checkpoint and has such groups, it reads the whole stream.
+
 A superseded node does not forward its groups: that would be acting. It lists them, less those that it sees the active node submit.
 
 ## A stop without a network

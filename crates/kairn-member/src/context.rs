@@ -120,10 +120,11 @@ impl Context {
         self.role.check_active()
     }
 
-    /// Like [`Self::flush_outbox`], in any role.
-    pub async fn store_outbox(&self) -> Result<(), MemberError> {
+    /// Like [`Self::flush_outbox`], in any role. Returns an end index of the outbox that is durable.
+    pub async fn store_outbox(&self) -> Result<u64, MemberError> {
         self.ask_sender(Message::Barrier).await?;
-        self.outbox.flush().await
+        let end_index = self.outbox.get_end_index();
+        self.outbox.flush().await.map(|()| end_index)
     }
 
     pub fn is_funding_enabled(&self) -> bool {

@@ -200,7 +200,9 @@ pub(crate) async fn archive_batches(
     mut jobs: mpsc::Receiver<ArchiveJob>,
 ) -> Result<(), MemberError> {
     let (mut checkpoint_bytes, mut unsaved_bytes, mut unsaved_batches) = (0, 0, 0);
-    while let Some(ArchiveJob { days, statements, checkpoint, stream_bytes }) = jobs.recv().await {
+    while let Some(ArchiveJob { days, statements, mut checkpoint, stream_bytes }) =
+        jobs.recv().await
+    {
         let last_batch = statements.last().map(|it| it.certified.certificate.result.batch_id);
         assert_eq!(
             last_batch,
@@ -218,7 +220,7 @@ pub(crate) async fn archive_batches(
         if unsaved_bytes >= checkpoint_bytes || unsaved_batches >= MAX_CHECKPOINT_BATCHES {
             // A restart does not read the stream before the checkpoint, so the outbox must already
             // know the outcome of every command recorded there.
-            context.store_outbox().await?;
+            checkpoint.extension.outbox_end_index = context.store_outbox().await?;
             checkpoint_bytes =
                 context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
             (unsaved_bytes, unsaved_batches) = (0, 0);

@@ -120,6 +120,11 @@ impl MemberNode {
         migrate_directory(&disk, &client, &mut recovered).await?;
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
+        // The answers to the groups of an older outbox may be in the stream before the checkpoint.
+        let checkpoint = checkpoint.filter(|checkpoint| {
+            checkpoint.extension.outbox_end_index <= outbox.get_end_index()
+                || !recovered.has_unanswered_groups()
+        });
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
         let checkpoint = books.checkpoint();

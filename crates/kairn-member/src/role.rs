@@ -216,8 +216,8 @@ impl RoleManager {
             if !self.claim_epoch(node, is_promoted, state.epoch).await? {
                 return Ok(false);
             }
-            state.claim_index = wait_for_identity(&context.client).await?.log_index;
         }
+        state.claim_index = wait_for_identity(&context.client).await?.log_index;
         if was_active {
             // The suspended commands are then signed again at once, and so keep their order.
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;

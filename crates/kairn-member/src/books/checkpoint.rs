@@ -33,7 +33,7 @@ pub struct Checkpoint<A = AccountExtension, E = CheckpointExtension> {
     format_1_cash_paid: u64,
     pub(super) shortfalls: Vec<(AssetId, u128)>,
     pub(super) account: Account<A>,
-    pub(super) extension: E,
+    pub(crate) extension: E,
 }
 
 /// Format 1 ends before the two extensions.
@@ -42,6 +42,8 @@ pub(crate) type Format1Checkpoint = Checkpoint<(), ()>;
 /// The fields that format 2 added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CheckpointExtension {
+    /// An outbox that ends before this index is an older copy than the checkpoint.
+    pub(crate) outbox_end_index: u64,
     /// The sum of the net cash debits, by the date of each batch's close.
     pub(super) cash_paid: BTreeMap<TradeDate, u64>,
     /// The epoch in the certificate of `settled_batch`. Rules before 4 certify none.

@@ -42,6 +42,8 @@ pub(super) struct OpenCommand {
     pub attempt: Attempt,
     /// Whether the command must not be signed under another sequence.
     pub has_fixed_sequence: bool,
+    /// Whether another process has been active since this group was stored.
+    pub is_inherited: bool,
     pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
     /// Set for a group that this process signed.
     pub signed_at: Option<tokio::time::Instant>,
@@ -64,6 +66,7 @@ impl OpenCommand {
             record_index,
             attempt: Attempt::Suspended,
             has_fixed_sequence: false,
+            is_inherited: false,
             back_office_guard: None,
             signed_at: None,
             group_waiters,

@@ -51,6 +51,10 @@ pub(crate) struct RecoveredOutbox {
 }
 
 impl RecoveredOutbox {
+    pub fn has_unanswered_groups(&self) -> bool {
+        self.commands.values().any(|group| group.batch_id.is_none())
+    }
+
     fn apply_record(&mut self, record_index: u64, record: Record) {
         match record {
             Record::Signed(stored) => {
@@ -119,6 +123,11 @@ impl OutboxLog {
             Buffer { records: Vec::new(), next_index: range.end, purge_before: range.start };
         let (log, buffer) = (Mutex::new(log), Mutex::new(buffer));
         Ok((Arc::new(Self { disk: disk.clone(), log, buffer, appended: Notify::new() }), recovered))
+    }
+
+    /// Returns the number of records ever appended.
+    pub fn get_end_index(&self) -> u64 {
+        self.buffer.lock().next_index
     }
 
     /// Returns the index of `record`, which is durable after the next [`Self::flush`].

@@ -12,13 +12,13 @@
 //! keys, and an old disk therefore cannot send an instruction that the member has since replaced.
 
 mod acknowledged;
+mod answers;
 mod attempt;
 mod log;
 mod message;
 mod pacing;
 mod queue;
 mod sender;
-mod unanswered;
 mod window;
 
 pub(crate) use log::{OutboxLog, RecoveredOutbox};

@@ -19,11 +19,11 @@ use tokio::{
 use super::{
     CommandRequest, Message, RecoveredOutbox,
     acknowledged::{AcknowledgedGroups, get_accepted_batch},
+    answers::{AnswerTracker, iter_open_trades},
     attempt::{Attempt, AttemptFuture, AttemptResult, CommandReply, OpenCommand},
     log::{Record, StoredCommand},
     pacing::Pacer,
     queue::TradeQueue,
-    unanswered::UnansweredTrades,
     window::{OpenCommands, Sequences, displace_groups, has_room_for_group, list_resumable},
 };
 use crate::{MemberError, books::to_final_result, context::Context, role::RoleState};
@@ -37,13 +37,15 @@ pub(crate) struct Sender {
     role: RoleState,
     /// Whether the node is not active, or its epoch is about to change.
     is_suspended: bool,
+    /// Set from an activation until the books reach its `claim_index`.
+    is_taking_over: bool,
     queue: TradeQueue,
     pacer: Pacer,
     sequences: Sequences,
     cursor: LogIndex,
     open: OpenCommands,
     acknowledged: AcknowledgedGroups,
-    unanswered: UnansweredTrades,
+    answers: AnswerTracker,
     /// The answered commands, other than trade groups, that the stream has not shown yet.
     unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
     attempts: FuturesUnordered<Abortable<AttemptFuture>>,
@@ -57,12 +59,13 @@ impl Sender {
             context,
             role: RoleState::default(),
             is_suspended: true,
+            is_taking_over: false,
             queue: TradeQueue::default(),
             pacer: Pacer::default(),
             cursor: 0,
             open: OpenCommands::new(),
             acknowledged: AcknowledgedGroups::default(),
-            unanswered: UnansweredTrades::default(),
+            answers: AnswerTracker::default(),
             unbooked: BTreeMap::new(),
             attempts: FuturesUnordered::new(),
         };
@@ -81,6 +84,7 @@ impl Sender {
                 Some(_) => {}
             }
         }
+        sender.inherit_groups();
         sender
     }
 
@@ -134,9 +138,13 @@ impl Sender {
                 _ = reply.send(sequence);
             }
             Message::ListQueuedTrades(reply) => {
-                _ = reply.send(self.unanswered.list_trades(&self.open))
+                self.remove_answered_trades();
+                _ = reply.send(iter_open_trades(&self.open).collect());
             }
-            Message::Barrier(reply) => drop(reply.send(())),
+            Message::Barrier(reply) => {
+                self.remove_answered_trades();
+                _ = reply.send(());
+            }
             Message::BooksBarrier(barrier) => {
                 self.unbooked.values_mut().for_each(|barriers| barriers.push(barrier.clone()));
             }
@@ -153,16 +161,11 @@ impl Sender {
         if let Err(error) = role.check_active() {
             return self.fail_requests(&error);
         }
-        (self.is_suspended, self.unanswered) = (false, UnansweredTrades::default());
+        (self.is_suspended, self.is_taking_over) = (false, true);
         self.sequences.skip_to(role.epoch.claim_sequence() + 1);
-        for (sequence, open) in &mut self.open {
-            let is_valid = NodeEpoch::from_sequence(*sequence) == role.epoch;
-            open.attempt = if is_valid {
-                Attempt::Displaced
-            } else {
-                Attempt::AwaitingStream(role.claim_index)
-            };
-        }
+        self.open
+            .values_mut()
+            .for_each(|open| open.attempt = Attempt::AwaitingStream(role.claim_index));
         self.sign_rejected_again();
     }
 
@@ -175,13 +178,43 @@ impl Sender {
             (open.group_waiters, open.signed_at) = Default::default();
             open.record_index.is_some()
         });
+        self.inherit_groups();
+        self.remove_answered_trades();
         if !self.open.is_empty() {
-            let trade_count = self.unanswered.list_trades(&self.open).len();
+            let trade_count = iter_open_trades(&self.open).count();
             tracing::error!(
                 trade_count,
                 "this node will not send its queued trades: submit them to the active node"
             );
         }
+    }
+
+    fn inherit_groups(&mut self) {
+        self.open.values_mut().for_each(|open| open.is_inherited = true);
+        self.answers.track_groups(&self.open);
+    }
+
+    /// Removes from the inherited groups, also on disk, the trades that the stream has answered.
+    fn remove_answered_trades(&mut self) {
+        let outbox = &self.context.outbox;
+        self.open.retain(|_, open| {
+            let remaining_count =
+                open.is_inherited.then(|| self.answers.remove_answered(&mut open.stored)).flatten();
+            match remaining_count {
+                Some(0) => {
+                    _ = outbox.append(Record::Completed {
+                        id: open.stored.id,
+                        batch_id: None,
+                        request: None,
+                    })
+                }
+                Some(_) => {
+                    open.record_index = Some(outbox.append(Record::Signed(open.stored.clone())))
+                }
+                None => {}
+            }
+            remaining_count != Some(0)
+        });
     }
 
     /// Continues from `next_sequence`, unless it is of another node's epoch.
@@ -301,18 +334,20 @@ impl Sender {
             self.complete_command(sequence, outcome, true);
         }
         self.acknowledged.note_recorded(sequence, outcome);
-        let epoch = NodeEpoch::from_sequence(sequence);
-        let is_from_successor = (epoch > self.role.epoch || self.role.check_active().is_err())
-            && self.open.keys().next_back().is_some_and(|last| *last < epoch.claim_sequence());
-        if is_from_successor && self.unanswered.remove_resubmitted(&self.open, command) {
-            for (_, group) in self.open.extract_if(.., |_, open| open.record_index.is_some()) {
-                let id = group.stored.id;
-                self.context.outbox.append(Record::Completed { id, batch_id: None, request: None });
-            }
+        if sequence == self.role.epoch.next().claim_sequence() {
+            // The stream can show another node's answers before this one learns of its new role.
+            self.answers.track_groups(&self.open);
         }
+        self.answers.note_recorded(command);
     }
 
     fn sign_rejected_again(&mut self) {
+        let is_caught_up = !self.is_suspended && self.cursor >= self.role.claim_index;
+        if is_caught_up && std::mem::take(&mut self.is_taking_over) {
+            self.remove_answered_trades();
+            self.open.values_mut().for_each(|open| open.is_inherited = false);
+            self.answers = AnswerTracker::default();
+        }
         let is_unapplied = |sequence: &u64, open: &mut OpenCommand| match open.attempt {
             Attempt::AwaitingStream(log_index) => log_index <= self.cursor,
             // The ledger would reject this sequence, and while other commands keep overlapping

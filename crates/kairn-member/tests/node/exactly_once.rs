@@ -8,6 +8,11 @@ use tokio::time::sleep;
 
 use crate::fixture::*;
 
+fn copy_checkpoint(source: &MemoryFileSystem, target: &MemoryFileSystem) {
+    let path = Path::new("/member/checkpoint");
+    target.replace_file(path, &source.read_file(path).unwrap().unwrap()).unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn stalled_node_does_not_repeat_a_command_that_its_replacement_applied() {
     let cap = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount: 100 }]);
@@ -44,8 +49,7 @@ async fn retry_applies_once_on_a_disk_whose_checkpoint_is_newer_than_its_outbox(
         let copy = fixture.disks[0].clone_image();
         buyer.execute_command(create_withdrawal(100), Some("k")).await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        let path = Path::new("/member/checkpoint");
-        copy.replace_file(path, &fixture.disks[0].read_file(path).unwrap().unwrap()).unwrap();
+        copy_checkpoint(&fixture.disks[0], &copy);
         fixture.cut_power(buyer);
         fixture.disks[0] = copy;
         let buyer = fixture.start_node(BUYER).await;
@@ -71,5 +75,41 @@ async fn repeated_key_of_a_released_hold_does_not_keep_a_matched_trade_pending()
         submit_trades(&buyer, 0..1).await;
         wait_for_batches(&buyer, 4).await;
         assert_buyer_books(&buyer, 10, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_outbox_sends_only_the_trades_that_no_process_got_an_answer_for() {
+    for (rules_version, is_checkpoint_newer) in [(3, false), (RULES_4, false), (RULES_4, true)] {
+        let mut fixture = Fixture::start_with_rules(4, create_parameters(), rules_version).await;
+        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let operator = fixture.connect("operator");
+        let create_suspension =
+            |is_suspended| Command::SetSuspended { member: BUYER, is_suspended };
+        operator.execute(&create_suspension(true)).await.unwrap();
+        // A rejection from before a trade was queued is no answer to it.
+        submit_trades(&buyer, 4..5).await;
+        fixture.set_isolated(BUYER, true);
+        buyer.submit_trades(create_trades(BUYER, 0..5)).await.unwrap();
+        sleep(BATCH_INTERVAL).await;
+        fixture.cut_power(buyer);
+        let old_disk = std::mem::replace(&mut fixture.disks[0], MemoryFileSystem::new(9));
+        fixture.set_isolated(BUYER, false);
+        let buyer = fixture.start_node(BUYER).await;
+        let rejection = TradeAck::Rejected(TradeRejection::MemberSuspended);
+        for index in 0..3 {
+            assert_eq!(submit_trades(&buyer, index..index + 1).await, [rejection]);
+        }
+        operator.execute(&create_suspension(false)).await.unwrap();
+        wait_for_batches(&buyer, 6).await;
+        if is_checkpoint_newer {
+            copy_checkpoint(&fixture.disks[0], &old_disk);
+        }
+        fixture.cut_power(buyer);
+        fixture.disks[0] = old_disk;
+        let buyer = fixture.start_node(BUYER).await;
+        assert_eq!(buyer.promote().await.is_ok(), rules_version == RULES_4);
+        wait_for_batches(&buyer, 3).await;
+        assert_buyer_books(&buyer, 20, 0).await;
     }
 }

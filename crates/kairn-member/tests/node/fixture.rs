@@ -65,13 +65,6 @@ pub async fn provision_network(mut connect: impl FnMut(&str) -> Client, first_cl
     operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
 }
 
-pub fn support_rules_4(cluster: &mut MemoryCluster, replica: ReplicaId) {
-    cluster.set_faults(
-        replica,
-        &kairn_replica::Faults { rules_version: Some(RULES_4), ..Default::default() },
-    );
-}
-
 pub struct Fixture {
     pub cluster: MemoryCluster,
     /// The replicas that a member node is told about when it starts.
@@ -81,14 +74,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(seed: u64, parameters: Parameters) -> Self {
-        Self::start_with_rules(seed, parameters, RULES_4).await
+        Self::start_with_rules(seed, parameters, RULES_VERSION).await
     }
 
     pub async fn start_with_rules(seed: u64, parameters: Parameters, rules_version: u32) -> Self {
         let mut cluster = MemoryCluster::new(seed, 3, parameters);
         cluster.config.genesis.rules_version = rules_version;
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(3));
-        (1..=3).for_each(|id| support_rules_4(&mut cluster, ReplicaId(id)));
         cluster.start_all();
         let disks = (0..3).map(|index| MemoryFileSystem::new(seed + index)).collect();
         let mut fixture = Self { member_network: cluster.config.clone(), cluster, disks };

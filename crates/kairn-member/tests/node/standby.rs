@@ -102,7 +102,8 @@ async fn replaced_node_lists_its_queued_trades_until_a_node_submits_them() {
         assert_eq!(buyer.list_queued_trades().await.unwrap(), create_trades(BUYER, 2..5));
         fixture.cut_power(buyer);
         let buyer = fixture.start_node(BUYER).await;
-        assert!(buyer.list_queued_trades().await.unwrap().ends_with(&create_trades(BUYER, 2..5)));
+        wait_for_batches(&buyer, 1).await;
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), create_trades(BUYER, 2..5));
         if is_promoted_again {
             buyer.promote().await.unwrap();
         } else {

@@ -215,7 +215,6 @@ async fn late_member_derives_changed_signers_from_the_genesis() {
     let operator = fixture.connect("operator");
     for (added, removed) in [(ReplicaId(4), ReplicaId(1)), (ReplicaId(5), ReplicaId(2))] {
         fixture.cluster.add_machine(added);
-        support_rules_4(&mut fixture.cluster, added);
         operator.execute(&Command::AddReplica(describe_replica(added))).await.unwrap();
         fixture.cluster.start_replica(added);
         wait_for_batches(&buyer, 6).await;
