@@ -137,16 +137,7 @@ async fn pending_trades_are_held_released_and_cancelled() {
         .submit_trades(&["held", "cancelled"].map(|trade_id| fixture.create_trade(trade_id, 10)))
         .await
         .unwrap();
-    wait_for_roll(
-        &buyer.api,
-        "held",
-        if kairn_protocol::RULES_VERSION < kairn_protocol::RULES_4 {
-            "own_cash"
-        } else {
-            "own_not_authorised"
-        },
-    )
-    .await;
+    wait_for_roll(&buyer.api, "held", "own_not_authorised").await;
     let page = buyer.api.list_pending(None, 1).await.unwrap();
     assert_eq!((page.total_count, page.shortfalls[0].amount), (2, U128(20)));
     let last_page = buyer.api.list_pending(page.next.map(|next| next.0), 1).await.unwrap();

@@ -104,10 +104,11 @@ async fn leader_that_lags_in_applying_hands_over() {
 #[tokio::test(start_paused = true)]
 async fn client_reports_an_unknown_outcome_without_a_majority() {
     let mut fixture = Fixture::start().await;
+    let sequence = fixture.members[0].reserve_sequences(1).await.unwrap();
     (1..=3).for_each(|id| fixture.cluster.kill_replica(ReplicaId(id)));
     let result = fixture.members[0]
         .with_timeout(Duration::from_secs(3))
-        .execute(&build_purchases(&["T1"]))
+        .execute_with_sequence(&build_purchases(&["T1"]), sequence)
         .await;
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
