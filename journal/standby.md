@@ -69,3 +69,10 @@ then reads the books. That replaced a second record of requested holds, which a 
 Counting by the batch's date trusts the replicas' clocks, and counting by the node's date trusts one clock. The node authorises cash
 only while both agree, and keeps the debits per date, so a date that returns finds its debits again. A wrong clock on the
 member's machine therefore stops its payments, which costs time and never the limit.
+
+## Rehearsal
+
+One run used real processes: one replica and two members, on a network that 0.4.0 had created, without load. A buyer with `requires_own_record`, three
+held trades and a used key went to the new release, back to 0.4.0, and forward again. Then came a standby, the activation of rules 4, SIGKILL with
+two queued trades, the runbook of `docs/member.md`, and a failback. `kairn promote` took 125 ms. Three withdrawals, repeated on both nodes, applied once each,
+only the back office's hold remained, and the audit passed.
