@@ -40,8 +40,9 @@ impl Settlement for EchoService {
     ) -> Reply<Self::SubmitStream> {
         let responses = request.into_inner().map_ok(|request| {
             let commands = request.commands.into_iter();
-            let replies = commands.map(|outcome| kairn_api::proto::Reply { sequence: 0, outcome });
-            SubmitResponse { replies: replies.collect(), is_busy: false }
+            let replies =
+                commands.map(|outcome| kairn_api::proto::Reply { outcome, ..Default::default() });
+            SubmitResponse { replies: replies.collect(), ..Default::default() }
         });
         Ok(Response::new(responses.boxed()))
     }
@@ -119,7 +120,9 @@ struct EchoStream {
 
 impl EchoStream {
     fn send_bytes(&self, bytes: Vec<u8>) {
-        self.sender.unbounded_send(SubmitRequest { commands: vec![bytes.into()] }).unwrap();
+        self.sender
+            .unbounded_send(SubmitRequest { commands: vec![bytes.into()], ..Default::default() })
+            .unwrap();
     }
 
     async fn receive_bytes(&mut self) -> Result<Bytes, Status> {

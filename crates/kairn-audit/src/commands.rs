@@ -214,6 +214,10 @@ impl Auditor {
                 self.schedule.next_close_ms = Some(*first_close_ms)
             }
             Command::SetPaused { is_paused } => self.replay_pause(*is_paused, streams)?,
+            Command::SetGateway(info) => directory.set_key(Principal::Gateway(info.id), info.key),
+            Command::RemoveGateway { gateway } => {
+                directory.remove_key(Principal::Gateway(*gateway))
+            }
             Command::RewindClock => self.clock.is_rewind_due = true,
             Command::ActivateRules { version, first_batch } => {
                 self.schedule.activate_rules(*version, *first_batch)

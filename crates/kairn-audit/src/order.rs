@@ -5,7 +5,7 @@
 use std::mem::{Discriminant, discriminant};
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, Command, MemberId, Principal, ReplicaId, SignedCommand};
+use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, ReplicaId, SignedCommand};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
@@ -13,6 +13,7 @@ enum Subject {
     StandingCap(AssetId),
     Suspension(MemberId),
     Replica(ReplicaId),
+    Gateway(GatewayId),
     Setting(Discriminant<Command>),
 }
 
@@ -50,6 +51,8 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         Command::Revoke { asset } => vec![Subject::StandingCap(*asset)],
         Command::SetSuspended { member, .. } => vec![Subject::Suspension(*member)],
         Command::AddReplica(replica) => vec![Subject::Replica(replica.id)],
+        Command::SetGateway(info) => vec![Subject::Gateway(info.id)],
+        Command::RemoveGateway { gateway } => vec![Subject::Gateway(*gateway)],
         Command::ReportFundingEnabled { .. }
         | Command::ReportRules { .. }
         | Command::RecoverKey { .. }

@@ -43,6 +43,8 @@ impl Auditor {
             Command::ClaimEpoch { .. }
             | Command::RequireMatch { .. }
             | Command::DepositOnce(_)
+            | Command::SetGateway(_)
+            | Command::RemoveGateway { .. }
             | Command::RewindClock => RULES_4,
             _ => FIRST_RULES_VERSION,
         };
@@ -59,7 +61,7 @@ impl Auditor {
             (Principal::Replica(_) | Principal::Member(_), Command::ReportRules { version }) => {
                 self.validate_report(signed.signer, *version)
             }
-            (Principal::Replica(_), _) => Err(WRONG_ROLE),
+            (Principal::Replica(_) | Principal::Gateway(_), _) => Err(WRONG_ROLE),
             (_, Command::RotateKey { new_key })
             | (Principal::Recovery(_), Command::RecoverKey { new_key }) => {
                 self.validate_new_keys([*new_key])
@@ -156,6 +158,14 @@ impl Auditor {
                 Some(key) => require_rule(key == replica.key, "the replica has another key"),
                 None => self.validate_new_keys([replica.key]),
             },
+            Command::SetGateway(info) => match directory.get_key(Principal::Gateway(info.id)) {
+                Some(key) => require_rule(key == info.key, "the gateway has another key"),
+                None => self.validate_new_keys([info.key]),
+            },
+            Command::RemoveGateway { gateway } => {
+                let key = directory.get_key(Principal::Gateway(*gateway));
+                require_rule(key.is_some(), "the gateway does not exist")
+            }
             Command::ActivateRules { version, first_batch } => {
                 self.validate_activation(*version, *first_batch)
             }

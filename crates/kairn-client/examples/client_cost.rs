@@ -43,10 +43,11 @@ impl Settlement for AcknowledgingService {
         let heartbeats = heartbeats.map(|_| Ok(SubmitRequest::default()));
         let responses = futures::stream::select(call.into_inner(), heartbeats).map_ok(|request| {
             let replies = request.commands.iter().map(|bytes| Reply {
+                seal: None,
                 sequence: decode::<SignedCommand>(bytes).unwrap().sequence,
                 outcome: encode(&Outcome::Applied(Receipt::Done)).into(),
             });
-            SubmitResponse { replies: replies.collect(), is_busy: false }
+            SubmitResponse { replies: replies.collect(), ..Default::default() }
         });
         Ok(Response::new(responses.boxed()))
     }

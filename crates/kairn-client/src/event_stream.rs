@@ -82,7 +82,7 @@ impl EventStream {
             let result = subscription.receive_page(SILENCE_TIMEOUT * self.timeout_factor).await;
             let replica = subscription.replica.clone();
             match result.and_then(|page| self.check_page(page)) {
-                Ok(proto::EventPage { through_index, frames }) => {
+                Ok(proto::EventPage { through_index, frames, .. }) => {
                     replica.record_success();
                     if through_index > self.cursor {
                         (self.cursor, self.timeout_factor) = (through_index, 1);
@@ -106,7 +106,11 @@ impl EventStream {
     fn open_subscription(&self) -> impl Future<Output = Result<Subscription, ClientError>> + use<> {
         let replicas = self.client.shared.replicas.clone();
         let (target, excluded) = (self.client.target, self.excluded);
-        let request = SubscribeRequest { stream: self.stream.0, after_index: self.cursor };
+        let request = SubscribeRequest {
+            stream: self.stream.0,
+            after_index: self.cursor,
+            ..Default::default()
+        };
         async move {
             let replica = match target {
                 Some(id) => replicas.get_replica(id)?,

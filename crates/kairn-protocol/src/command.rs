@@ -4,9 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetId, AuditorId, BatchId, DecodeError, Digest, FIRST_RULES_VERSION, IssuerId, MemberId,
-    NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4, ReplicaId, ReplicaInfo,
-    SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next, encode, encode_into,
+    AssetId, AuditorId, BatchId, DecodeError, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo,
+    IssuerId, MemberId, NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4, ReplicaId,
+    ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next, encode,
+    encode_into,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -36,7 +37,7 @@ pub enum Command {
     /// Recovery key: replaces the member's signing key, and revokes all its authorisations that
     /// are not reserved.
     RecoverKey { new_key: PublicKey },
-    /// Any principal but a replica: replaces the key that signs this command.
+    /// Any principal but a replica or a gateway: replaces the key that signs this command.
     RotateKey { new_key: PublicKey },
     /// Issuer: credits its own assets to members.
     Deposit(Vec<Deposit>),
@@ -87,6 +88,11 @@ pub enum Command {
     SetPaused { is_paused: bool },
     /// Operator, from rules 4: lets the next `Freeze` move the ledger's clock back to its time.
     RewindClock,
+    /// Operator, from rules 4: admits a gateway, or changes the address or the draining of one with
+    /// the same id and key.
+    SetGateway(GatewayInfo),
+    /// Operator, from rules 4: removes a gateway and revokes its key.
+    RemoveGateway { gateway: GatewayId },
 }
 
 impl Command {
@@ -99,6 +105,8 @@ impl Command {
             | Self::RequireMatch { .. }
             | Self::DepositOnce(_)
             | Self::SetPaused { .. }
+            | Self::SetGateway(_)
+            | Self::RemoveGateway { .. }
             | Self::RewindClock => RULES_4,
             Self::Fence | Self::RevokeAuditor { .. } => 2,
             _ => FIRST_RULES_VERSION,

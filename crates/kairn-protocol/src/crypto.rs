@@ -2,8 +2,10 @@
 
 use std::{fmt, str::FromStr};
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, ed25519::pkcs8};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest as _, Sha512};
 
 use crate::encode;
 
@@ -158,6 +160,14 @@ impl SecretKey {
 
     pub fn sign(&self, digest: &Digest) -> Signature {
         Signature(self.0.sign(&digest.0).to_bytes())
+    }
+
+    /// Returns the X25519 secret that this key shares with `peer`, unless `peer` is not a curve point
+    /// of large order. The keys are converted as by libsodium's `crypto_sign_ed25519_*_to_curve25519`.
+    pub fn compute_shared_secret(&self, peer: PublicKey) -> Option<[u8; 32]> {
+        let point = CompressedEdwardsY(peer.0).decompress().filter(|it| !it.is_small_order())?;
+        let scalar = *Sha512::digest(self.0.as_ref()).first_chunk()?;
+        Some(point.to_montgomery().mul_clamped(scalar).to_bytes())
     }
 }
 

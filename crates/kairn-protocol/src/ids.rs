@@ -49,6 +49,10 @@ define_id! {
     ReplicaId(u64)
 }
 define_id! {
+    /// A gateway. The operator chooses the number.
+    GatewayId(u16)
+}
+define_id! {
     /// A batch, numbered from 1. Batch 0 stands for "none yet".
     BatchId(u64)
 }
@@ -156,6 +160,7 @@ pub enum Principal {
     Operator,
     Auditor(AuditorId),
     Replica(ReplicaId),
+    Gateway(GatewayId),
 }
 
 impl Principal {
@@ -177,6 +182,7 @@ impl fmt::Display for Principal {
             Self::Operator => formatter.write_str("operator"),
             Self::Auditor(auditor) => write!(formatter, "auditor {auditor}"),
             Self::Replica(replica) => write!(formatter, "replica {replica}"),
+            Self::Gateway(gateway) => write!(formatter, "gateway {gateway}"),
         }
     }
 }

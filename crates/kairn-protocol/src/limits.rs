@@ -8,6 +8,8 @@ pub const MAX_MEMBERS: usize = 2048;
 pub const MAX_INSTRUMENTS: usize = 250_000;
 /// The most replicas that a network has at one time.
 pub const MAX_REPLICAS: usize = 9;
+/// The most gateways that a network has at one time.
+pub const MAX_GATEWAYS: usize = 64;
 /// The longest trade id, which is the longest UTI (ISO 23897).
 pub const MAX_TRADE_ID_BYTES: usize = 52;
 /// The most trades in one signed group.

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Agreement, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest, FundingCall,
-    HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId, Outcome, Parameters, Principal,
-    ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId, TradeNumber,
+    GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId, Outcome,
+    Parameters, Principal, ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId, TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -36,6 +36,8 @@ pub enum Query {
     Request { key: Digest },
     /// Like `Trade`, for the trade to which `member` is a party. It gets [`Answer::Trade`].
     MemberTrade { member: MemberId, trade_date: TradeDate, trade_id: TradeId },
+    /// The gateways, as the answering replica knows them. It answers even without a majority.
+    Gateways,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -52,6 +54,7 @@ pub enum Answer {
     Network(NetworkView),
     Node(NodeView),
     Request(Option<RequestView>),
+    Gateways(Vec<GatewayView>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,7 +64,7 @@ impl ScriptedReplica {
         } else {
             Outcome::Rejected(Rejection::SequenceReused { next_sequence: get_next_sequence(state) })
         };
-        Some(proto::Reply { sequence, outcome: encode(&outcome).into() })
+        Some(proto::Reply { sequence, outcome: encode(&outcome).into(), seal: None })
     }
 
     fn answer_query(&self, query: Query) -> Answer {
@@ -120,7 +120,11 @@ impl Settlement for ScriptedReplica {
             futures::stream::select(request.into_inner(), heartbeats).map_ok(move |it| {
                 let replies =
                     it.commands.iter().filter_map(|it| replica.apply_command(it)).collect();
-                SubmitResponse { replies, is_busy: replica.state.lock().leader == Some(replica.id) }
+                SubmitResponse {
+                    replies,
+                    topology_hash: 0,
+                    is_busy: replica.state.lock().leader == Some(replica.id),
+                }
             });
         Ok(Response::new(responses.boxed()))
     }
@@ -135,7 +139,7 @@ impl Settlement for ScriptedReplica {
             let through_index = state.lock().last_log_index.min(cursor + 3);
             let frames = (cursor + 1..=through_index).map(|index| index as u8).collect();
             cursor = through_index;
-            Ok(EventPage { through_index, frames })
+            Ok(EventPage { through_index, frames, seal: None })
         });
         Ok(Response::new(pages.boxed()))
     }

@@ -67,7 +67,7 @@ impl Admission {
                 self.get_directory_mut().report_rules(replica, version)?;
                 Ok(decide_done(Effect::None))
             }
-            (Principal::Replica(_), _) => Err(Rejection::NotPermitted),
+            (Principal::Replica(_) | Principal::Gateway(_), _) => Err(Rejection::NotPermitted),
             (_, Command::RotateKey { new_key }) => {
                 self.replace_key(signer, new_key)?;
                 Ok(decide_done(Effect::None))
@@ -209,6 +209,10 @@ impl Admission {
                 if rules_version >= RULES_4 {
                     return Ok(decide_done(Effect::AnnouncePause { is_paused }));
                 }
+            }
+            Command::SetGateway(info) => self.get_directory_mut().set_gateway(info)?,
+            Command::RemoveGateway { gateway } => {
+                self.get_directory_mut().remove_gateway(gateway)?
             }
             Command::RewindClock => self.clock.is_rewind_due = true,
             _ => return Err(Rejection::NotPermitted),

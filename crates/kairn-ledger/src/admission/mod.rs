@@ -307,6 +307,7 @@ impl Admission {
         sections.insert("nodes", &self.nodes);
         sections.insert("history", &self.history);
         sections.insert("clock", &self.clock);
+        sections.insert("gateways", &self.directory.gateways);
         let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
         writer.write_value(&self.directory)?;
         writer.write_value(&(&self.pipeline, &self.index_checksums, self.accepted_trade_count))?;
@@ -318,13 +319,14 @@ impl Admission {
     /// Reads exactly the bytes that [`Self::write_snapshot`] wrote.
     pub fn read_snapshot(reader: &mut dyn Read) -> io::Result<Self> {
         let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
-        let directory = reader.read_value()?;
+        let mut directory: Directory = reader.read_value()?;
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
         let exposures = reader.collect_items::<Arc<Exposure>, _>()?;
         let signers = Signers(reader.collect_items::<(Principal, Arc<_>), _>()?);
         let mut sections = reader.read_sections()?;
+        directory.gateways = sections.take("gateways")?;
         let admission = Self {
-            directory,
+            directory: Arc::new(directory),
             pipeline,
             index_checksums,
             accepted_trade_count,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{AssetId, Command, MemberId, Principal, Rejection, ReplicaId};
+use kairn_protocol::{AssetId, Command, GatewayId, MemberId, Principal, Rejection, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 /// A setting that commands replace. `Settlement` orders holds and batch authorisations itself.
@@ -19,6 +19,7 @@ pub(super) enum Subject {
     Schedule,
     Pause,
     Activation,
+    Gateway(GatewayId),
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
@@ -38,6 +39,8 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
         (Operator, Command::SetSchedule { .. }) => Subject::Schedule,
         (Operator, Command::SetPaused { .. }) => Subject::Pause,
         (Operator, Command::ActivateRules { .. }) => Subject::Activation,
+        (Operator, Command::SetGateway(info)) => Subject::Gateway(info.id),
+        (Operator, Command::RemoveGateway { gateway }) => Subject::Gateway(*gateway),
         _ => return Vec::new(),
     }]
 }

@@ -1,5 +1,6 @@
 //! Who and what the network knows: principals and their keys, assets, parameters and rules.
 
+mod gateways;
 mod registration;
 mod replicas;
 
@@ -9,9 +10,9 @@ use std::{
 };
 
 use kairn_protocol::{
-    AssetId, BatchContext, BatchId, Digest, DirectoryView, FIRST_RULES_VERSION, Genesis,
-    HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal, PublicKey, Rejection,
-    ReplicaId, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
+    AssetId, BatchContext, BatchId, Digest, DirectoryView, FIRST_RULES_VERSION, GatewayId,
+    GatewayInfo, Genesis, HistoryEpochId, IssuerId, MemberId, NetworkId, Parameters, Principal,
+    PublicKey, Rejection, ReplicaId, compute_directory_digest, find_by_bic, limits::MAX_REPLICAS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,9 @@ pub struct Directory {
     removed_replicas: BTreeSet<ReplicaId>,
     /// Each version of the rules, by the first batch to which it applies.
     rules_versions: BTreeMap<BatchId, u32>,
+    /// A snapshot holds them in a section of their own.
+    #[serde(skip)]
+    pub(crate) gateways: BTreeMap<GatewayId, GatewayInfo>,
     /// A cache of the digest of all names.
     #[serde(skip)]
     names_digest: OnceLock<Digest>,
@@ -94,6 +98,7 @@ impl Directory {
                 .collect(),
             removed_replicas: BTreeSet::new(),
             rules_versions: BTreeMap::new(),
+            gateways: BTreeMap::new(),
             names_digest: OnceLock::new(),
         };
         match genesis.rules_version {

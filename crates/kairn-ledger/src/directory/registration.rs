@@ -84,9 +84,7 @@ impl Directory {
         if auditor.0 >= self.auditor_count {
             return Err(Rejection::Invalid(format!("auditor {auditor} does not exist")));
         }
-        if let Some(key) = self.keys.remove(&Principal::Auditor(auditor)) {
-            self.principals.remove(&key);
-        }
+        self.remove_key(Principal::Auditor(auditor));
         Ok(())
     }
 
@@ -147,6 +145,12 @@ impl Directory {
             Err(Rejection::Invalid(format!("{key} is not a valid Ed25519 public key")))
         } else {
             Ok(())
+        }
+    }
+
+    pub(super) fn remove_key(&mut self, principal: Principal) {
+        if let Some(key) = self.keys.remove(&principal) {
+            self.principals.remove(&key);
         }
     }
 

@@ -115,9 +115,7 @@ impl Directory {
         }
         self.replicas.remove(&id);
         self.removed_replicas.insert(id);
-        if let Some(key) = self.keys.remove(&Principal::Replica(id)) {
-            self.principals.remove(&key);
-        }
+        self.remove_key(Principal::Replica(id));
         Ok(())
     }
 
@@ -170,7 +168,7 @@ fn check_reported_majority(reported_count: usize, replica_count: usize) -> Resul
     Ok(())
 }
 
-fn check_address(address: &str) -> Result<(), Rejection> {
+pub(super) fn check_address(address: &str) -> Result<(), Rejection> {
     let has_host_and_port = address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());

@@ -39,6 +39,12 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             };
             Answer::Trade(find_trade(access, member, trade_date, trade_id).await?)
         }
+        Query::Gateways => {
+            let gateways = access.node.get_directory().list_gateways().into_iter();
+            Answer::Gateways(
+                gateways.map(|info| kairn_protocol::GatewayView { info, status: None }).collect(),
+            )
+        }
         Query::Storage => Answer::Storage(durability::get_storage_status(&access.node)),
         Query::MemberTrade { member, trade_date, trade_id } => {
             access.check_readable(member.into())?;

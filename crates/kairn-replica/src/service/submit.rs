@@ -133,10 +133,11 @@ impl Session {
                 self.access.node.metrics.record_reply(&outcome, latency);
             }
             self.last_progress = self.last_activity;
-            Reply { sequence, outcome: encode(&outcome).into() }
+            Reply { sequence, outcome: encode(&outcome).into(), seal: None }
         });
         let replies = replies.collect();
         SubmitResponse {
+            topology_hash: 0,
             replies,
             is_busy: self.access.node.consensus.watch_status().borrow().role == Role::Leader,
         }

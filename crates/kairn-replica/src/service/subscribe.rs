@@ -97,6 +97,7 @@ impl Subscription {
                 return Ok(EventPage {
                     through_index: page.through_index,
                     frames: page.frames.into(),
+                    seal: None,
                 });
             }
         }

@@ -39,7 +39,10 @@ pub async fn submit_probe(
     let group =
         TradeGroup::pack(trade.trade_date, [(trade.trade_id.as_bytes(), trade.terms)].into_iter());
     let signed = member.sign_command(&Command::SubmitTrades(group), sequence);
-    let requests = stream::iter([SubmitRequest { commands: vec![encode(&signed).into()] }]);
+    let requests = stream::iter([SubmitRequest {
+        commands: vec![encode(&signed).into()],
+        ..Default::default()
+    }]);
     let channel = member.endpoint.connector.create_channel(&replica.address, replica.key);
     let mut responses =
         create_settlement_client(channel).submit(requests.chain(stream::pending())).await?;
