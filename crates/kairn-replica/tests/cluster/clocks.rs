@@ -1,4 +1,4 @@
-//! Wrong clocks on a minority of the replicas.
+//! Wrong clocks on a minority of the replicas, and the age of the genesis.
 
 use std::sync::{
     Arc,
@@ -70,5 +70,20 @@ async fn wrong_clocks_on_two_of_three_running_replicas_do_not_move_the_schedule(
             offsets_ms[id.to_index()].store(offset_ms, SeqCst);
         }
         check_schedule(&mut fixture, leader, 5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_machines_start_a_network_only_within_seven_days_of_its_genesis() {
+    for (age_days, expected) in [(6, true), (8, false)] {
+        let (mut fixture, offsets_ms) = start_with_clock_offsets().await;
+        for id in (1..=5).map(ReplicaId) {
+            fixture.cluster.replace_disk(id, None);
+            offsets_ms[id.to_index()].store(age_days * DAY_MS as i64, SeqCst);
+        }
+        fixture.cluster.start_all();
+        sleep_ms(10_000).await;
+        let status = fixture.get_status(ReplicaId(1)).await.unwrap();
+        assert_eq!(status.is_serving, expected, "age_days is {age_days}");
     }
 }

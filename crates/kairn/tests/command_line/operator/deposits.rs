@@ -106,3 +106,23 @@ fn a_reference_survives_a_torn_journal_and_the_activation_of_rules_4() {
     assert_eq!(["R1", "R2", "R3", "R3"].map(count_deposits), [0, 0, 1, 0]);
     assert_buyer_cash(&workspace, 10_015);
 }
+
+#[test]
+fn an_unsent_journal_entry_is_not_confused_with_an_equal_deposit() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let run_deposit = |reference: &str| {
+        let deposit = format!("deposit {BUYER} EUR 5 --reference {reference} --journal journal");
+        workspace.get_json(&deposit)
+    };
+    run_deposit("R1");
+    // This is the entry of a run that was killed between the write and the send.
+    let journal = workspace.read_file("journal");
+    let mut entry: serde_json::Value = serde_json::from_str(&journal.replace("R1", "R2")).unwrap();
+    entry["sequence"] = (entry["sequence"].as_u64().unwrap() + 1).into();
+    workspace.write_file("journal", &format!("{journal}{entry}\n"));
+
+    for reference in ["R3", "R2", "R2", "R3"] {
+        run_deposit(reference);
+    }
+    assert_buyer_cash(&workspace, 10_015);
+}
