@@ -85,20 +85,22 @@ async fn rebuilds_a_checkpoint_that_lacks_a_standing_cap_while_a_replica_is_down
 
 #[tokio::test(start_paused = true)]
 async fn retry_after_a_lost_disk_applies_once_although_a_replica_omits_the_first_attempt() {
-    let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
-    let mut fixture = Fixture::start_with_rules(10, parameters, 3).await;
-    let buyer = fixture.start_node(BUYER).await;
-    wait_for_batches(&buyer, 1).await;
-    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-    fixture.cut_power(buyer);
-    fixture.disks[0] = MemoryFileSystem::new(9);
-    falsify_streams(&mut fixture, BUYER, 1, |event| {
-        omit_command(event, |command| matches!(command, Command::Withdraw(_)))
-    });
-    let buyer = fixture.start_node(BUYER).await;
-    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-    wait_for_batches(&buyer, 2).await;
-    assert_buyer_books(&buyer, 7, 0).await;
+    for rules_version in [3, RULES_4] {
+        let parameters = Parameters { batch_interval_ms: 20_000, ..create_parameters() };
+        let mut fixture = Fixture::start_with_rules(10, parameters, rules_version).await;
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 1).await;
+        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+        fixture.cut_power(buyer);
+        fixture.disks[0] = MemoryFileSystem::new(9);
+        falsify_streams(&mut fixture, BUYER, 1, |event| {
+            omit_command(event, |command| matches!(command, Command::Withdraw(_)))
+        });
+        let buyer = fixture.start_node(BUYER).await;
+        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+        wait_for_batches(&buyer, 2).await;
+        assert_buyer_books(&buyer, 7, 0).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,18 +129,20 @@ async fn old_disk_does_not_repeat_a_withdrawal_without_a_key_that_a_replica_omit
 
 #[tokio::test(start_paused = true)]
 async fn restores_a_key_from_before_a_checkpoint_that_was_written_without_a_fence() {
-    let mut fixture = Fixture::start_with_rules(11, create_parameters(), 3).await;
-    let buyer = fixture.start_node(BUYER).await;
-    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-    fixture.cut_power(buyer);
-    fixture.disks[0] = MemoryFileSystem::new(9);
-    let buyer = fixture.start_node(BUYER).await;
-    wait_for_batches(&buyer, 5).await;
-    fixture.cut_power(buyer);
-    let buyer = fixture.start_node(BUYER).await;
-    await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
-    wait_for_batches(&buyer, 2).await;
-    assert_buyer_books(&buyer, 7, 0).await;
+    for rules_version in [3, RULES_4] {
+        let mut fixture = Fixture::start_with_rules(11, create_parameters(), rules_version).await;
+        let buyer = fixture.start_node(BUYER).await;
+        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+        fixture.cut_power(buyer);
+        fixture.disks[0] = MemoryFileSystem::new(9);
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 5).await;
+        fixture.cut_power(buyer);
+        let buyer = fixture.start_node(BUYER).await;
+        await_bounded(buyer.execute_command(create_withdrawal(7), Some("first"))).await.unwrap();
+        wait_for_batches(&buyer, 2).await;
+        assert_buyer_books(&buyer, 7, 0).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
