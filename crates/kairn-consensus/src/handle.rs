@@ -4,10 +4,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kairn_api::Connector;
-use kairn_coordinator::{clock::MajorityTime, rejoin::Ballot};
+use kairn_coordinator::{
+    clock::MajorityTime,
+    flow::{NetworkProgress, ProgressReport, StageIndexes},
+    rejoin::Ballot,
+};
 use kairn_platform::Environment;
 use kairn_protocol::{LogIndex, ReplicaId};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::DropGuard;
 use tonic::service::Routes;
 
@@ -66,6 +70,26 @@ impl Consensus {
 
     pub fn get_progress(&self) -> Progress {
         status_publisher::read_progress(&self.node)
+    }
+
+    /// Changes what this replica tells the leader with its next reply.
+    pub fn update_report(&self, change: impl FnOnce(&mut ProgressReport)) {
+        change(&mut self.node.reports.own.lock());
+    }
+
+    /// On the leader, combines the voters' latest reports.
+    pub fn compute_network_progress(&self) -> NetworkProgress {
+        self.node.reports.compute_network_progress()
+    }
+
+    /// On the leader, has the followers report soon, by the round of messages that confirms a read.
+    pub fn request_reports(&self) {
+        self.node.reads.try_send(oneshot::channel().0).ok();
+    }
+
+    /// Returns what a majority had applied, by the last append that this replica received.
+    pub fn get_majority_indexes(&self) -> StageIndexes {
+        *self.node.reports.majority.lock()
     }
 
     /// Returns the time by a majority's clocks, or `None` until a majority has reported them.

@@ -11,6 +11,7 @@
 //! - The election timeout grows with the delays that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over.
 //! - Each replica knows the time by a majority's clocks.
+//! - The leader knows how far each owner has applied the log.
 //!
 //! No openraft type is public or stored on disk.
 
@@ -39,6 +40,7 @@ mod raft;
 mod raft_types;
 mod reads;
 mod rejoin;
+mod reports;
 mod service;
 mod startup;
 mod status;

@@ -34,6 +34,7 @@ use crate::{
     detector::FailureDetector,
     output::SnapshotPoint,
     raft_types::*,
+    reports::Reports,
     transport::{CALL_TIMEOUT, Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT, Transport},
     wire::{Envelope, decode_append_result, encode_append},
 };
@@ -63,6 +64,7 @@ pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
+    pub reports: Arc<Reports>,
     pub payload_codec: Option<Arc<dyn PayloadCodec>>,
 }
 
@@ -72,8 +74,8 @@ impl Network {
     }
 
     fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
-        encode_append(request, self.detector.is_fresh())
-            .encode_payloads(self.payload_codec.as_deref())
+        let append = encode_append(request, self.detector.is_fresh());
+        self.reports.attach_to_append(append).encode_payloads(self.payload_codec.as_deref())
     }
 }
 
@@ -106,6 +108,11 @@ struct StreamState {
 }
 
 impl Link {
+    fn accept_reply(&self, reply: &Envelope) -> Result<AppendResult<Types>, Status> {
+        self.network.reports.record_reply(self.peer, reply);
+        decode_append_result(reply)
+    }
+
     async fn send_heartbeat(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -114,7 +121,7 @@ impl Link {
         let send_request = |mut client: Client| async move { client.heartbeat(envelope).await };
         let response =
             self.network.transport.call(self.peer, self.kind, CALL_TIMEOUT, send_request);
-        response.await.and_then(|envelope| decode_append_result(&envelope)).map_err(to_rpc_error)
+        response.await.and_then(|envelope| self.accept_reply(&envelope)).map_err(to_rpc_error)
     }
 
     async fn open_append_stream(
@@ -167,7 +174,7 @@ impl Link {
         transport.get_endpoint(self.peer)?;
         let has_unanswered = state.unanswered_bytes.lock().pop_front().is_some();
         match reply {
-            Some(envelope) if has_unanswered => decode_append_result(&envelope).map(Some),
+            Some(envelope) if has_unanswered => self.accept_reply(&envelope).map(Some),
             None if !has_unanswered && state.is_input_complete.load(SeqCst) => Ok(None),
             // After an early end without an error, openraft would reconnect in a busy loop.
             _ => Err(Status::aborted("the replies do not match the appends")),

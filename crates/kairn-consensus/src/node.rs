@@ -25,6 +25,7 @@ use crate::{
     network::Network,
     output::SnapshotPoint,
     raft::Raft,
+    reports::Reports,
     status::Status,
     transport::Transport,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Node {
     pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
     pub granted_pre_vote: GrantedPreVote,
+    pub reports: Arc<Reports>,
     pub rejoin: Mutex<Rejoin>,
     pub status: watch::Sender<Status>,
     /// The replicas whose append stream has closed since the last check.
@@ -58,8 +60,8 @@ pub(crate) struct Node {
     /// The replicas that should lead only if no other can.
     pub lagging_replicas: Mutex<BTreeSet<ReplicaId>>,
     pub last_proposal_time: Mutex<Option<Instant>>,
-    pub proposals: mpsc::UnboundedSender<PendingProposal>,
-    pub reads: mpsc::UnboundedSender<PendingRead>,
+    pub proposals: mpsc::Sender<PendingProposal>,
+    pub reads: mpsc::Sender<PendingRead>,
     pub raft_config: Arc<openraft::Config>,
     /// `None` until the vote floor is durable, and while the log is being copied.
     pub raft: Mutex<Option<Raft>>,
@@ -85,6 +87,7 @@ impl Node {
             payload_codec: self.config.payload_codec.clone(),
             transport: self.transport.clone(),
             detector: self.detector.clone(),
+            reports: self.reports.clone(),
             campaign_limit: self.campaign_limit.clone(),
         };
         let state_machine = StateMachine::new(self.delivery.clone(), start_point);

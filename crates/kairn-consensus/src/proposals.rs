@@ -64,7 +64,11 @@ pub(crate) fn propose(node: &Node, payload: Bytes) -> Proposal {
         return future::err(error).boxed();
     }
     let (accepted, commit) = oneshot::channel();
-    node.proposals.send(PendingProposal { payload, term, accepted }).ok();
+    if let Err(error @ mpsc::error::TrySendError::Full(_)) =
+        node.proposals.try_send(PendingProposal { payload, term, accepted })
+    {
+        return future::err(ConsensusError::from_cause(error)).boxed();
+    }
     let leadership_loss = wait_for_leadership_loss(node, term);
     async move {
         tokio::select! {
@@ -76,10 +80,7 @@ pub(crate) fn propose(node: &Node, payload: Bytes) -> Proposal {
     .boxed()
 }
 
-pub(crate) async fn submit_proposals(
-    node: Arc<Node>,
-    mut queue: mpsc::UnboundedReceiver<PendingProposal>,
-) {
+pub(crate) async fn submit_proposals(node: Arc<Node>, mut queue: mpsc::Receiver<PendingProposal>) {
     let mut proposals = Vec::new();
     while queue.recv_many(&mut proposals, MAX_GROUP_SIZE).await > 0 {
         while let Some(term) = proposals.first().map(|proposal| proposal.term) {

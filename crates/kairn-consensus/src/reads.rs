@@ -31,13 +31,15 @@ impl Node {
             return Err(ConsensusError::NotLeader { leader });
         }
         let (sender, receiver) = oneshot::channel();
-        self.reads.send(sender).ok();
+        if let Err(error @ mpsc::error::TrySendError::Full(_)) = self.reads.try_send(sender) {
+            return Err(ConsensusError::from_cause(error));
+        }
         let result = tokio::time::timeout(CALL_TIMEOUT, receiver).await;
         result.map_err(ConsensusError::from_cause)?.unwrap_or(Err(ConsensusError::Stopped))
     }
 }
 
-pub(crate) async fn answer_reads(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<PendingRead>) {
+pub(crate) async fn answer_reads(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRead>) {
     let mut reads = Vec::new();
     while queue.recv_many(&mut reads, usize::MAX).await > 0 {
         let mut statuses = node.status.subscribe();

@@ -139,6 +139,7 @@ fn accept_append(
     envelope: Envelope,
 ) -> Result<AppendEntriesRequest<Types>, Status> {
     let caller = node.transport.authorize_caller(key)?;
+    node.reports.record_append(&envelope);
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
     let ballot = get_ballot(&request.vote);
@@ -178,6 +179,7 @@ impl raft_server::Raft for Service {
         let Call { node, key, caller, message: envelopes } = self.authorize(request)?;
         let raft = node.get_raft().map_err(to_refusal)?;
         let service = Self(self.0.clone());
+        // One item per append in Raft's pipeline, which is bounded.
         let (count_sender, mut entry_counts) = mpsc::unbounded_channel();
         let codec = node.config.payload_codec.clone();
         let envelopes = envelopes.map(move |envelope| {
@@ -199,12 +201,12 @@ impl raft_server::Raft for Service {
             let is_deferrable = entry_counts.try_recv() == Ok(0) && matches!(result, Ok(Ok(_)));
             (result, is_deferrable)
         });
-        let transport = node.transport.clone();
+        let (transport, reports) = (node.transport.clone(), node.reports.clone());
         let stream_watch = StreamWatch::new(&node, caller);
         let replies = defer_replies(results).map(move |result| {
             let _ = &stream_watch;
             transport.authorize_caller(&key)?;
-            result.map(wire::encode_append_result).map_err(to_refusal)
+            Ok(reports.attach_to_reply(wire::encode_append_result(result.map_err(to_refusal)?)))
         });
         Ok(Response::new(replies.take_until(node.lifecycle.wait_until_stopped()).boxed()))
     }
@@ -214,7 +216,7 @@ impl raft_server::Raft for Service {
         let raft = call.get_raft()?;
         let request = accept_append(&call.node, &call.key, call.message.clone())?;
         let result = raft.append_entries(request).await.map_err(to_refusal)?;
-        call.reply(wire::encode_append_result(result))
+        call.reply(call.node.reports.attach_to_reply(wire::encode_append_result(result)))
     }
 
     async fn vote(&self, request: Request<Envelope>) -> Reply {

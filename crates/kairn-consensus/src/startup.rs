@@ -23,10 +23,14 @@ use crate::{
     node::Node,
     output::{Output, SnapshotPoint},
     poll, proposals, reads, rejoin,
+    reports::Reports,
     status::Status,
     status_publisher,
     transport::{Peers, Transport},
 };
+
+/// More proposals than the leader's windows hold, and more reads than its callers have open.
+const MAX_QUEUED_REQUESTS: usize = 1 << 16;
 
 impl Node {
     pub async fn start(
@@ -49,9 +53,9 @@ impl Node {
             genesis_voters: config.genesis_voters.clone(),
             lost_replicas: config.lost_replicas.clone(),
         });
-        let (proposals, proposal_queue) = mpsc::unbounded_channel();
-        let (reads, read_queue) = mpsc::unbounded_channel();
-        let status = Status { term: log.get_vote().term, ..Status::default() };
+        let (proposals, proposal_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (reads, read_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let status = watch::Sender::new(Status { term: log.get_vote().term, ..Status::default() });
         let node = Arc::new(Self {
             incarnation: Incarnation::new(environment.generate_u64()),
             clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
@@ -63,7 +67,8 @@ impl Node {
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),
             rejoin: Mutex::new(rejoin),
-            status: watch::Sender::new(status),
+            reports: Arc::new(Reports::new(config.replica_id, &config.tuning, status.subscribe())),
+            status,
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),
             last_proposal_time: Mutex::default(),

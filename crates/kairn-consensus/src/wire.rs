@@ -58,7 +58,7 @@ impl Envelope {
     }
 
     pub fn from_parts(header: &impl Serialize, payloads: Vec<Bytes>) -> Self {
-        Self { header: encode(header).into(), payloads, encoded_payloads: Bytes::new() }
+        Self { header: encode(header).into(), payloads, ..Self::default() }
     }
 
     pub fn decode_header<T: DeserializeOwned>(&self) -> Result<T, Status> {

@@ -3,5 +3,6 @@
 
 pub mod attestation;
 pub mod clock;
+pub mod flow;
 pub mod rejoin;
 pub mod schedule;

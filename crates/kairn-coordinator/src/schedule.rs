@@ -32,7 +32,8 @@ pub struct PipelineView {
     pub max_collection_ms: Option<u64>,
     pub batch_interval_ms: u64,
     pub funding_timeout_ms: u64,
-    /// The last batch whose funding calls `Settlement` has issued.
+    /// The last batch whose funding calls members can read. It decreases during an outage, which
+    /// restarts the funding timeout.
     pub last_called: BatchId,
     /// The last batch in which nobody is short, or all awaited members have answered.
     pub last_funded: BatchId,
@@ -168,9 +169,13 @@ impl Scheduler {
 
     fn plan_funding(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
         let batch_id = view.pipeline.last_closed.next();
+        if view.last_called < batch_id {
+            self.funding = Default::default();
+            return;
+        }
         let mut observe = |batch: BatchId| self.funding[batch.to_index() % 2].observe(batch.0, now);
         observe(view.last_called);
-        if view.last_called < batch_id || view.pipeline.last_settled < view.pipeline.last_closed {
+        if view.pipeline.last_settled < view.pipeline.last_closed {
             return;
         }
         let remaining_ms = view.funding_timeout_ms.saturating_sub(observe(batch_id));
@@ -256,6 +261,15 @@ mod tests {
         assert_eq!(poll_at(&mut Scheduler::default(), &view, 2_000), []);
         let funded = PipelineView { last_funded: BatchId(1), ..view };
         assert_eq!(poll_at(&mut Scheduler::default(), &funded, 0), close);
+    }
+
+    #[test]
+    fn outage_during_funding_restarts_the_timeout() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
+        poll_at(&mut scheduler, &view, 0);
+        poll_at(&mut scheduler, &PipelineView { last_called: BatchId(0), ..view }, 1_000);
+        let counts = [5_000, 6_999, 7_000].map(|time| poll_at(&mut scheduler, &view, time).len());
+        assert_eq!(counts, [0, 0, 1]);
     }
 
     #[test]

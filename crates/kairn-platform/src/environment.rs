@@ -102,6 +102,14 @@ impl Environment {
         (self.wall_clock)()
     }
 
+    /// Returns the bytes of memory that the process may use, if the system says. A simulation does not.
+    pub fn read_memory_limit(&self) -> Option<u64> {
+        crate::memory_limit::read_memory_limit(|path| match self.threading {
+            Threading::Threads => std::fs::read_to_string(path).ok(),
+            Threading::Inline => None,
+        })
+    }
+
     pub fn generate_u64(&self) -> u64 {
         self.rng.lock().next_u64()
     }

@@ -8,6 +8,7 @@ mod environment;
 mod file_system;
 mod local_file_system;
 mod memory_file_system;
+mod memory_limit;
 
 pub use environment::{Environment, LowPriority, ThreadDelay, Threading, WallClock};
 pub use file_system::{DiskSpace, File, FileSystem};

@@ -40,8 +40,7 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two messages with commands from a follower to the leader. This and the
-    /// next interval apply to up to 3 cores, and are halved from 4. Overload lengthens both.
+    /// The least time between two messages with commands from a follower to the leader.
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,

@@ -15,7 +15,8 @@ use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
     durability::Durability,
-    intake::{Intake, ProposalQueue},
+    intake::Intake,
+    leader::ProposalQueue,
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
     read_pacer::ReadPacer,
@@ -66,6 +67,7 @@ pub(crate) struct Node {
 pub(crate) struct AdmissionProgress {
     pub index: LogIndex,
     pub accepted_trade_count: u64,
+    pub collecting_trade_count: u64,
     pub max_batches_in_flight: u64,
     pub pipeline: PipelineState,
     /// The digest of the result of `pipeline.last_settled`.
@@ -99,6 +101,16 @@ impl Node {
             change(view);
             *view != previous
         });
+    }
+
+    /// Returns the previous value.
+    pub fn set_serving(&self, is_serving: bool) -> bool {
+        self.consensus.update_report(|report| report.is_serving = is_serving);
+        let was_serving = *self.is_serving.borrow();
+        if was_serving != is_serving {
+            self.is_serving.send_replace(is_serving);
+        }
+        was_serving
     }
 
     pub async fn wait_for_admission(&self, index: LogIndex) {

@@ -7,10 +7,15 @@ use std::{
 
 use kairn_consensus::{Role, Status};
 use kairn_protocol::{Command, Principal, ReplicaRole, ReplicaStatus, SignedCommand};
+use tokio::time::timeout;
 
 use crate::{ReplicaError, durability, node::Node};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How far each stage may be behind a majority's. `Settlement` differs more, at the close of a batch.
+const MAX_ADMISSION_LAG: Duration = Duration::from_millis(500);
+const MAX_SETTLEMENT_LAG: Duration = Duration::from_millis(1_500);
 const RULES_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 fn is_in_majority(status: &Status) -> bool {
@@ -26,7 +31,7 @@ pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError>
             _ = status.wait_for(|status| !is_in_majority(status)) => {}
             () = serve_once_caught_up(&node) => {}
         }
-        if node.is_serving.send_replace(false) {
+        if node.set_serving(false) {
             tracing::warn!("not in contact with a majority; refusing commands and reads");
         }
     }
@@ -45,14 +50,38 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
         node.wait_for_settlement(read_index).await;
     }
     node.durability.replayed_batch.store(node.history.get_sealed_batch().0, Ordering::Relaxed);
-    node.is_serving.send_replace(true);
+    node.set_serving(true);
     match durability::find_pending_repair(node) {
         None => tracing::info!("serving"),
         Some(pending_repair) => tracing::info!(pending_repair, "caught up with the log"),
     }
+    let report_periodically = async {
+        loop {
+            report_rules(node).await;
+            tokio::time::sleep(RULES_REPORT_INTERVAL).await;
+        }
+    };
+    tokio::join!(biased; report_periodically, refuse_while_lagging(node));
+}
+
+/// The leader waits for the replicas that serve. So one that cannot keep up sends its members away.
+async fn refuse_while_lagging(node: &Node) {
     loop {
-        report_rules(node).await;
-        tokio::time::sleep(RULES_REPORT_INTERVAL).await;
+        tokio::time::sleep(LAG_CHECK_INTERVAL).await;
+        let was_serving = *node.is_serving.borrow();
+        let divisor = if was_serving { 1 } else { 4 };
+        let majority = node.consensus.get_majority_indexes();
+        let result = tokio::try_join!(
+            biased;
+            timeout(MAX_ADMISSION_LAG / divisor, node.wait_for_admission(majority.admission)),
+            timeout(MAX_SETTLEMENT_LAG / divisor, node.wait_for_settlement(majority.settlement)),
+        );
+        node.set_serving(result.is_ok());
+        match (was_serving, result.is_ok()) {
+            (true, false) => tracing::warn!("far behind a majority; refusing commands and reads"),
+            (false, true) => tracing::info!("caught up with a majority"),
+            _ => {}
+        }
     }
 }
 

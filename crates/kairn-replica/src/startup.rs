@@ -7,6 +7,7 @@ use kairn_api::{
     Connector, Listener, NetworkConfig, Prioritization, create_settlement_server, serve,
 };
 use kairn_consensus::{Consensus, ConsensusConfig};
+use kairn_coordinator::flow::fit_batch_to_memory;
 use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
@@ -168,6 +169,9 @@ pub(crate) async fn run_replica_with_console(
     )
     .await?;
 
+    let max_batch_trades = environment.read_memory_limit().map(fit_batch_to_memory);
+    consensus.update_report(|report| report.max_batch_trades = max_batch_trades);
+
     let node = Arc::new(Node {
         id,
         key: key.clone(),
@@ -258,7 +262,7 @@ pub(crate) async fn run_replica_with_console(
         () = server => Ok(()),
     };
     drop(supervisor);
-    node.is_serving.send_replace(false);
+    node.set_serving(false);
     node.consensus.shutdown().await;
     if let Err(ReplicaError::Storage(error)) = &result
         && error.is_corrupt()

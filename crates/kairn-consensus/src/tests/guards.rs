@@ -315,6 +315,11 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
     use openraft::{RaftNetworkFactory, RaftNetworkV2, errors::RPCError, network::RPCOption};
     let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
     let mut network = crate::network::Network {
+        reports: Arc::new(crate::reports::Reports::new(
+            ReplicaId(1),
+            &Default::default(),
+            tokio::sync::watch::Sender::default().subscribe(),
+        )),
         payload_codec: None,
         transport: Arc::new(create_transport(&cluster, SENDER)),
         detector: Arc::new(crate::detector::FailureDetector::new(&Default::default())),

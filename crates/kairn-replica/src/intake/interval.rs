@@ -14,12 +14,6 @@ pub(super) fn get_forward_interval(node: &Node) -> Duration {
     compute_interval(node.config.tuning.forward_interval_ms, node.core_count, latency)
 }
 
-/// It follows the median follower, so that one slow replica does not delay the others' members.
-pub(super) fn get_proposal_interval(node: &Node) -> Duration {
-    let latency = node.peers.get_median_ack_latency();
-    compute_interval(node.config.tuning.proposal_interval_ms, node.core_count, latency)
-}
-
 /// More cores afford more messages, so `configured_ms` is halved from 4 cores.
 fn compute_interval(configured_ms: u64, core_count: usize, latency: Option<Duration>) -> Duration {
     let least =

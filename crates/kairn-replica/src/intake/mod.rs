@@ -1,13 +1,12 @@
 //! The way of a command from the replica that took it into the log.
 //!
 //! [`Intake`] holds each command until this replica applies it, and `forward` sends it to every new
-//! leader meanwhile. The leader's [`ProposalQueue`] packs commands fairly into entries. A command
+//! leader meanwhile. The leader packs commands fairly into entries. A command
 //! that enters the log twice applies once, so nothing here needs to be exact.
 
 mod date;
 mod forward;
 mod interval;
-mod proposal;
 mod quota;
 mod waiting;
 
@@ -17,7 +16,6 @@ pub(crate) use waiting::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 pub(crate) use self::{
     date::find_date_refusal,
     forward::forward_commands,
-    proposal::{ProposalQueue, propose_commands},
     waiting::{Intake, ReplySender},
 };
 

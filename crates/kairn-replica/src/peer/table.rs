@@ -97,14 +97,6 @@ impl PeerTable {
         *self.health.lock() = reports;
     }
 
-    /// Returns the lower median of the peers' latencies of acknowledgement.
-    pub fn get_median_ack_latency(&self) -> Option<Duration> {
-        let mut latencies: Vec<_> =
-            self.health.lock().iter().filter_map(|it| it.ack_latency).collect();
-        latencies.sort_unstable();
-        latencies.get(latencies.len().checked_sub(1)? / 2).copied()
-    }
-
     pub fn list_health(&self) -> Vec<PeerHealth> {
         self.health.lock().clone()
     }

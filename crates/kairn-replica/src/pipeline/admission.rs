@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kairn_consensus::{ApplyPoint, FatalError};
-use kairn_ledger::{Admission, PreparedEntry};
+use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
 use kairn_protocol::LogIndex;
 use kairn_storage::{PartialLookup, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -24,7 +24,7 @@ const ENTRY_COST_TRADES: usize = 128;
 pub(super) struct AdmissionStage {
     node: Arc<Node>,
     trade_index: TradeIndex,
-    settlement: mpsc::UnboundedSender<Admitted>,
+    settlement: mpsc::Sender<Admitted>,
     backlog: Arc<Semaphore>,
 }
 
@@ -32,7 +32,7 @@ impl AdmissionStage {
     pub fn new(
         node: Arc<Node>,
         trade_index: TradeIndex,
-        settlement: mpsc::UnboundedSender<Admitted>,
+        settlement: mpsc::Sender<Admitted>,
         index: LogIndex,
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
@@ -77,7 +77,7 @@ impl AdmissionStage {
         let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
-            let _ = self.settlement.send(Admitted::Blank { index });
+            let _ = self.settlement.send(Admitted::Blank { index }).await;
             return Ok(());
         };
         let cost_trades = (entry.lookups().len() + ENTRY_COST_TRADES).min(BACKLOG_TRADES_PER_CORE);
@@ -88,6 +88,19 @@ impl AdmissionStage {
             .await
             .expect("the semaphore is never closed");
 
+        let (entry, snapshot) = self.admit_entry(point, entry, lookup)?;
+        let _ =
+            self.settlement.send(Admitted::Entry { index, entry, snapshot, _permit: permit }).await;
+        Ok(())
+    }
+
+    fn admit_entry(
+        &mut self,
+        point: ApplyPoint,
+        entry: PreparedEntry,
+        lookup: PartialLookup,
+    ) -> Result<(AdmittedEntry, Option<Box<AdmissionSnapshot>>), ReplicaError> {
+        let (node, index) = (&self.node, point.get_index());
         let matches = self.trade_index.finish_lookup(entry.lookups(), lookup)?;
         let mut admission = node.admission.lock();
         // Replaying an old duplicate reads the disk again, so it brings the next snapshot closer.
@@ -112,23 +125,16 @@ impl AdmissionStage {
             })
         });
         publish_progress(node, &admission, index);
-        let _ = self.settlement.send(Admitted::Entry {
-            index,
-            entry: output.admitted,
-            snapshot,
-            _permit: permit,
-        });
-        Ok(())
+        Ok((output.admitted, snapshot))
     }
 
     async fn replace_state(&mut self, state: LedgerState) {
         let LedgerState { index, admission, settlement, trade_index } = state;
         let (done, replaced) = oneshot::channel();
-        let _ = self.settlement.send(Admitted::Snapshot {
-            index,
-            settlement: Box::new(settlement),
-            done,
-        });
+        let _ = self
+            .settlement
+            .send(Admitted::Snapshot { index, settlement: Box::new(settlement), done })
+            .await;
         // The other stage ends only when the whole replica does.
         let _ = replaced.await;
         *self.node.trade_index.write() = trade_index.get_reader();
@@ -170,8 +176,10 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         view.batch_interval_ms = parameters.batch_interval_ms;
         view.funding_timeout_ms = parameters.funding_timeout_ms;
     });
+    node.consensus.update_report(|report| report.applied.admission = index);
     node.admission_progress.send_modify(|progress| {
         progress.index = index;
+        progress.collecting_trade_count = admission.collecting_trade_count().into();
         progress.accepted_trade_count = admission.accepted_trade_count();
         progress.max_batches_in_flight =
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());

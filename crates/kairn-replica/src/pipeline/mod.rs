@@ -17,6 +17,9 @@ use tokio_stream::wrappers::ReceiverStream;
 use self::{admission::AdmissionStage, settlement::SettlementStage};
 use crate::{ReplicaError, node::Node, split::split_by_size, startup::Supervisor};
 
+/// The entries that may wait for `Settlement`. `AdmissionStage` also bounds their trades.
+const MAX_ADMITTED_ENTRIES: usize = 8192;
+
 /// What preparation hands to `Admission`, in log order.
 enum Prepared {
     /// Entries of consensus itself have no `PreparedEntry`.
@@ -38,7 +41,7 @@ pub(crate) fn start_stages(
     index: LogIndex,
 ) {
     let (prepared_sender, prepared) = mpsc::channel(2);
-    let (admitted_sender, admitted) = mpsc::unbounded_channel();
+    let (admitted_sender, admitted) = mpsc::channel(MAX_ADMITTED_ENTRIES);
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);
     let (preparation, admission) =

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kairn_ledger::{AdmittedEntry, Progress, Settlement, Step};
 use kairn_platform::Threading;
-use kairn_protocol::{BatchTimings, EventBuffer, LogIndex};
+use kairn_protocol::{BatchId, BatchTimings, EventBuffer, LogIndex};
 use kairn_storage::History;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
@@ -75,10 +75,7 @@ impl SettlementStage {
         }
     }
 
-    pub async fn run(
-        mut self,
-        mut input: mpsc::UnboundedReceiver<Admitted>,
-    ) -> Result<(), ReplicaError> {
+    pub async fn run(mut self, mut input: mpsc::Receiver<Admitted>) -> Result<(), ReplicaError> {
         while let Some(admitted) = input.recv().await {
             self.run_step(|stage| stage.apply_admitted(admitted))?;
             while input.is_empty() && self.run_step(Self::prepare_step) {}
@@ -107,6 +104,7 @@ impl SettlementStage {
             Admitted::Blank { index } => {
                 // A member is ready once its cursor reaches the end of the log, which may be here.
                 self.history.append(index, &EventBuffer::default())?;
+                self.node.consensus.update_report(|report| report.applied.settlement = index);
                 self.node.settlement_progress.send_modify(|progress| progress.index = index)
             }
             Admitted::Entry { index, entry, snapshot, _permit } => {
@@ -195,7 +193,7 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
     match progress {
         Progress::Frozen { batch_id, positions_digest, .. } => {
             node.batches.insert_frozen(batch_id, positions_digest, times.total_us);
-            node.update_pipeline(|view| view.last_called = batch_id);
+            publish_calls(node, batch_id);
             node.urgent_events.send_replace(());
         }
         Progress::FundingClosed(proposal) => {
@@ -236,13 +234,18 @@ fn record_progress(node: &Node, progress: Progress, times: &EntryTimes) {
     }
 }
 
+fn publish_calls(node: &Node, batch_id: BatchId) {
+    node.consensus.update_report(|report| report.last_called = batch_id);
+    node.update_pipeline(|view| view.last_called = batch_id);
+}
+
 /// Publishes a state that came from a snapshot, in which one batch may be frozen.
 fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     node.batches.clear();
     let batch_id = settlement.chain().batch_id.next();
     if let Some(positions_digest) = settlement.get_positions_digest(batch_id) {
         node.batches.insert_frozen(batch_id, positions_digest, 0);
-        node.update_pipeline(|view| view.last_called = batch_id);
+        publish_calls(node, batch_id);
     }
     node.snapshots.note_restored(node, settlement.chain().batch_id);
     publish_progress(node, settlement, index);
@@ -254,6 +257,7 @@ fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
     {
         node.update_pipeline(|view| view.last_funded = batch_id);
     }
+    node.consensus.update_report(|report| report.applied.settlement = index);
     node.settlement_progress.send_replace(SettlementProgress {
         index,
         settled_trade_count: settlement.settled_trade_count(),

@@ -4,6 +4,7 @@ mod access;
 mod clocks;
 mod failover;
 mod fixture;
+mod flow_control;
 mod index_records;
 mod overload;
 mod repair;

@@ -1,5 +1,7 @@
 //! What only the leader does: it proposes commands and control entries, and changes membership.
 
+mod proposal;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Shared};
@@ -14,14 +16,17 @@ use kairn_protocol::{
 };
 use tokio::{sync::watch, time::Instant};
 
+pub(crate) use self::proposal::ProposalQueue;
 use crate::{
-    CrashPoint, ReplicaError, faults, intake,
+    CrashPoint, ReplicaError, faults,
     node::{Node, wait_until},
     peer::{PeerHealth, Subject, gather_attestations},
 };
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the followers' reports are read while a batch awaits funding.
+const FUNDING_POLL_INTERVAL_MS: u64 = 20;
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// About a second of entries at the peak rate.
 const MAX_LAG_ENTRIES: u64 = 250;
@@ -63,7 +68,7 @@ async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
         biased;
         result = certify_batches(node, &certified) => result,
         result = schedule_batches(node, &certified) => result,
-        () = intake::propose_commands(node) => Ok(()),
+        () = proposal::propose_commands(node) => Ok(()),
         () = reconcile_membership(node) => Ok(()),
         () = hand_over_when_lagging(node) => Ok(()),
     }
@@ -169,7 +174,10 @@ async fn schedule_batches(
             .as_ref()
             .map(|entry| entry.certificate.result.batch_id)
             .unwrap_or_default();
-        let view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
+        let mut view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
+        let is_funding = view.last_called > view.pipeline.last_closed;
+        view.last_called =
+            view.last_funded.max(node.consensus.compute_network_progress().last_called);
         let now = Now {
             monotonic_ms: start.elapsed().as_millis() as u64,
             own_time_ms: node.consensus.get_own_time_ms(),
@@ -201,11 +209,13 @@ async fn schedule_batches(
                 }
             }
         }
+        let wake_after_ms =
+            plan.wake_after_ms.min(if is_funding { FUNDING_POLL_INTERVAL_MS } else { u64::MAX });
         tokio::select! {
             biased;
             _ = pipeline.changed() => {}
             _ = certificates.changed() => {}
-            () = tokio::time::sleep(Duration::from_millis(plan.wake_after_ms)) => {}
+            () = tokio::time::sleep(Duration::from_millis(wake_after_ms)) => {}
         }
     }
 }

@@ -1,0 +1,17 @@
+//! The leader's side of flow control. `journal/flow-control.md` has the reasons.
+//!
+//! Commands wait in a [`FairQueue`]. They enter the log while the [`Windows`] have room, which the
+//! replicas' [`ProgressReport`]s free, and while the collecting batch is within its allowance.
+//! Safety depends on none of this.
+
+mod batch_limit;
+mod fair_queue;
+mod progress;
+mod windows;
+
+pub use self::{
+    batch_limit::{compute_batch_allowance, compute_batch_limit, fit_batch_to_memory},
+    fair_queue::FairQueue,
+    progress::{NetworkProgress, ProgressReport, StageIndexes},
+    windows::{Credit, EntryBytes, Windows},
+};

@@ -1,0 +1,235 @@
+//! Bounds on the bytes that are proposed and not yet applied.
+
+use std::collections::VecDeque;
+
+use kairn_protocol::LogIndex;
+
+use super::NetworkProgress;
+
+/// The work that may wait for a majority's `Admission`. Every acknowledgement waits behind it.
+const ADMISSION_PERIOD_MS: u64 = 80;
+const MIN_ADMISSION_BYTES: u64 = 512 << 10;
+/// The same for `Settlement`, which takes no trades while it closes a batch. Each of a batch's three
+/// control entries waits behind it.
+const SETTLEMENT_PERIOD_MS: u64 = 1_000;
+const MIN_SETTLEMENT_BYTES: u64 = 1 << 20;
+/// Commands other than trade groups have their own window, so that they never wait for trades.
+const OTHER_WINDOW_BYTES: u64 = 2 << 20;
+/// After a pause for a replica outside the majority, there is none for this many times as long.
+const PAUSE_SPACING_FACTOR: u64 = 2;
+
+/// The bytes of trade groups and of other commands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EntryBytes {
+    pub trades: u64,
+    pub other: u64,
+}
+
+/// What the next entry may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credit {
+    pub allows_trades: bool,
+    pub allows_other: bool,
+}
+
+/// A window as large as the most that its stage has completed in one of the last periods. It thus
+/// bounds a time, on a machine of any speed.
+#[derive(Debug)]
+struct StageWindow {
+    period_ms: u64,
+    min_bytes: u64,
+    completed_bytes: u64,
+    period_start_ms: u64,
+    /// The current period comes first. A stall counts as one period, so it keeps the size.
+    period_bytes: [u64; 4],
+}
+
+impl StageWindow {
+    fn new(period_ms: u64, min_bytes: u64) -> Self {
+        Self { period_ms, min_bytes, completed_bytes: 0, period_start_ms: 0, period_bytes: [0; 4] }
+    }
+
+    fn record_completion(&mut self, completed_bytes: u64, now_ms: u64) {
+        if completed_bytes <= self.completed_bytes {
+            return;
+        }
+        if now_ms - self.period_start_ms >= self.period_ms {
+            self.period_bytes.rotate_right(1);
+            (self.period_start_ms, self.period_bytes[0]) = (now_ms, 0);
+        }
+        self.period_bytes[0] += completed_bytes - self.completed_bytes;
+        self.completed_bytes = completed_bytes;
+    }
+
+    fn get_size(&self) -> u64 {
+        self.period_bytes.into_iter().fold(self.min_bytes, u64::max)
+    }
+
+    fn has_room(&self, proposed_bytes: u64) -> bool {
+        proposed_bytes - self.completed_bytes < self.get_size()
+    }
+}
+
+/// The windows of one leader in one term. Times are monotonic milliseconds.
+#[derive(Debug)]
+pub struct Windows {
+    /// The sum over all proposals.
+    proposed: EntryBytes,
+    /// The index of each recent committed entry, and `proposed` up to it. The first one is applied.
+    committed: VecDeque<(LogIndex, EntryBytes)>,
+    admission: StageWindow,
+    settlement: StageWindow,
+    pause_start_ms: Option<u64>,
+    next_pause_ms: u64,
+}
+
+impl Default for Windows {
+    fn default() -> Self {
+        Self {
+            proposed: EntryBytes::default(),
+            committed: VecDeque::from([Default::default()]),
+            admission: StageWindow::new(ADMISSION_PERIOD_MS, MIN_ADMISSION_BYTES),
+            settlement: StageWindow::new(SETTLEMENT_PERIOD_MS, MIN_SETTLEMENT_BYTES),
+            pause_start_ms: None,
+            next_pause_ms: 0,
+        }
+    }
+}
+
+impl Windows {
+    /// Returns the sum to pass to [`Self::record_commit`].
+    pub fn record_proposal(&mut self, bytes: EntryBytes) -> EntryBytes {
+        self.proposed.trades += bytes.trades;
+        self.proposed.other += bytes.other;
+        self.proposed
+    }
+
+    /// Takes the result of each proposal, in order. `index` is `None` if it failed.
+    pub fn record_commit(&mut self, index: Option<LogIndex>, sum: EntryBytes) {
+        match index {
+            Some(index) => self.committed.push_back((index, sum)),
+            None => self.committed.back_mut().expect("the first entry stays").1 = sum,
+        }
+    }
+
+    /// Returns the bytes of the trade groups that are proposed after `index`.
+    pub fn count_trade_bytes_after(&self, index: LogIndex) -> u64 {
+        self.proposed.trades - self.sum_through(index).trades
+    }
+
+    pub fn compute_credit(&mut self, progress: &NetworkProgress, now_ms: u64) -> Credit {
+        let admitted = self.sum_through(progress.majority.admission);
+        self.admission.record_completion(admitted.trades, now_ms);
+        let published = self.sum_through(progress.majority.settlement);
+        self.settlement.record_completion(published.trades, now_ms);
+        self.update_pause(self.count_trade_bytes_after(progress.serving_admission), now_ms);
+        let applied_index = progress.majority.settlement.min(progress.serving_admission);
+        self.committed.drain(..self.find_position(applied_index));
+        Credit {
+            allows_trades: self.admission.has_room(self.proposed.trades)
+                && self.settlement.has_room(self.proposed.trades)
+                && self.pause_start_ms.is_none(),
+            allows_other: self.proposed.other - admitted.other < OTHER_WINDOW_BYTES,
+        }
+    }
+
+    /// At the majority's full speed, a slightly slower replica falls behind without bound, and its
+    /// members with it. So an overloaded leader pauses for it, but for at most a third of the time.
+    /// A replica for which that is too little stops serving.
+    fn update_pause(&mut self, lag_bytes: u64, now_ms: u64) {
+        let size = self.admission.get_size();
+        let is_overloaded = !self.admission.has_room(self.proposed.trades);
+        match self.pause_start_ms {
+            None if is_overloaded && 2 * lag_bytes > 3 * size && now_ms >= self.next_pause_ms => {
+                self.pause_start_ms = Some(now_ms);
+            }
+            Some(start_ms) if 2 * lag_bytes <= size => {
+                self.pause_start_ms = None;
+                self.next_pause_ms = now_ms + PAUSE_SPACING_FACTOR * (now_ms - start_ms);
+            }
+            _ => {}
+        }
+    }
+
+    fn find_position(&self, index: LogIndex) -> usize {
+        self.committed.partition_point(|(committed, _)| *committed <= index).saturating_sub(1)
+    }
+
+    fn sum_through(&self, index: LogIndex) -> EntryBytes {
+        self.committed[self.find_position(index)].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::flow::StageIndexes;
+
+    const ENTRY_BYTES: u64 = 100_000;
+    const DURATION_MS: u64 = 60_000;
+    const REPORT_DELAY_MS: usize = 15;
+    const MAX_SERVING_LAG_MS: u64 = 500;
+
+    /// Floods a model whose stages apply these bytes per millisecond: the majority's `Admission`, its
+    /// `Settlement`, and another replica's `Admission`. Returns the bytes per millisecond, and the
+    /// longest queue of each stage in milliseconds.
+    fn run_flood(rates: [u64; 3]) -> (u64, [u64; 3]) {
+        let (mut windows, mut entry_count) = (Windows::default(), 0);
+        let (mut applied_bytes, mut max_lags_ms) = ([0; 3], [0; 3]);
+        let mut reports = VecDeque::from([NetworkProgress::default(); REPORT_DELAY_MS]);
+        for now_ms in 0..DURATION_MS {
+            let progress = reports.pop_front().unwrap();
+            while windows.compute_credit(&progress, now_ms).allows_trades {
+                entry_count += 1;
+                let sum = windows.record_proposal(EntryBytes { trades: ENTRY_BYTES, other: 0 });
+                windows.record_commit(Some(entry_count), sum);
+            }
+            assert!(windows.compute_credit(&progress, now_ms).allows_other);
+            for stage in 0..3 {
+                let lag_bytes = entry_count * ENTRY_BYTES - applied_bytes[stage];
+                max_lags_ms[stage] = max_lags_ms[stage].max(lag_bytes / rates[stage]);
+                applied_bytes[stage] += lag_bytes.min(rates[stage]);
+            }
+            let [admission, settlement, other] = applied_bytes.map(|bytes| bytes / ENTRY_BYTES);
+            let is_serving = max_lags_ms[2] < MAX_SERVING_LAG_MS;
+            reports.push_back(NetworkProgress {
+                majority: StageIndexes { admission, settlement: settlement.min(admission) },
+                serving_admission: if is_serving { other.min(admission) } else { admission },
+                ..NetworkProgress::default()
+            });
+        }
+        assert!(windows.committed.len() < 2_000);
+        (entry_count * ENTRY_BYTES / DURATION_MS, max_lags_ms)
+    }
+
+    #[test]
+    fn flood_runs_at_the_rate_of_the_slower_stage_with_a_bounded_queue() {
+        for rate in [8_000, 100_000] {
+            let (actual_rate, [lag_ms, ..]) = run_flood([rate, 5 * rate, rate]);
+            assert!(actual_rate >= rate * 99 / 100 && lag_ms < 120, "{actual_rate}, {lag_ms}");
+            let (actual_rate, [_, lag_ms, _]) = run_flood([5 * rate, rate, 5 * rate]);
+            assert!(actual_rate >= rate * 99 / 100 && lag_ms < 1_100, "{actual_rate}, {lag_ms}");
+        }
+    }
+
+    #[test]
+    fn slightly_slower_replica_stays_current_and_a_slow_one_costs_nothing() {
+        let (rate, [.., lag_ms]) = run_flood([10_000, 50_000, 9_000]);
+        assert!(rate >= 8_800 && lag_ms < 200, "{rate}, {lag_ms}");
+        for slow_rate in [5_000, 100] {
+            let (rate, _) = run_flood([10_000, 50_000, slow_rate]);
+            assert!(rate >= 9_800, "{rate}");
+        }
+    }
+
+    #[test]
+    fn failed_proposals_free_their_window() {
+        let (mut windows, progress) = (Windows::default(), NetworkProgress::default());
+        let sum = windows.record_proposal(EntryBytes { trades: 8 << 20, other: 8 << 20 });
+        let credit = windows.compute_credit(&progress, 0);
+        assert_eq!(credit, Credit { allows_trades: false, allows_other: false });
+        windows.record_commit(None, sum);
+        let credit = windows.compute_credit(&progress, 1);
+        assert_eq!(credit, Credit { allows_trades: true, allows_other: true });
+    }
+}

@@ -1,0 +1,151 @@
+//! The commands that wait for the leader, and the task that proposes them within the windows of
+//! [`kairn_coordinator::flow`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use kairn_consensus::Proposal;
+use kairn_coordinator::flow::{
+    Credit, EntryBytes, FairQueue, NetworkProgress, Windows, compute_batch_allowance,
+    compute_batch_limit,
+};
+use kairn_protocol::{Entry, SignedCommand, encode_into};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{node::Node, spread::Span};
+
+/// An entry is full with this much of trade groups, or of other commands. One core prepares it.
+const ENTRY_BYTES: u64 = 128 << 10;
+/// Enough for the encoding of a command without its payload.
+const ENVELOPE_BYTES: u64 = 96;
+/// Estimates the trades of the groups that are not applied yet.
+const TYPICAL_TRADE_BYTES: u64 = 24;
+/// While a window is full there are no appends, so the leader asks for reports this often.
+const REPORT_INTERVAL: Duration = Duration::from_millis(15);
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A command, and where the followers find its bytes if it was spread.
+type QueuedCommand = (SignedCommand, Option<Span>);
+
+/// A command that it drops is sent again by whoever waits for its reply.
+#[derive(Default)]
+pub(crate) struct ProposalQueue {
+    queues: Mutex<Queues>,
+    /// Signals the first command, and the one that fills an entry.
+    has_commands: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    trades: FairQueue<QueuedCommand>,
+    other: FairQueue<QueuedCommand>,
+    last_push: Option<Instant>,
+}
+
+impl Queues {
+    fn count_bytes(&self) -> u64 {
+        self.trades.count_bytes() + self.other.count_bytes()
+    }
+}
+
+impl ProposalQueue {
+    pub fn push_commands(&self, commands: impl IntoIterator<Item = QueuedCommand>) {
+        let queues = &mut *self.queues.lock();
+        queues.last_push = Some(Instant::now());
+        let previous_bytes = queues.count_bytes();
+        for (command, span) in commands {
+            let queue =
+                if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
+            // The longer the queue, the more retries arrive, and every replica would verify each.
+            if !queue.iter_items(command.signer).any(|(queued, _)| *queued == command) {
+                let byte_count = command.payload.len() as u64 + ENVELOPE_BYTES;
+                queue.push(command.signer, (command, span), byte_count);
+            }
+        }
+        if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
+            self.has_commands.notify_one();
+        }
+    }
+
+    /// Drops the queued commands if none has arrived for `max_age`.
+    pub fn expire_commands(&self, max_age: Duration) {
+        let mut queues = self.queues.lock();
+        if queues.last_push.is_some_and(|last_push| last_push.elapsed() >= max_age) {
+            *queues = Queues::default();
+        }
+    }
+
+    /// `byte_count` is 1 or `ENTRY_BYTES`.
+    async fn wait_for_bytes(&self, byte_count: u64) {
+        while self.queues.lock().count_bytes() < byte_count {
+            self.has_commands.notified().await;
+        }
+    }
+
+    fn take_entry(&self, credit: Credit) -> (Vec<QueuedCommand>, EntryBytes) {
+        let (mut queues, mut commands) = (self.queues.lock(), Vec::new());
+        let mut take_commands = |queue: &mut FairQueue<_>, is_allowed| {
+            queue.take_items(if is_allowed { ENTRY_BYTES } else { 0 }, &mut commands)
+        };
+        let other = take_commands(&mut queues.other, credit.allows_other);
+        let trades = take_commands(&mut queues.trades, credit.allows_trades);
+        (commands, EntryBytes { trades, other })
+    }
+}
+
+/// Proposes queued commands for as long as this replica leads.
+pub(super) async fn propose_commands(node: &Node) {
+    let (queue, start) = (&node.proposals, Instant::now());
+    let interval = Duration::from_millis(node.config.tuning.proposal_interval_ms);
+    let (mut windows, mut proposals) = (Windows::default(), FuturesOrdered::new());
+    let mut last_message = start;
+    loop {
+        queue.wait_for_bytes(1).await;
+        while let Some(Some((index, sum))) = proposals.next().now_or_never() {
+            windows.record_commit(index, sum);
+        }
+        let progress = node.consensus.compute_network_progress();
+        let mut credit = windows.compute_credit(&progress, start.elapsed().as_millis() as u64);
+        let is_window_full = !(credit.allows_trades && credit.allows_other);
+        credit.allows_trades &= has_batch_room(node, &windows, &progress);
+        let (commands, bytes) = queue.take_entry(credit);
+        if commands.is_empty() {
+            if is_window_full && last_message.elapsed() >= REPORT_INTERVAL {
+                last_message = Instant::now();
+                node.consensus.request_reports();
+            }
+            tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
+            continue;
+        }
+        let sum = windows.record_proposal(bytes);
+        proposals.push_back(propose_entry(node, commands, bytes).map(move |it| (it.ok(), sum)));
+        last_message = Instant::now();
+        let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;
+    }
+}
+
+fn has_batch_room(node: &Node, windows: &Windows, progress: &NetworkProgress) -> bool {
+    let admission = *node.admission_progress.borrow();
+    let ledger_limit = u64::from(node.directory.read().parameters().max_batch_trades);
+    let max_count = progress.max_batch_trades.unwrap_or(u64::MAX).min(ledger_limit);
+    let limit = compute_batch_limit(node.core_count, max_count);
+    let time = node.consensus.get_majority_time();
+    let time_ms = time.map_or_else(|| node.consensus.get_own_time_ms(), |time| time.time_ms);
+    let allowance = compute_batch_allowance(limit, &node.pipeline.borrow(), time_ms);
+    let proposed_count = windows.count_trade_bytes_after(admission.index) / TYPICAL_TRADE_BYTES;
+    // At its own limit the ledger refuses, which tells the member why.
+    admission.collecting_trade_count + proposed_count < allowance
+        || admission.collecting_trade_count >= ledger_limit
+}
+
+fn propose_entry(node: &Node, commands: Vec<QueuedCommand>, bytes: EntryBytes) -> Proposal {
+    let (commands, spans): (Vec<_>, Vec<_>) = commands.into_iter().unzip();
+    // The log's cache keeps this buffer, so growth by doubling would waste memory and copies.
+    let mut payload = Vec::with_capacity((bytes.trades + bytes.other) as usize);
+    encode_into(&Entry::Commands(commands.clone()), &mut payload);
+    let payload = Bytes::from(payload);
+    node.spreader.record_entry(&payload, &commands, &spans);
+    node.consensus.propose(payload)
+}

@@ -1,0 +1,177 @@
+//! Replicas that apply the log more slowly than members submit. Every duration is virtual.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use kairn_client::Client;
+use kairn_protocol::*;
+
+use crate::fixture::*;
+
+const GROUP_TRADES: u64 = 1_000;
+
+/// Restarts `replicas` one by one. Their `Settlement` then waits the returned number of
+/// milliseconds whenever it has work.
+async fn install_settlement_delay(fixture: &mut Fixture, replicas: &[ReplicaId]) -> Arc<AtomicU64> {
+    let delay_ms = Arc::new(AtomicU64::new(0));
+    for &replica in replicas {
+        let delay_ms = delay_ms.clone();
+        fixture.cluster.kill_replica(replica);
+        let machine = fixture.cluster.get_machine(replica);
+        machine.config.tuning.index_run_bits = 16;
+        machine.thread_delay = Some(Arc::new(move |name| {
+            Duration::from_millis(if name == "settlement" { delay_ms.load(Relaxed) } else { 0 })
+        }));
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, BatchId(0)).await;
+    }
+    delay_ms
+}
+
+async fn list_followers(fixture: &Fixture) -> Vec<ReplicaId> {
+    let leader = fixture.find_leader().await;
+    (1..=5).map(ReplicaId).filter(|id| *id != leader).collect()
+}
+
+/// Buys from member 1 in `group_count` groups of about 55 KB, of which 16 are in flight.
+async fn submit_flood(member: Client, group_count: u64) {
+    let member = member.with_timeout(Duration::from_secs(300));
+    let terms = TradeTerms {
+        side: Side::Buy,
+        counterparty: MemberId(1),
+        instrument: BOND,
+        quantity: 1,
+        amount: 1,
+    };
+    let submit_group = async |group_index| {
+        let trade_ids: Vec<_> =
+            (0..GROUP_TRADES).map(|index| format!("{index:03}{group_index:047}")).collect();
+        let trades = trade_ids.iter().map(|id| (id.as_bytes(), terms));
+        let command = Command::SubmitTrades(TradeGroup::pack(get_trade_date(), trades));
+        member.execute(&command).await.unwrap();
+    };
+    stream::iter(0..group_count).for_each_concurrent(16, submit_group).await;
+}
+
+/// Answers each call of member 0 as soon as `replica` publishes it, until `trade_count` trades have
+/// settled. Fails if a trade rolls.
+async fn fund_until_settled(fixture: &Fixture, replica: ReplicaId, trade_count: u64) {
+    let mut events = fixture.members[0].with_replica(replica).subscribe(MemberId(0).into(), 0);
+    while fixture.get_status(replica).await.is_none_or(|it| it.settled_trade_count < trade_count) {
+        let Ok(page) = events.next_page().await else {
+            sleep_ms(10).await;
+            continue;
+        };
+        for event in decode_events(&page.frames) {
+            match event.unwrap().1 {
+                Event::FundingCalled(call) if !call.positions.is_empty() => {
+                    let command = Command::AuthoriseBatch(BatchAuthorisation {
+                        batch_id: call.batch_id,
+                        call_digest: compute_call_digest(
+                            call.batch_id,
+                            MemberId(0),
+                            &call.positions,
+                        ),
+                        cash_cap: OPENING_BALANCE,
+                        delivery_caps: Vec::new(),
+                    });
+                    fixture.members[0].execute(&command).await.expect("funding is still open");
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn revoke_standing_cap(fixture: &Fixture) {
+    fixture.members[0].execute(&Command::Revoke { asset: AssetId::CASH }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_publish_calls_after_the_funding_timeout_exclude_nobody() {
+    let mut fixture = Fixture::start().await;
+    revoke_standing_cap(&fixture).await;
+    let followers = list_followers(&fixture).await;
+    install_settlement_delay(&mut fixture, &followers).await.store(400, Relaxed);
+    tokio::join!(
+        submit_flood(fixture.members[0].clone(), 2),
+        fund_until_settled(&fixture, followers[0], 2 * GROUP_TRADES)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn outbox_of_a_long_outage_drains_without_a_rolled_trade() {
+    let mut fixture = Fixture::start().await;
+    revoke_standing_cap(&fixture).await;
+    let followers = list_followers(&fixture).await;
+    let delay_ms = install_settlement_delay(&mut fixture, &followers[..1]).await;
+    followers.iter().for_each(|replica| fixture.cluster.kill_replica(*replica));
+    sleep_ms(180_000).await;
+    followers.iter().for_each(|replica| fixture.cluster.start_replica(*replica));
+    fixture.wait_for_batch(followers[0], BatchId(0)).await;
+    // Only the replica that takes the outbox and streams the member's events is slow.
+    delay_ms.store(300, Relaxed);
+    tokio::join!(
+        submit_flood(fixture.members[0].with_replica(followers[0]), 30),
+        fund_until_settled(&fixture, followers[0], 30 * GROUP_TRADES)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_majority_stops_trades_and_not_other_commands() {
+    let mut fixture = Fixture::start().await;
+    let (leader, followers) = (fixture.find_leader().await, list_followers(&fixture).await);
+    let delay_ms = install_settlement_delay(&mut fixture, &followers[..3]).await;
+    delay_ms.store(2_500, Relaxed);
+    let flood = submit_flood(fixture.members[0].with_replica(leader), 60);
+    let check_window = async {
+        sleep_ms(2_000).await;
+        delay_ms.store(0, Relaxed);
+        fixture.members[0].with_replica(leader).execute(&Command::ReportReady).await.unwrap();
+        let accepted_count = fixture.get_status(leader).await.unwrap().accepted_trade_count;
+        assert!((1..30 * GROUP_TRADES).contains(&accepted_count), "{accepted_count}");
+    };
+    tokio::join!(flood, check_window);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_follower_stops_serving_and_delays_nobody() {
+    let mut fixture = Fixture::start().await;
+    let (leader, follower) = (fixture.find_leader().await, fixture.find_follower().await);
+    let delay_ms = install_settlement_delay(&mut fixture, &[follower]).await;
+    delay_ms.store(20_000, Relaxed);
+    submit_flood(fixture.members[0].with_replica(leader), 40).await;
+    fixture.wait_for_status(leader, |it| it.settled_trade_count == 40 * GROUP_TRADES).await;
+    let status = fixture.wait_for_status(follower, |it| !it.is_serving).await;
+    assert_eq!(status.settled_trade_count, 0);
+    delay_ms.store(0, Relaxed);
+    let status = fixture.wait_for_status(follower, |it| it.is_serving).await;
+    assert_eq!(status.settled_trade_count, 40 * GROUP_TRADES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
+    let mut fixture = Fixture::start().await;
+    let parameters = Parameters {
+        max_batch_trades: 20 * GROUP_TRADES as u32,
+        ..fixture.cluster.config.genesis.parameters.clone()
+    };
+    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };
+    fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    let leader = fixture.find_leader().await;
+    fixture.wait_for_batch(leader, BatchId(1)).await;
+    let purchase = async {
+        sleep_ms(500).await;
+        fixture.members[2].execute(&build_purchases(&["single"])).await.unwrap()
+    };
+    let ((), receipt) = tokio::join!(submit_flood(fixture.members[0].clone(), 30), purchase);
+    let Receipt::Trades(acks) = receipt else { panic!("unexpected {receipt:?}") };
+    assert_eq!((acks.first_number.batch_id(), acks.exceptions), (BatchId(2), Vec::new()));
+}
