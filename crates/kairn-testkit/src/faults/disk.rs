@@ -1,7 +1,7 @@
 //! Faults of a replica's stored data.
 
-use anyhow::Result;
-use kairn_protocol::ReplicaId;
+use anyhow::{Result, ensure};
+use kairn_protocol::{Answer, Query, ReplicaId};
 use kairn_storage::compute_unpadded_length;
 
 use super::{
@@ -73,7 +73,15 @@ pub async fn replace_disk(fault: &Fault<'_>) -> Result<String> {
         }
         description = format!("a disk that is {:.1?} old", start.elapsed());
     }
-    let replace = fault.restart_replicas(&own, Stop::PowerLoss, restore_copy(fault, replica));
+    let wait_if_overlapping = async || {
+        if fault.is_overlapping {
+            fault.wait_for_outage().await;
+        }
+    };
+    let replace = fault.restart_replicas(&own, Stop::PowerLoss, async {
+        wait_if_overlapping().await;
+        restore_copy(fault, replica).await
+    });
     if fault.is_overlapping && fault.random.draw_bool(0.5) {
         let mut stale = fault.shuffle_replicas(true).await?;
         stale.retain(|id| *id != replica);
@@ -83,9 +91,7 @@ pub async fn replace_disk(fault: &Fault<'_>) -> Result<String> {
         let links = list_replica_links(&current, &[&stale, &own[..]].concat());
         futures::try_join!(replace, fault.block_links(&links, sleep_ms(3_000)))?.0?;
     } else {
-        if fault.is_overlapping {
-            fault.wait_for_outage().await;
-        }
+        wait_if_overlapping().await;
         replace.await??;
     }
     fault.wait_until_repaired(replica).await;
@@ -99,9 +105,27 @@ pub async fn erase_in_turn(fault: &Fault<'_>) -> Result<String> {
     for claim in replicas.iter().filter_map(|it| fault.claim_first_damage(&[*it], None)) {
         let erase = async { erase_disk(fault, claim.replica) };
         fault.restart_replicas(&[claim.replica], Stop::PowerLoss, erase).await??;
-        fault.wait_until_serving(claim.replica).await;
+        wait_for_history(fault, claim.replica).await?;
     }
     Ok(format!("{} restarted with empty disks in turn", format_replicas(&replicas)))
+}
+
+/// Waits until `replica` serves. It fails if the replica lacks the same batch before and after that.
+async fn wait_for_history(fault: &Fault<'_>, replica: ReplicaId) -> Result<()> {
+    let probe = fault.monitor.get_probe(replica);
+    let list_missing = async || match probe.query(&Query::Storage).await {
+        Ok(Answer::Storage(it)) => it.history.missing_batches.into_iter().flatten().collect(),
+        _ => Vec::new(),
+    };
+    loop {
+        let missing = list_missing().await;
+        if probe.get_status().await.is_ok_and(|status| status.is_serving) {
+            let batch = list_missing().await.into_iter().find(|batch| missing.contains(batch));
+            ensure!(batch.is_none(), "replica {replica} serves without batch {batch:?}");
+            return Ok(());
+        }
+        sleep_ms(30).await;
+    }
 }
 
 /// Each bit is in the first half of a file without its padding, because a damaged last record looks

@@ -204,8 +204,8 @@ impl Cluster<'_> {
             result.records = self.recorder.take_records();
             let verdict =
                 check_records(&result.evidence.genesis, group.members.len(), &result.records)?;
-            result.report.failures.extend(verdict.list_violations());
             result.verdict.merge(verdict);
+            result.report.failures = result.verdict.list_violations();
         }
         result.verdict.merge(self.counts.take());
         Ok(result)

@@ -200,14 +200,15 @@ impl Connector for FailingConnector {
 #[test]
 fn stream_is_read_after_four_failed_connections_and_not_after_five() {
     check_faults(8, 6, async |cluster, replicas| {
-        let mut endpoint = cluster.monitor.endpoint.clone();
-        let connector = Arc::new(FailingConnector(endpoint.connector, 0.into()));
-        endpoint.connector = connector.clone();
-        let monitor = ReplicaMonitor::new(endpoint, cluster.recorder.clone());
+        let endpoint = cluster.monitor.endpoint.clone();
+        let connector = Arc::new(FailingConnector(endpoint.connector.clone(), 9.into()));
+        let mut monitor = ReplicaMonitor::new(endpoint, cluster.recorder.clone());
+        monitor.endpoint.connector = connector.clone();
         let log_index = cluster.monitor.client.get_identity().await?.log_index;
-        connector.1.store(9, Relaxed);
+
         let copy_stream = || monitor.record_stream_copy(replicas[0], StreamId::NETWORK, log_index);
-        assert!(copy_stream().await.is_err() && connector.1.load(Relaxed) == 4);
+        let error = copy_stream().await.unwrap_err();
+        assert_eq!(connector.1.load(Relaxed), 4, "{error:#}");
         copy_stream().await
     });
 }
