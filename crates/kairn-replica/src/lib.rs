@@ -29,6 +29,7 @@ mod snapshot;
 mod split;
 mod spread;
 mod startup;
+#[cfg(feature = "testing")]
 pub mod testing;
 
 pub use config::{ConsoleConfig, FaultInjection, ReplicaConfig, Tuning};

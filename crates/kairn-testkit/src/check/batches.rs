@@ -24,7 +24,10 @@ impl Checker<'_> {
             verdict
         }));
         verdict.add_count("batches", self.reports.len() as u64);
-        if !has_majority_clock_fault(records) {
+        // The schedule restarts if a majority's time goes back.
+        let is_step_back =
+            |it: &Record| matches!(it.exchange, Exchange::ClockFault { offset_ms: ..=0, .. });
+        if !(has_majority_clock_fault(records) && records.iter().any(is_step_back)) {
             self.check_schedule(verdict);
         }
     }

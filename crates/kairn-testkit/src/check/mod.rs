@@ -65,7 +65,8 @@ impl<'a> Checker<'a> {
         let (suspensions, index_builder) = (Vec::from_iter(suspensions), TradeIndexBuilder::new());
         // In order of id, so that a workload's dealer, whose stream is the longest, starts first.
         let replays = (0..member_count as u16).map(MemberId).par_bridge().map(|member| {
-            let replay = replay::replay_stream(member, read_stream(member.into())?, &suspensions);
+            let replay =
+                replay::replay_stream(genesis, member, read_stream(member.into())?, &suspensions);
             let (mut history, verdict) =
                 replay.with_context(|| format!("cannot decode the stream of member {member}"))?;
             index_builder.insert_trades(std::mem::take(&mut history.accepted));

@@ -78,9 +78,10 @@ impl Checker<'_> {
             let Some(&(last_settled, holdings)) = books.first() else { continue };
             let is_same = history.has_state(last_settled, holdings, 0);
             check!(verdict, Balances, is_same, "the books differ from the movements");
-            let is_booked = |id| deliveries.contains_key(&(STATEMENT_LATENCY, member, BatchId(id)));
-            let is_complete = (1..=last_settled.0).all(is_booked);
-            check!(verdict, OrderedFinality, is_complete, "the node did not book every batch");
+            let get_time_us = |id| deliveries.get(&(STATEMENT_LATENCY, member, BatchId(id)));
+            let times_us = Vec::from_iter((1..=last_settled.0).map(get_time_us));
+            let is_complete = times_us.is_sorted() && !times_us.contains(&None);
+            check!(verdict, OrderedFinality, is_complete, "a batch was booked early or never");
         }
         verdict.subject.clear();
         let has_wrong_clocks = has_majority_clock_fault(records);

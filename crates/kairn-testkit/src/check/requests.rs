@@ -23,6 +23,7 @@ struct Requests<'a> {
     decisions: HashSet<(BatchId, u128)>,
     batch_cash_limit: Option<u64>,
     daily_cash_limit: Option<u64>,
+    holds_trades: bool,
     /// The requests to stop funding and to resume it, less those recorded.
     switch_surpluses: [i64; 2],
 }
@@ -135,9 +136,9 @@ impl Checker<'_> {
                 &Exchange::FundingDecision { member, batch_id, checksum } => {
                     requests.entry(member).or_default().decisions.insert((batch_id, checksum));
                 }
-                &Exchange::FundingLimits { member, batch_cash, daily_cash } => {
+                &Exchange::FundingLimits { member, batch_cash, daily_cash, holds_trades } => {
                     let requests = requests.entry(member).or_default();
-                    requests.batch_cash_limit = batch_cash;
+                    (requests.batch_cash_limit, requests.holds_trades) = (batch_cash, holds_trades);
                     requests.daily_cash_limit = daily_cash.filter(|_| !has_wrong_clocks);
                 }
                 &Exchange::FundingSwitch { member, is_enabled } => {
@@ -196,10 +197,15 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+                Command::Hold { .. } | Command::Release { .. } if self.holds_trades => {
+                    let surplus = self.surpluses.get(&encode(&(command, outcome))).map(|it| it.0);
+                    self.count_command(command, outcome, -i64::from(surplus > Some(0)));
+                }
                 Command::AuthoriseBatch(granted) => {
                     let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));
                     let is_decided = self.decisions.contains(&(granted.batch_id, checksum))
-                        || Some(granted.cash_cap) <= self.batch_cash_limit;
+                        || Some(granted.cash_cap) <= self.batch_cash_limit
+                            && granted.delivery_caps.is_empty();
                     check!(verdict, Authorisation, is_decided, "it never decided on {granted:?}");
                 }
                 &Command::ReportFundingEnabled { is_enabled } => {

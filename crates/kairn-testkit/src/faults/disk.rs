@@ -26,6 +26,11 @@ fn list_directories(
 
 pub(super) fn erase_disk(fault: &Fault, replica: ReplicaId) -> Result<()> {
     let (disk, directories) = list_directories(fault, replica)?;
+    if fault.kind != FaultKind::OldDisk && fault.random.draw_bool(0.5) {
+        // A new machine also lacks this file, as does a replica that has not served yet.
+        let marker = disk.data_directory.with_added_extension("served");
+        let _ = disk.environment.file_system.remove_file(&marker);
+    }
     Ok(directories.iter().try_for_each(|it| disk.environment.file_system.remove_directory(it))?)
 }
 

@@ -50,13 +50,13 @@ pub async fn cut_off_minority(fault: &Fault<'_>) -> Result<String> {
         expect_refusals(fault, replica).await?;
         let refusal_ms = start.elapsed().as_millis();
         futures::join!(fault.wait_for_outage(), sleep_until(start + REFUSAL_TIMEOUT));
-        for query in [Query::Status, Query::Account { member: MemberId(0) }] {
-            let answer = fault.monitor.read_replica(replica, query).await;
-            let is_refused = matches!(
-                answer,
-                None | Some(Answer::Status(ReplicaStatus { is_serving: false, .. }))
-            );
-            ensure!(is_refused, "replica {replica} answered {answer:?} without a majority");
+        let status = fault.monitor.read_replica(replica, Query::Status).await;
+        if let Some(Answer::Status(status)) = status {
+            ensure!(!status.is_serving, "replica {replica} serves without a majority");
+            let read = fault.monitor.get_probe(replica).get_account(MemberId(0)).await;
+            let is_refused = matches!(read, Err(kairn_client::ClientError::Unavailable { .. }));
+            ensure!(is_refused, "replica {replica} answered {read:?} without a majority");
+            fault.counts.borrow_mut().add_count("refusals", 1);
         }
         expect_refusals(fault, replica).await.map(|()| refusal_ms)
     };

@@ -26,6 +26,7 @@ impl Cluster<'_> {
 
     /// Injects each of `kinds` alone. The seed fixes the order, the times and the choice of nodes.
     pub async fn inject_in_turn(&self, kinds: &[FaultKind]) -> Result<()> {
+        self.authorities.may_be_restored.set(kinds.contains(&FaultKind::Restore));
         let plan = &self.group.plan;
         let (duration_ms, rate) =
             (plan.compute_load_duration_ms(), plan.compute_offered_rate().unwrap_or(0));
@@ -45,6 +46,7 @@ impl Cluster<'_> {
 
     /// Injects random ones of `kinds`, at gaps of up to `max_gap`, for as long as the load lasts.
     pub async fn inject_overlapping(&self, kinds: &[FaultKind], max_gap: Duration) -> Result<()> {
+        self.authorities.may_be_restored.set(kinds.contains(&FaultKind::Restore));
         let lock = tokio::sync::RwLock::new(());
         let inject_fault = async || {
             let kind = *self.random.choose_item(kinds);

@@ -118,9 +118,18 @@ impl Member {
     /// Returns how the node answers funding calls, and records each of those decisions.
     fn build_funding(&self) -> (FundingPolicy, Option<FundingRule>) {
         let (member, recorder, plan) = (self.id, self.recorder.clone(), self.plan.clone());
-        if let Some(policy) = plan.get_funding_policy(member) {
+        if let Some(mut policy) = plan.get_funding_policy(member) {
+            // From rules 4 the ledger holds such trades, under matched agreements.
+            let holds_trades =
+                plan.is_mixed() && self.endpoint.network.genesis.rules_version < RULES_4;
+            policy.requires_own_record = holds_trades;
             let (batch_cash, daily_cash) = (policy.batch_cash_limit, policy.daily_cash_limit);
-            recorder.record_event(Exchange::FundingLimits { member, batch_cash, daily_cash });
+            recorder.record_event(Exchange::FundingLimits {
+                member,
+                batch_cash,
+                daily_cash,
+                holds_trades,
+            });
             return (policy, None);
         }
         let decide_funding = move |member, call: &FundingCall| {

@@ -7,7 +7,7 @@ use std::{cell::Cell, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use kairn_client::Client;
+use kairn_client::{Client, ClientError};
 use kairn_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,6 @@ use crate::{Exchange, RunPlan, clock::RunClock, driver::*, record::Recorder};
 
 /// The number of deposit commands, of up to 16,384 balances each, that one issuer has in flight.
 const DEPOSIT_PIPELINE_DEPTH: usize = 8;
-const SIGNERS: [(&str, Principal); 3] = [
-    (OPERATOR, Principal::Operator),
-    (CENTRAL_BANK, Principal::Issuer(IssuerId::CENTRAL_BANK)),
-    (DEPOSITORY, Principal::Issuer(kairn_scenario::DEPOSITORY)),
-];
 
 /// The contents of `admissions.toml`: the public keys that the operator admits.
 #[derive(Serialize, Deserialize)]
@@ -38,41 +33,41 @@ impl kairn_api::Validate for Admissions {
 }
 
 pub struct Authorities {
-    /// The principal, the client and the last used sequence of each of [`SIGNERS`].
-    signers: Vec<(Principal, Client, Cell<u64>)>,
+    /// Of the operator, the central bank and the depository.
+    clients: [Client; 3],
     recorder: Recorder,
+    /// Whether a restore may strike. A deposit without a reference could not be repeated after it.
+    pub may_be_restored: Cell<bool>,
 }
 
 impl Authorities {
     pub fn new(driver: &dyn Driver, recorder: Recorder) -> Result<Self> {
-        let signers = SIGNERS.iter().map(|&(role, principal)| {
-            Ok((principal, driver.create_endpoint(Host::Role(role))?.create_client(), Cell::new(0)))
-        });
-        Ok(Self { signers: signers.collect::<Result<_>>()?, recorder })
+        let connect = |role| driver.create_endpoint(Host::Role(role)).map(|it| it.create_client());
+        let clients = [connect(OPERATOR)?, connect(CENTRAL_BANK)?, connect(DEPOSITORY)?];
+        Ok(Self { clients, recorder, may_be_restored: false.into() })
     }
 
     /// Returns the issuer of a deposit's asset, and otherwise the operator.
-    fn get_signer(&self, command: &Command) -> &(Principal, Client, Cell<u64>) {
+    fn get_client(&self, command: &Command) -> &Client {
         let asset = match command {
             Command::Deposit(rows) => rows[0].asset,
             Command::DepositOnce(rows) => rows[0].deposit.asset,
-            _ => return &self.signers[0],
+            _ => return &self.clients[0],
         };
-        &self.signers[if asset == AssetId::CASH { 1 } else { 2 }]
+        &self.clients[if asset == AssetId::CASH { 1 } else { 2 }]
     }
 
-    /// Signs `command` with its signer's next sequence, and records its final outcome.
-    pub async fn submit_command(&self, command: Command) -> Result<Outcome> {
-        let (signer, client, sequence) = self.get_signer(&command);
-        sequence.update(|sequence| sequence + 1);
-        let signed = SignedCommand::sign(
-            client.network_id(),
-            *signer,
-            sequence.get(),
-            &command,
-            client.key(),
-        );
-        let outcome = client.submit(signed).await?;
+    /// Signs `command` with `sequence`, or else with a free one, and records its final outcome.
+    pub async fn submit_command(&self, command: Command, sequence: Option<u64>) -> Result<Outcome> {
+        let client = self.get_client(&command);
+        let result = match sequence {
+            Some(sequence) => client.execute_with_sequence(&command, sequence).await,
+            None => client.execute(&command).await,
+        };
+        let outcome = match result {
+            Err(ClientError::Rejected(rejection)) => Outcome::Rejected(rejection),
+            result => Outcome::Applied(result?),
+        };
         let exchange =
             Exchange::Command { member: None, key: None, command, outcome: outcome.clone() };
         self.recorder.record_event(exchange);
@@ -81,12 +76,7 @@ impl Authorities {
 
     /// Like [`Self::submit_command`], but fails unless the command applies or a later one replaced it.
     pub async fn execute_command(&self, command: Command) -> Result<()> {
-        let signer = self.get_signer(&command).0;
-        match self.submit_command(command).await? {
-            Outcome::Applied(_) | Outcome::Rejected(Rejection::Superseded) => Ok(()),
-            Outcome::Rejected(cause) => bail!("a command of {signer} was rejected: {cause}"),
-            Outcome::Refused(cause) => bail!("a command of {signer} was refused: {cause}"),
-        }
+        require_applied(self.submit_command(command, None).await?)
     }
 
     /// Admits every principal, lists the instruments and credits the opening balances.
@@ -106,7 +96,8 @@ impl Authorities {
         self.execute_first_commands(commands, 1).await?;
         let mut deposits = [Vec::new(), Vec::new()];
         for (signer, command) in plan.scenario.build_opening_deposits() {
-            deposits[usize::from(signer == SIGNERS[1].1)].push(command);
+            deposits[usize::from(signer == Principal::Issuer(IssuerId::CENTRAL_BANK))]
+                .push(command);
         }
         let credits = deposits.map(|it| self.execute_first_commands(it, DEPOSIT_PIPELINE_DEPTH));
         try_join_all(credits).await.map(drop)
@@ -114,13 +105,13 @@ impl Authorities {
 
     /// Applies one signer's `commands` with the sequences from 1 on, `depth` at a time.
     async fn execute_first_commands(&self, commands: Vec<Command>, depth: usize) -> Result<()> {
-        let Some((_, client, sequence)) = commands.first().map(|it| self.get_signer(it)) else {
-            return Ok(());
-        };
+        let Some(client) = commands.first().map(|it| self.get_client(it)) else { return Ok(()) };
         // An earlier attempt had answers to all but its last `depth` commands.
-        sequence.set((client.get_identity().await?.next_sequence - 1).saturating_sub(depth as u64));
-        let remaining = stream::iter(commands.into_iter().skip(sequence.get() as usize));
-        remaining.map(|command| self.execute_command(command)).buffered(depth).try_collect().await
+        let used_count = client.get_identity().await?.next_sequence as usize - 1;
+        let remaining = stream::iter((1..).zip(commands).skip(used_count.saturating_sub(depth)));
+        let execute =
+            async |(sequence, it)| require_applied(self.submit_command(it, Some(sequence)).await?);
+        remaining.map(execute).buffered(depth).try_collect().await
     }
 
     /// Sets the schedule so that the run's time 0 is `start_delay` from now.
@@ -129,5 +120,14 @@ impl Authorities {
         let first_close_ms = start_time_ms + plan.compute_first_close_ms();
         self.execute_command(Command::SetSchedule { first_close_ms }).await?;
         Ok(self.recorder.clock.with_start_time(start_time_ms))
+    }
+}
+
+fn require_applied(outcome: Outcome) -> Result<()> {
+    match outcome {
+        Outcome::Rejected(cause) if cause != Rejection::Superseded => {
+            bail!("a command of the operator or an issuer was rejected: {cause}")
+        }
+        _ => Ok(()),
     }
 }

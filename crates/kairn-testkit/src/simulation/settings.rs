@@ -1,6 +1,6 @@
 //! The settings of one run. Each seed draws its own, with limits small enough to be reached.
 
-use kairn_protocol::Parameters;
+use kairn_protocol::{Parameters, RULES_4, RULES_VERSION};
 use kairn_replica::testing::Machine;
 
 use crate::{FaultKind, WorkloadKind, WorkloadSpec, random::Random};
@@ -8,11 +8,21 @@ use crate::{FaultKind, WorkloadKind, WorkloadSpec, random::Random};
 /// About the simulated time for which commands and faults start.
 const LOAD_DURATION_MS: u64 = 10_000;
 
+/// The faults that only rules 4 protect against.
+const FAULTS_OF_RULES_4: [FaultKind; 4] = [
+    FaultKind::StalledMember,
+    FaultKind::StandbyTakeover,
+    FaultKind::ReorderedCommands,
+    FaultKind::Restore,
+];
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Its seed is that of the whole run.
     pub workload: WorkloadSpec,
     pub parameters: Parameters,
+    /// Of the genesis.
+    pub rules_version: u32,
     pub replica_count: u64,
     pub max_network_delay_ms: u64,
     /// The probability that one step of a thread is delayed, also without a fault.
@@ -29,6 +39,9 @@ impl Settings {
         let mut fault_kinds = random.shuffle_items(FaultKind::ALL.to_vec());
         // Its reads must all succeed, which holds only without other faults.
         fault_kinds.retain(|kind| *kind != FaultKind::HistoryReads);
+        // A network runs the rules before 4 until its operator activates the new ones.
+        let rules_version = if random.draw_bool(0.15) { RULES_4 - 1 } else { RULES_VERSION };
+        fault_kinds.retain(|kind| rules_version >= RULES_4 || !FAULTS_OF_RULES_4.contains(kind));
         fault_kinds.truncate(random.draw_from(2..=fault_kinds.len()));
         Self {
             workload: WorkloadSpec {
@@ -48,11 +61,12 @@ impl Settings {
                 max_retry_trades: random.choose_item([30, defaults.max_retry_trades]),
                 ..defaults
             },
+            rules_version,
             replica_count: random.choose_item([3, 5]),
             max_network_delay_ms: random.choose_item([1, 3, 10, 25]),
             thread_delay_probability: random.choose_item([0.0, 0.1, 0.5]),
             fault_kinds,
-            max_fault_gap_ms: random.choose_item([500, 1_200, 2_500]),
+            max_fault_gap_ms: random.choose_item([300, 700, 1_400]),
         }
     }
 }

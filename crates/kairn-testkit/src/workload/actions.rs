@@ -99,7 +99,8 @@ impl<'a> Actions<'a> {
             (58..65, _) => Command::Withdraw(AssetAmount { asset, amount }),
             (65..70, _) => Command::Revoke { asset },
             (70..75, _) => {
-                let mode = random.choose_item([AgreementMode::Matched, AgreementMode::Trusted]);
+                let is_matched = self.has_rules_4() && random.draw_bool(0.5);
+                let mode = if is_matched { AgreementMode::Matched } else { AgreementMode::Trusted };
                 let value =
                     random.draw_bool(0.4).then(|| 2 * workload.compute_typical_net(AssetId::CASH));
                 let limit = if random.draw_bool(0.2) {
@@ -114,6 +115,11 @@ impl<'a> Actions<'a> {
             (78..84, Some(authorities)) => {
                 let (reference, deposit) =
                     (self.generate_name(member), Deposit { member: member.id, asset, amount });
+                if !self.has_rules_4()
+                    || !authorities.may_be_restored.get() && random.draw_bool(0.5)
+                {
+                    return authorities.execute_command(Command::Deposit(vec![deposit])).await;
+                }
                 let command = Command::DepositOnce(vec![ReferencedDeposit { reference, deposit }]);
                 self.sent.borrow_mut().deposits.push(command.clone());
                 return authorities.execute_command(command).await;
@@ -135,6 +141,10 @@ impl<'a> Actions<'a> {
             _ => Command::Authorise(vec![AssetAmount { asset, amount }]),
         };
         self.execute_command(member, command).await
+    }
+
+    fn has_rules_4(&self) -> bool {
+        self.group.members[0].endpoint.network.genesis.rules_version >= RULES_4
     }
 
     fn get_batch_interval(&self) -> Duration {
@@ -209,6 +219,8 @@ impl<'a> Actions<'a> {
         if parties.contains(&sender.id) {
             terms = trade.terms.to_trade(submitter, TradeNumber(0)).to_terms(sender.id);
             terms.amount += u64::from(random.draw_bool(0.3));
+        } else if !self.has_rules_4() {
+            return Ok(());
         }
         self.submit_trades(sender, &[NewTrade { terms, ..trade }]).await
     }

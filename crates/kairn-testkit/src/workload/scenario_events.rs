@@ -74,7 +74,9 @@ pub async fn play_events(
             let member = &group.members[event.member.to_index()];
             // A rejected command, such as a withdrawal, is an outcome of the scenario.
             let result = match event.to_command() {
-                Some((Principal::Issuer(_), it)) => issuers.submit_command(it).await.map(drop),
+                Some((Principal::Issuer(_), it)) => {
+                    issuers.submit_command(it, None).await.map(drop)
+                }
                 Some((_, it)) => {
                     member.execute_command(&it, &format!("event-{index}")).await.map(drop)
                 }

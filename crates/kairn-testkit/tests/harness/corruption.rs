@@ -185,13 +185,15 @@ const SUMMARY_CORRUPTIONS: &[(&str, Guarantee, SummaryCorruption)] = &[
 
 #[test]
 fn every_check_fails_for_some_corruption() {
-    let RunResult { records, evidence, verdict, .. } =
+    let RunResult { records, mut evidence, verdict, .. } =
         check_faults(7, 12, async |cluster, replicas| {
             cluster
                 .isolate_replicas(&replicas[..1], tokio::time::sleep(Duration::from_secs(5)))
                 .await?;
             cluster.inject_fault(FaultKind::ReorderedCommands, false).await
         });
+    evidence.summaries.reverse();
+    assert!(evidence.check_summaries().list_violated().is_empty());
     // The auditor's own tests show that it can fail.
     let checks = verdict.tallies.into_keys().filter(|check| check.guarantee != Audit);
     let mut never_failed = BTreeSet::from_iter(checks);

@@ -14,6 +14,9 @@ use kairn_protocol::*;
 use kairn_testkit::{simulation::*, *};
 use tokio::time::sleep;
 
+const REQUIRED_COUNTS: [&str; 5] =
+    ["trades_settled", "rolls", "duplicates", "conflicts", "standing_cash_draws"];
+
 /// Returns `seconds` of load from ten members on five replicas.
 pub fn build_settings(seed: u64, seconds: u64) -> Settings {
     let (batch_interval_ms, funding_timeout_ms) = (1000, 400);
@@ -30,6 +33,7 @@ pub fn build_settings(seed: u64, seconds: u64) -> Settings {
     settings.parameters =
         Parameters { batch_interval_ms, funding_timeout_ms, ..Default::default() };
     Settings {
+        rules_version: RULES_VERSION,
         replica_count: 5,
         max_network_delay_ms: 3,
         thread_delay_probability: 0.0,
@@ -52,7 +56,7 @@ pub fn check_faults(
     });
     let verdict = &result.as_ref().unwrap().verdict;
     assert!(verdict.list_violated().is_empty(), "{verdict}");
-    for name in ["trades_settled", "rolls", "duplicates", "conflicts", "standing_cash_draws"] {
+    for name in REQUIRED_COUNTS {
         assert!(verdict.counts.get(name) > Some(&0), "no {name}:\n{verdict}");
     }
     result.unwrap()
@@ -63,8 +67,10 @@ pub fn check_faults(
 fn each_fault_of_the_process_driver_runs_alone_in_the_simulation() {
     let kinds = [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed];
     for (seed, kind) in (0..).zip(kinds.into_iter().flat_map(FaultKind::list_in_scope)) {
-        let result =
-            simulate(&Settings::generate(seed), async |it| it.inject_in_turn(&[kind]).await);
+        let result = simulate(
+            &Settings { rules_version: RULES_VERSION, ..Settings::generate(seed) },
+            async |it| it.inject_in_turn(&[kind]).await,
+        );
         let report = result.unwrap_or_else(|error| panic!("{kind}: {error:#}")).report;
         assert_eq!((report.faults[0].kind, report.failures), (kind, Vec::new()));
     }
@@ -143,15 +149,18 @@ fn resubmission_after_an_outage_across_midnight_duplicates_nothing() {
 
 #[test]
 fn random_faults_violate_no_guarantee() {
-    let summary = run_seeds(0..3, |seed| build_settings(seed, 35), |_, _| {});
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    let check_counts = |seed, result: &Result<SeedReport>| {
+        let counts = &result.as_ref().unwrap().counts;
+        assert!(REQUIRED_COUNTS.iter().all(|name| counts[*name] > 0), "seed {seed}: {counts:?}");
+    };
+    run_seeds(0..3, |seed| build_settings(seed, 35), check_counts);
 }
 
 /// The control: a restore that the record does not mention has lost acknowledged trades.
 #[test]
 fn checker_detects_disks_that_lose_synced_writes() {
     let RunResult { mut records, evidence, .. } =
-        check_faults(6, 8, async |it, _| it.inject_fault(FaultKind::Restore, false).await);
+        check_faults(6, 8, async |it, _| it.inject_in_turn(&[FaultKind::Restore]).await);
     let index = records.iter().position(|record| record.exchange == Exchange::Restored).unwrap();
     let restore = records.remove(index);
     records

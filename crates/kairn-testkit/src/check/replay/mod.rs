@@ -98,6 +98,7 @@ struct OpenBatch {
 #[derive(Default)]
 struct Replay {
     member: MemberId,
+    has_rules_4: bool,
     account: Account,
     sequences: FxHashSet<u64>,
     /// Of the last `Fence` or `ClaimEpoch`.
@@ -122,11 +123,13 @@ struct Replay {
 
 /// Replays the events in `pages`, up to the first batch that closes and does not settle in them.
 pub fn replay_stream(
+    genesis: &Genesis,
     member: MemberId,
     pages: Vec<Bytes>,
     suspensions: &[Suspension],
 ) -> anyhow::Result<(MemberHistory, Verdict)> {
-    let mut replay = Replay { member, ..Replay::default() };
+    let has_rules_4 = genesis.rules_version >= RULES_4;
+    let mut replay = Replay { member, has_rules_4, ..Replay::default() };
     replay.verdict.subject = format!("member {member}");
     let mut suspensions = suspensions.iter().peekable();
     // Debits are reserved when funding closes, but the stream only names them at settlement. So

@@ -1,0 +1,123 @@
+# One test harness
+
+## The problem
+
+Release 0.4.0 had three harness crates and a workload module: `kairn-sim` (real processes), `kairn-dst` (the simulation) and
+`kairn-verification` (the independent check). Together they had three workloads, three fault injectors and three checkers beside the
+auditor. The simulation had the most faults and the weakest account model. The independent check had the strongest model, and never
+crashed a member. The benchmark had neither holds nor withdrawals. Faults that needed two of these, such as a withdrawal during a
+member's failover, survived 100,000 seeds.
+
+## Options
+
+| question | options | choice |
+|---|---|---|
+| One checker at 2,000,000 trades/s | (a) Run the full replay inside each member. (b) Keep only the digests. (c) Two depths that share the fold, the merge and the verdict. | (c). Neither of the others was built. (a) needs a hash-map entry per pending trade and party, which the digests avoid. (b) takes the list of a batch's trades from the member node's own books, and models no cap. |
+| One body per fault | (a) A fault is data that each driver interprets. (b) A fault is a function over a small driver trait. | (b). With (a) each fault is still written twice. Disk faults use the product's `FileSystem` trait, so one function erases, copies or corrupts a real or a simulated disk. |
+| A restore in a checked run | (a) Back up an idle network. (b) Back up under load, drop the answers between backup and restore, and repeat every request. | (b). (a) loses nothing, so it tests nothing. |
+| Trades outside the plan in the summaries | (a) Track every attempt and lost answer. (b) Submit each once more in the drain, and count only that answer. | (b). It reuses the rule for resubmissions after a crash, and checks de-duplication again. |
+| Probes with a member's key | (a) A member without a node. (b) A member whose node is a standby. | (b). The merge needs every member's summary, and a standby claims no epoch that would fence the probes. |
+| Planted defects | (a) One build per patch. (b) One build, with each defect behind an environment variable. | (b). A build took 3 to 4 minutes on a shared machine, and there are 24 patches. |
+
+## Size
+
+Lines in git, with tests, examples and manifests:
+
+| | lines |
+|---|--:|
+| `kairn-sim`, `kairn-dst`, `kairn-verification` | 6,897 + 2,720 + 4,638 |
+| the workload of `kairn-scenario`, and its test | 590 + 123 |
+| before | 14,968 |
+| `kairn-testkit`, with ten new fault kinds and the model of rules 4 | 13,426 |
+
+The goal was a quarter less, and it was missed: the gain is 10%. The estimate before writing was 10,900 lines. It was wrong because much of the harness
+was never duplicated: `bench-history`, the files and processes of a test network, the steps of `load`, the reports and the result files. The shared
+fault bodies also keep two modes, alone and overlapping, because the documented behaviour of `bench --faults` and the freedom of the simulation differ.
+
+## Where each old check now is
+
+Paths are below `crates/kairn-testkit/src`. "Summaries" run in every run. "Record" runs for the mixed workload, and so in every seed, and in `load verify`.
+
+| old check of `kairn-dst` | now |
+|---|---|
+| An acknowledged trade keeps its number and terms | `check/requests.rs`, `check_submission` |
+| It is in its acknowledged batch, and ends once | `check/replay/commands.rs`, `add_trade`; `outcomes.rs`; `check_accepted_trades`; `merge.rs`, `check_member` |
+| Both parties book the same outcome | `merge.rs`, `check_views` |
+| Each answered request is in the stream once, and none more often than sent | `requests.rs`, `check_history` |
+| Deposits credited equal those sent | the same |
+| Calls equal the own net, sum to zero, and are certified | `merge.rs`, `check_net` and `check_views` |
+| Transfers equal the settled net, and have both halves | the same |
+| No balance or cap is negative | `replay/phases.rs`, `reserve_debits`; `apply_withdrawal`; `Revoke` in `apply_effect` |
+| A command, call or booking that a node repeats is the same | `nodes.rs`: `Recorded`, `Called`, and `Booked` with `trade_checksum` |
+| Batches are booked in order, under one digest | `replay/phases.rs`; `nodes.rs`; `check_views` |
+| Any replica finds an acknowledged trade, and reads no stale account or other digest | `reads.rs`, `check_reads` |
+| A cut-off replica refuses after 2 s | `faults/partition.rs`; `reads.rs`, `check_isolation` |
+| All replicas have the same history bytes | `HistoryCopy` and `StreamCopy` in `check/mod.rs` |
+| Replicas' accounts equal the books and the model | `read_final_state` with `check_reads`; `Books` in `nodes.rs` |
+| The audit passes and counts the members' trades | `run/evidence.rs` |
+| A node stops only for an injected fault | `run/cluster.rs`, `update_replica`; `member/mod.rs`, `wait_for_failure` |
+| Each phase ends in 60 s; no panic or livelock | `run/mod.rs`, `limit_time`; `simulation/run.rs` |
+
+| old check of `kairn-sim` | now, in `check/merge.rs` unless named |
+|---|---|
+| `SummaryCount`, `ForeignSummary`, `IncompleteRecord` | `check_completeness` |
+| `NotExactlyOnce`, `WrongBalances` | `check_member` |
+| `WrongPositions`, `WrongTransfers` | `check_net` |
+| `TradesNotReceived`, `PositionsNotZero`, `UncertifiedPositions`, `OtherCertificate`, `OneSidedSettlement`, `OneSidedTransfers`, `WrongCounts` | `check_views` |
+| `Certificate` | `check_reports`, which verifies the chain without the product's `CertificateChain` |
+| `ReplicaDisagrees`, `TradesNotAccepted`, `TradesNotSettled` | `check_summaries` |
+| `Audit`; the totals of the result files | `run/evidence.rs`; `process/local.rs` |
+| A cut-off replica refuses trades and reads within 2 s | `faults/partition.rs`, `expect_refusals` |
+| A slow leader hands over; three batches are in flight | `faults/replica.rs` |
+| The checks of `bench-history` | `process/history`, unchanged |
+
+| old file of `kairn-verification/src/checker` | now, in `check` |
+|---|---|
+| `batches.rs`: chain, signatures, positions, outcomes, transfers sent and received | `merge.rs`, `check_reports` |
+| `batches.rs`: schedule, backlog, at most k - 1 transfers, exclusion | `batches.rs` |
+| `member/phases.rs`: positions and transfers are the net | `merge.rs`, `check_net` |
+| the rest of `member/`, and `account.rs` | `replay/` |
+| `mod.rs`, `nodes.rs`, `reads.rs`, `requests.rs`, `trade_index.rs` | the files of the same names |
+
+### Differences that remain
+
+A second model, which did not write the change, compared the two harnesses. It found that blank machines, plain deposits, `requires_own_record`, counted
+refusals, the order of bookings and the rate of each old fault had been lost or weakened. Those are restored. These remain:
+
+- The record's checks of nets, zero sums and matching transfers compared exact values, and now compare 64-bit sums of hashes, as the summaries always did.
+  They no longer check that a call's positions are sorted; its digest and the member node do.
+- The old record allowed no rejection but a conflict. A suspension, a limited agreement and an expired date are now allowed if the run had that cause
+  for that pair at any time. The old simulation allowed any rejection.
+- A request without an answer was a violation in the record. Now the back office retries it, and the run fails at its timeout.
+- The order in which a node books batches is judged by their times, so two in the same microsecond count as ordered.
+- The schedule is not checked if a majority of clocks was wrong and a clock went back.
+- Each replica gets reads every 400 ms and a probe trade every 500 ms. The independent check had 200 ms for both. The trade that is read is one member's
+  last, and no longer the newest of all. Repeats and changes of cover are about two and four times rarer than in that check's workload.
+- The `verify` example is gone. `bench --workload mixed` does the same on one machine. On other machines `load` plays the mixed workload, but without the issuers' drain.
+- `checker_detects_disks_that_lose_synced_writes` now loses the writes through a restore that the record does not mention.
+- Stricter: `corrupt-disk` requires self-repair, rolled trades are compared in the summaries, and a rejected trade must not be accepted later.
+
+## Cost per trade
+
+`kairn bench --rate 200000 --batches 2 --batch-interval-ms 5000 --replicas 1 --members 40 --instruments 2000 --audit never`, in release builds, alternately,
+on 32 shared cores with a load average of 130. Samples are from `perf record -F 2000` of the members' process. Harness samples are those in the
+harness crates, xxh3 and hdrhistogram. The member node changed too, and is in the other two rows.
+
+| | 0.4.0 | now |
+|---|---|---|
+| harness samples | 2,334, 2,298, 2,276 | 2,289, 2,164, 2,428 |
+| all samples | 17,483, 19,134, 19,289 | 19,218, 16,410, 19,621 |
+| peak resident MB | 466, 454, 452 | 444, 534, 447 |
+
+That is equal within the noise. It was not measured at 2,000,000 trades/s. A seed costs about 1.9 s of CPU in the test profile.
+
+## What it found
+
+Of the first 400 seeds, one failed for the product. Seed 255 copied a member's disk while trades waited in its outbox. The node then sent them, and the back
+office got `MemberSuspended`. After a restart on the copy the node signed them again, and 56 rejected trades settled.
+
+Every other early failure was the harness's own, and nearly all came from the restore. A trade whose answer preceded the backup was forgotten with the
+abandoned ones. An answer in the same simulated microsecond as the backup's start was dropped. A resubmission held a trade that the drain did not release.
+
+`serves-without-history` first passed 200 seeds: with 20 batches, the copy of the history always ends before the next replica is erased. `repair-in-turn`
+therefore also asks the replica what it lacks, just before and after it reports that it serves.
