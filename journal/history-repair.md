@@ -54,11 +54,25 @@ Before it installed a snapshot, a replica asked the sender for the digest of its
 the history epochs, so the check is local, and always decides. Two siblings remained. A replica answered reads of settled batches before it had rejoined, and
 it supplied chunks to a peer's backfill. Both now need contact with a majority. The cost is that `kairn batch` does not work during a lost majority.
 
+## A wrong copy
+
+A copied chunk was checked only by its checksums and its neighbours' log indexes, so one replica's wrong history spread to each rebuilt one.
+
+| Option | Outcome |
+|---|---|
+| Check the certificate against the next batch's `previous_digest`. | Kept. It costs one hash, and starts at the certified snapshot. It misses a changed event beside the right certificate. |
+| Put a digest of each chunk into the next certificate. | Rejected on paper. It hashes 90 bytes a trade on every replica, and covers no history from before rules 4. |
+| Require an equal copy on a second peer. | Kept. Equal file digests settle it; otherwise the second copy is downloaded, and the events are compared. That also works with 0.4.0. |
+| Wait for a stopped peer that may have a second copy. | Rejected on paper. The batch would have one live copy meanwhile, and a lost disk is likelier than wrong events under the right certificate. |
+
+## Chunks after the snapshot
+
+A restart removed them, because the replay writes them again. A replica that installed a later snapshot instead had then destroyed a copy, in the test
+the last one. Leaving them in place would have served an abandoned history after a restore. They now keep another name until the chain confirms them.
+
 ## Limits
 
-- A copied chunk is checked by its checksums and its neighbours' log indexes, not against the certificate chain. Only `audit` and `backup` find
-  an intact chunk of another history that an operator has put into a directory.
-- A restart removes the chunks after the replica's snapshot before it has written them again.
+- A replica does not check its own chunks against the chain. Only `audit`, `backup` and a peer that copies them find a foreign one.
 - A rebuild copies the whole local history again, although the quarantine still has it.
 - The guard against removing a needed copy is in the command line, not in the ledger, which does not know what is on a disk.
 - A restore by 0.4.0 began no epoch. A replica that has been away since before one must start with an empty directory.

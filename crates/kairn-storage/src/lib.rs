@@ -15,7 +15,9 @@ mod trade_index;
 
 pub use error::{Result, StorageError};
 pub use format::{Format, read_value, write_value};
-pub use history::{Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage};
+pub use history::{
+    Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage, VerifiedImport,
+};
 pub use log::{Log, LogOptions, compute_unpadded_length};
 pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
 pub use trade_index::{

@@ -2,14 +2,11 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_ledger::{SignatureCheck, prepare_entries};
-use kairn_protocol::{
-    BatchId, CertificateChain, Digest, Entry, Event, EventBuffer, Genesis, StreamId, decode,
-    decode_events,
-};
-use kairn_storage::{Chunk, History, HistoryOptions, Snapshot, SnapshotStore};
+use kairn_protocol::{BatchId, CertificateChain, Digest, Entry, EventBuffer, Genesis, decode};
+use kairn_storage::{History, HistoryOptions, Snapshot, SnapshotStore};
 
 use super::{
     BackupOffer, BackupSummary,
@@ -17,7 +14,7 @@ use super::{
 };
 use crate::{
     Tuning,
-    durability::copy_chunk,
+    durability::download_chunk,
     snapshot::{LedgerState, copy_snapshot, load_state, verify_snapshot},
 };
 
@@ -114,13 +111,15 @@ impl<'a> CopyPlan<'a> {
                 match handle.verify_chunk(batch_id) {
                     Err(error) if error.is_missing() => {
                         let read_chunk = |offset| source.read_chunk(batch_id, offset);
-                        copy_chunk(&handle, batch_id, read_chunk).await?;
+                        let import = download_chunk(&handle, batch_id, read_chunk).await?;
+                        handle.finish_imports(vec![import])?;
                     }
                     result => result?,
                 }
                 let chunk = handle.open_chunk(batch_id)?;
                 ensure!(chunk.get_after_index() == index, "it does not follow log index {index}");
-                (chain, index) = (extend_chain(&chain, &chunk)?, chunk.get_through_index());
+                (chain, index) =
+                    (chain.verify_next(&chunk.read_certificate()?)?, chunk.get_through_index());
                 Ok(())
             };
             append_chunk().await.with_context(|| format!("the history of batch {batch_id}"))?;
@@ -178,15 +177,4 @@ pub(super) fn describe_fork(previous: &BackupSummary) -> String {
          after a restore, back up into a new directory",
         previous.last_index, previous.settled_batch
     )
-}
-
-/// Verifies the certificate that ends `chunk` as the next of `chain`.
-fn extend_chain(chain: &CertificateChain, chunk: &Chunk) -> anyhow::Result<CertificateChain> {
-    let page = chunk.read(StreamId::NETWORK, chunk.get_through_index().saturating_sub(1), 1)?;
-    for event in decode_events(&page.frames) {
-        if let (_, Event::BatchSettled(report)) = event? {
-            return Ok(chain.verify_next(&report.certificate)?);
-        }
-    }
-    bail!("it does not end with a certificate")
 }

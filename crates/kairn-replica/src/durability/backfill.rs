@@ -9,10 +9,15 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_protocol::{BatchId, ReplicaId};
-use kairn_storage::{HistoryHandle, StorageError};
+use kairn_storage::{HistoryHandle, StorageError, VerifiedImport};
 use tonic::Status;
 
-use super::{get_missing_batches, peers::Source, record_outcome};
+use super::{
+    get_missing_batches,
+    peers::{Source, list_sources},
+    record_outcome,
+    validation::{WrongChunk, is_own_chunk_valid, validate_copies},
+};
 use crate::{
     ReplicaError,
     node::Node,
@@ -22,18 +27,17 @@ use crate::{
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// The most chunks in one answer. Each takes a file descriptor until the group is published.
-const MAX_GROUP_CHUNKS: usize = 128;
+pub(super) const MAX_GROUP_CHUNKS: usize = 128;
 
 /// Runs on a worker: it writes whole chunks.
 pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError> {
     let mut delay = ROUND_INTERVAL;
     loop {
         tokio::time::sleep(delay).await;
-        let (mut peers, mut error) = (node.peers.list_peers(), None);
-        let leader = node.consensus.watch_status().borrow().leader;
-        // The leader's network is the scarcest.
-        peers.sort_by_key(|id| Some(*id) == leader);
-        for source in peers.into_iter().filter_map(|id| node.durability.peers.get_source(id)) {
+        let restored = node.history.restore_retained_chunks(|it| is_own_chunk_valid(&node, it));
+        let mut error = restored.err().map(anyhow::Error::from);
+        let has_polled = node.durability.has_polled_peers.load(Ordering::Acquire);
+        for source in list_sources(&node).into_iter().filter(|it| has_polled && it.is_caught_up) {
             error = copy_missing_chunks(&node, source).await.err().or(error);
         }
         let error = error.filter(|_| node.history.get_inventory().count_missing_batches() > 0);
@@ -43,11 +47,11 @@ pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError
     }
 }
 
-/// Tries each missing chunk of `source` once. A corrupt chunk does not keep the others from being
+/// Tries each missing chunk of `source` once. An invalid chunk does not keep the others from being
 /// copied; any other failure ends the attempt.
 async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<()> {
     let (peer, mut outcome) = (source.replica, Ok(()));
-    // After a group with a corrupt chunk, its batches from this one on are copied singly.
+    // After a group with an invalid chunk, its batches from this one on are copied singly.
     let mut first_single_batch = if source.is_upgraded { u64::MAX } else { 0 };
     loop {
         // An import can return earlier chunks to the archive, so this is read each time.
@@ -63,25 +67,17 @@ async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<
                 node.peers.call(peer, &request).await.with_context(|| format!("replica {peer}"))?;
         }
         let batches = end - (group.len() as u64).clamp(1, end - start)..end;
-        let result = match group.is_empty() {
-            true => copy_peer_chunk(node, peer, batch_id).await,
-            false => import_group(&node.history, batches.clone(), &group),
-        };
+        let result = import_group(node, peer, batches.clone(), &group).await;
         let chunk_count = batches.end - batches.start;
         match result.with_context(|| format!("batch {batch_id} from replica {peer}")) {
             Ok(()) => {
                 _ = node.durability.copied_chunk_count.fetch_add(chunk_count, Ordering::Relaxed)
             }
-            Err(error) if is_corrupt(&error) && chunk_count > 1 => {
+            Err(error) if is_invalid(&error) && !group.is_empty() => {
                 first_single_batch = batches.start;
                 continue;
             }
-            Err(error) if is_corrupt(&error) => {
-                // The peer's own scrub finds the damage too, but later.
-                let _ =
-                    node.peers.call::<()>(peer, &PeerRequest::ReportCorruptChunk(batch_id)).await;
-                outcome = Err(error);
-            }
+            Err(error) if is_invalid(&error) => outcome = Err(error),
             Err(error) if is_missing_on_peer(&error) => {
                 node.durability.peers.record_missing_chunk(peer, batch_id)
             }
@@ -95,8 +91,12 @@ fn is_corrupt(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(StorageError::is_corrupt)
 }
 
+pub(super) fn is_invalid(error: &anyhow::Error) -> bool {
+    is_corrupt(error) || error.is::<WrongChunk>()
+}
+
 /// Release 0.4.0 gives this failure no status code of its own.
-fn is_missing_on_peer(error: &anyhow::Error) -> bool {
+pub(super) fn is_missing_on_peer(error: &anyhow::Error) -> bool {
     let suffix = StorageError::Missing(String::new()).to_string();
     error.downcast_ref().is_some_and(|status: &Status| status.message().ends_with(&suffix))
 }
@@ -123,38 +123,54 @@ pub(crate) fn read_small_chunks(history: &HistoryHandle, batches: Range<u64>) ->
     batches.rev().take(MAX_GROUP_CHUNKS).map(BatchId).map_while(read_file).collect()
 }
 
-/// Imports a peer's result of [`read_small_chunks`].
-fn import_group(
-    history: &HistoryHandle,
+/// Imports the peer's result of [`read_small_chunks`], or without `files` the one chunk of `batches`.
+async fn import_group(
+    node: &Node,
+    peer: ReplicaId,
     batches: Range<u64>,
     files: &[Bytes],
 ) -> anyhow::Result<()> {
-    let imports = batches.rev().zip(files).map(|(batch, bytes)| {
-        let mut import = history.begin_import(BatchId(batch))?;
-        import.write(bytes).map(|()| import)
-    });
-    Ok(history.finish_imports(imports.collect::<Result<_, _>>()?)?)
+    let mut imports = Vec::new();
+    if files.is_empty() {
+        imports.push(download_peer_chunk(node, peer, BatchId(batches.start)).await?);
+    }
+    for (batch, bytes) in batches.rev().zip(files) {
+        let mut import = node.history.begin_import(BatchId(batch))?;
+        import.write(bytes)?;
+        imports.push(import.verify()?);
+    }
+    validate_copies(node, peer, imports.iter().map(VerifiedImport::get_chunk).collect()).await?;
+    Ok(node.history.finish_imports(imports)?)
 }
 
-async fn copy_peer_chunk(node: &Node, peer: ReplicaId, batch_id: BatchId) -> anyhow::Result<()> {
+pub(super) async fn download_peer_chunk(
+    node: &Node,
+    peer: ReplicaId,
+    batch_id: BatchId,
+) -> anyhow::Result<VerifiedImport> {
     let read_chunk = |offset| async move {
         Ok(node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?)
     };
-    copy_chunk(&node.history, batch_id, read_chunk).await
+    let import = download_chunk(&node.history, batch_id, read_chunk).await;
+    if import.as_ref().is_err_and(is_corrupt) {
+        // The peer's own scrub finds the damage too, but later.
+        let _ = node.peers.call::<()>(peer, &PeerRequest::ReportCorruptChunk(batch_id)).await;
+    }
+    import
 }
 
-/// Imports the chunk of `batch_id`. `read_chunk` takes an offset, and returns no bytes at the end.
-pub(crate) async fn copy_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
+/// Copies the chunk of `batch_id`. `read_chunk` takes an offset, and returns no bytes at the end.
+pub(crate) async fn download_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
     history: &HistoryHandle,
     batch_id: BatchId,
     read_chunk: impl Fn(u64) -> F,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<VerifiedImport> {
     let mut import = history.begin_import(batch_id)?;
     let mut offset = 0;
     loop {
         let bytes = read_chunk(offset).await?;
         if bytes.is_empty() {
-            return Ok(import.finish()?);
+            return Ok(import.verify()?);
         }
         import.write(&bytes)?;
         offset += bytes.len() as u64;

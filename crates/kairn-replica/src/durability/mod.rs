@@ -7,8 +7,9 @@ mod archive;
 mod backfill;
 mod peers;
 mod scrub;
+mod validation;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kairn_protocol::{HistoryInventory, StorageStatus};
 use parking_lot::Mutex;
@@ -17,9 +18,10 @@ use rangemap::RangeSet;
 use self::peers::PeerStorage;
 pub(crate) use self::{
     archive::maintain_archive,
-    backfill::{backfill_history, copy_chunk, read_small_chunks},
+    backfill::{backfill_history, download_chunk, read_small_chunks},
     peers::poll_peer_storage,
     scrub::{scrub_history, scrub_snapshots},
+    validation::hash_chunks,
 };
 use crate::node::Node;
 
@@ -33,6 +35,8 @@ pub(crate) struct Durability {
     pub copied_chunk_count: AtomicU64,
     /// The last sealed batch when the replica caught up. A replay can outrun the writing of chunks.
     pub replayed_batch: AtomicU64,
+    /// Until then, the first peer that answers would seem to have the only copies.
+    has_polled_peers: AtomicBool,
     archive_error: Mutex<Option<String>>,
     snapshot_error: Mutex<Option<String>>,
     /// Why the last round of the backfill left chunks that a peer has.

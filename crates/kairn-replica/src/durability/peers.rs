@@ -1,6 +1,10 @@
 //! What the other replicas store.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use kairn_protocol::{BatchId, ReplicaId, StorageStatus};
@@ -39,6 +43,8 @@ pub(super) struct Source {
     pub batches: BatchSet,
     /// Whether it answers the requests that release 0.4.0 cannot decode.
     pub is_upgraded: bool,
+    /// Any other peer may have missed a restore.
+    pub is_caught_up: bool,
 }
 
 #[derive(Default)]
@@ -53,22 +59,30 @@ impl PeerStorage {
         }
     }
 
-    /// Returns `None` unless the peer has caught up. Any other may have missed a restore.
-    pub(super) fn get_source(&self, replica: ReplicaId) -> Option<Source> {
+    /// Returns `None` unless the peer answered the last poll.
+    fn get_source(&self, replica: ReplicaId) -> Option<Source> {
         let records = self.0.lock();
         let record = records.get(&replica)?;
-        let is_upgraded = match record.outcome {
-            PollOutcome::Status(StorageStatus { is_caught_up: true, .. }) => true,
-            PollOutcome::Unsupported { is_serving: true } => false,
-            _ => return None,
+        let (is_upgraded, is_caught_up) = match &record.outcome {
+            PollOutcome::Status(status) => (true, status.is_caught_up),
+            PollOutcome::Unsupported { is_serving } => (false, *is_serving),
+            PollOutcome::NoAnswer => return None,
         };
         let batches = record.missing_batches.gaps(&(0..record.last_batch.0 + 1)).collect();
-        Some(Source { replica, batches, is_upgraded })
+        Some(Source { replica, batches, is_upgraded, is_caught_up })
     }
 
     pub(super) fn record_missing_chunk(&self, peer: ReplicaId, batch_id: BatchId) {
         self.0.lock().entry(peer).or_default().missing_batches.insert(batch_id.0..batch_id.0 + 1);
     }
+}
+
+/// Returns the peers that answered the last poll. The leader is last: its network is the scarcest.
+pub(super) fn list_sources(node: &Node) -> Vec<Source> {
+    let mut peers = node.peers.list_peers();
+    let leader = node.consensus.watch_status().borrow().leader;
+    peers.sort_by_key(|id| Some(*id) == leader);
+    peers.into_iter().filter_map(|id| node.durability.peers.get_source(id)).collect()
 }
 
 /// Returns those of `batches` that every peer has reported as missing. A voter that has never
@@ -91,6 +105,7 @@ pub(super) fn select_lost_batches(node: &Node, mut batches: BatchSet) -> BatchSe
 pub(crate) async fn poll_peer_storage(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
         join_all(node.peers.list_peers().into_iter().map(|peer| poll_peer(&node, peer))).await;
+        node.durability.has_polled_peers.store(true, Ordering::Release);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -43,6 +43,8 @@ pub(crate) enum PeerRequest {
     ReadSmallChunks(std::ops::Range<u64>),
     /// Tells the peer that its chunk arrived corrupt. Answered with nothing.
     ReportCorruptChunk(BatchId),
+    /// Answered with the digest of each chunk's file, if it is readable.
+    HashChunks(Vec<BatchId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -91,6 +91,10 @@ impl PeerService {
                 let read = move |node: &Node| durability::read_small_chunks(&node.history, batches);
                 return Ok(encode(&node.run_blocking(read).await));
             }
+            PeerRequest::HashChunks(batch_ids) => {
+                let hash = move |node: &Node| durability::hash_chunks(&node.history, &batch_ids);
+                return Ok(encode(&node.run_blocking(hash).await));
+            }
             PeerRequest::ReportCorruptChunk(batch_id) => {
                 // A failure makes the chunk missing, which starts its repair.
                 let _ = node.run_blocking(move |node| node.history.verify_chunk(batch_id)).await;

@@ -28,6 +28,8 @@ pub(super) struct Contents {
     pub unlisted_batches: RangeSet<u64>,
     /// Chunks that were present until a read of them failed.
     pub unreadable_batches: RangeSet<u64>,
+    /// Chunks that [`super::retained`] keeps. None of them is present.
+    pub retained_batches: RangeSet<u64>,
     /// The most recently opened chunk is first.
     open_chunks: VecDeque<Arc<Chunk>>,
 }
@@ -37,7 +39,11 @@ impl Contents {
         1..self.last_batch.0 + 1
     }
 
-    /// Removes `batches` from every set, and closes their files.
+    pub(super) fn collect_missing_batches(&self) -> RangeSet<u64> {
+        self.present_batches.gaps(&self.get_batch_range()).collect()
+    }
+
+    /// Removes `batches` from the three disjoint sets, and closes their files.
     pub(super) fn remove_batches(&mut self, batches: Range<u64>) {
         self.open_chunks.retain(|chunk| !batches.contains(&chunk.header.batch_id.0));
         self.present_batches.remove(batches.clone());
@@ -82,7 +88,7 @@ impl Catalog {
         Ok(Self { environment, directory, archive_directory, maintenance, contents })
     }
 
-    /// Removes the chunks after `last_batch`, or withdraws them from the archive, and lists the
+    /// Retains the chunks after `last_batch`, or withdraws them from the archive, and lists the
     /// others again.
     pub(super) fn reset(&self, last_batch: BatchId) -> Result<()> {
         let _maintenance = self.maintenance.lock();
@@ -93,12 +99,12 @@ impl Catalog {
                 if batch_id <= last_batch {
                     contents.present_batches.insert(to_range(batch_id));
                 } else if *directory == self.directory {
-                    let path = get_chunk_path(directory, batch_id);
-                    self.environment.file_system.remove_file(&path)?;
+                    self.retain_chunk(batch_id)?;
                 }
             }
         }
         self.environment.file_system.sync_directory(&self.directory)?;
+        self.list_retained_chunks(&mut contents)?;
         *self.contents.lock() = contents;
         Ok(())
     }
@@ -118,6 +124,11 @@ impl Catalog {
         contents.last_batch = last_batch.max(batch_id);
         contents.remove_batches(to_range(batch_id));
         contents.present_batches.insert(to_range(batch_id));
+        if contents.retained_batches.contains(&batch_id.0) {
+            contents.retained_batches.remove(to_range(batch_id));
+            drop(contents);
+            self.remove_retained_file(batch_id);
+        }
     }
 
     /// Marks the chunk as missing if `result`, of a read, shows that its file is damaged, absent or
@@ -140,7 +151,7 @@ impl Catalog {
 
     pub(super) fn get_inventory(&self) -> HistoryInventory {
         let contents = self.contents.lock();
-        let missing_batches = contents.present_batches.gaps(&contents.get_batch_range()).collect();
+        let missing_batches = contents.collect_missing_batches().into_iter().collect();
         HistoryInventory { last_batch: contents.last_batch, missing_batches }
     }
 

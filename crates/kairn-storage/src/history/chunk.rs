@@ -7,7 +7,9 @@ use std::{
 };
 
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, LogIndex, StreamId, encode};
+use kairn_protocol::{
+    BatchId, Certificate, Digest, Event, LogIndex, StreamId, decode_events, encode,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +26,17 @@ const MAX_COMPRESSION_RATIO: u64 = 255;
 
 pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
     directory.join(format!("{:012}.chunk", batch_id.0))
+}
+
+/// Returns the batches that have a file with `extension` in `directory`, in ascending order.
+pub(super) fn list_batches(
+    environment: &Environment,
+    directory: &Path,
+    extension: &str,
+) -> Result<Vec<BatchId>> {
+    let names = environment.file_system.list_directory(directory)?;
+    let parse_id = |name: &String| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok();
+    Ok(names.iter().filter_map(parse_id).map(BatchId).collect())
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,9 +100,7 @@ impl Chunk {
 
     /// Returns the batches that have a chunk in `directory`, in ascending order.
     pub fn list(environment: &Environment, directory: &Path) -> Result<Vec<BatchId>> {
-        let names = environment.file_system.list_directory(directory)?;
-        let ids = names.iter().filter_map(|name| name.strip_suffix(".chunk")?.parse().ok());
-        Ok(ids.map(BatchId).collect())
+        list_batches(environment, directory, "chunk")
     }
 
     pub(super) fn load(file: ImmutableFile, batch_id: BatchId) -> Result<Self> {
@@ -97,6 +108,10 @@ impl Chunk {
         let index = file.read_bytes(header.index_offset, usize::MAX)?;
         let blocks = INDEX_FORMAT.decode_value(&file.path, &index)?;
         Ok(Self { file, header, blocks })
+    }
+
+    pub fn get_batch_id(&self) -> BatchId {
+        self.header.batch_id
     }
 
     /// Returns the log index of the previous batch's `Settle`.
@@ -133,6 +148,17 @@ impl Chunk {
         Ok(page)
     }
 
+    /// Returns the certificate with which the chunk ends, without verifying it.
+    pub fn read_certificate(&self) -> Result<Certificate> {
+        let page = self.read(StreamId::NETWORK, self.header.through_index.saturating_sub(1), 1)?;
+        let certificate = decode_events(&page.frames).find_map(|event| match event {
+            Ok((_, Event::BatchSettled(report))) => Some(report.certificate),
+            _ => None,
+        });
+        certificate
+            .ok_or_else(|| self.file.build_corruption_error("it does not end with a certificate"))
+    }
+
     /// Returns the length of the file.
     pub fn get_length(&self) -> u64 {
         self.file.length
@@ -148,8 +174,17 @@ impl Chunk {
         self.blocks.values().flatten().try_for_each(|block| self.read_block(block).map(drop))
     }
 
+    pub fn hash_file(&self) -> Result<Digest> {
+        let mut hasher = blake3::Hasher::new();
+        self.file.scan(|bytes| {
+            hasher.update(bytes);
+            Ok(())
+        })?;
+        Ok(Digest(hasher.finalize().into()))
+    }
+
     /// Returns a digest that does not depend on how the streams are cut into blocks.
-    pub(super) fn hash_events(&self) -> Result<blake3::Hash> {
+    pub fn hash_events(&self) -> Result<Digest> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&encode(&(self.header.after_index, self.header.through_index)));
         for (stream, blocks) in &self.blocks {
@@ -159,7 +194,7 @@ impl Chunk {
                 hasher.update(&self.read_block(block)?.frames);
             }
         }
-        Ok(hasher.finalize())
+        Ok(Digest(hasher.finalize().into()))
     }
 
     /// Checks one block's checksum per item, which is the number of bytes read.

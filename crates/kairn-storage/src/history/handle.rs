@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{BatchId, HistoryInventory, LogIndex, StreamId};
 
-use super::{Chunk, ChunkImport, HistoryPage, Shared};
+use super::{Chunk, ChunkImport, HistoryPage, Shared, VerifiedImport};
 use crate::{Result, files::TemporaryFile};
 
 /// Everything that other threads do with a [`super::History`].
@@ -140,10 +140,17 @@ impl HistoryHandle {
         Ok(ChunkImport { history: Arc::clone(&self.0), batch_id, file })
     }
 
-    /// Like [`ChunkImport::finish`], with one directory sync. If one is invalid, none is published.
-    pub fn finish_imports(&self, imports: Vec<ChunkImport>) -> Result<()> {
+    /// Makes each missing chunk present that was retained at [`super::History::open`], is intact,
+    /// and satisfies `is_valid`. The newest is first.
+    pub fn restore_retained_chunks(&self, is_valid: impl Fn(&Chunk) -> bool) -> Result<()> {
+        self.0.catalog.restore_retained_chunks(is_valid)
+    }
+
+    /// Publishes the chunks durably, with one directory sync. If the log indexes of one do not
+    /// continue those of its neighbours, none is published.
+    pub fn finish_imports(&self, imports: Vec<VerifiedImport>) -> Result<()> {
         assert!(
-            imports.iter().all(|import| Arc::ptr_eq(&import.history, &self.0)),
+            imports.iter().all(|it| Arc::ptr_eq(&it.import.history, &self.0)),
             "an import belongs to another history"
         );
         self.0.catalog.import_chunks(imports)

@@ -27,20 +27,34 @@ impl ChunkImport {
         self.file.append(bytes)
     }
 
-    /// Verifies the checksums, the batch id and the log indexes, and publishes the chunk durably.
+    /// Verifies the chunk, and publishes it as [`super::HistoryHandle::finish_imports`] does.
     pub fn finish(self) -> Result<()> {
-        self.history.clone().catalog.import_chunks(vec![self])
+        self.history.clone().catalog.import_chunks(vec![self.verify()?])
     }
 
-    fn verify(&mut self) -> Result<Chunk> {
+    /// Verifies the checksums and the batch id.
+    pub fn verify(mut self) -> Result<VerifiedImport> {
         let chunk = Chunk::load(self.file.flush()?.clone(), self.batch_id)?;
-        chunk.verify().map(|()| chunk)
+        chunk.verify().map(|()| VerifiedImport { import: self, chunk })
+    }
+}
+
+/// A complete and intact copy that is not published yet. Dropping it discards the copy.
+pub struct VerifiedImport {
+    pub(super) import: ChunkImport,
+    chunk: Chunk,
+}
+
+impl VerifiedImport {
+    pub fn get_chunk(&self) -> &Chunk {
+        &self.chunk
     }
 }
 
 impl Catalog {
-    pub(super) fn import_chunks(&self, mut imports: Vec<ChunkImport>) -> Result<()> {
-        let chunks: Vec<_> = imports.iter_mut().map(ChunkImport::verify).collect::<Result<_>>()?;
+    pub(super) fn import_chunks(&self, imports: Vec<VerifiedImport>) -> Result<()> {
+        let (imports, chunks): (Vec<_>, Vec<_>) =
+            imports.into_iter().map(|it| (it.import, it.chunk)).unzip();
         let _maintenance = self.maintenance.lock();
         chunks.iter().try_for_each(|chunk| self.check_adjacency(chunk, &chunks))?;
         let files =

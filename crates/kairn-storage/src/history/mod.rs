@@ -14,6 +14,7 @@ mod check;
 mod chunk;
 mod handle;
 mod import;
+mod retained;
 mod span;
 
 use std::{
@@ -27,7 +28,7 @@ use catalog::Catalog;
 pub use chunk::Chunk;
 use chunk::ChunkWriter;
 pub use handle::HistoryHandle;
-pub use import::ChunkImport;
+pub use import::{ChunkImport, VerifiedImport};
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, EventBuffer, LogIndex};
 use parking_lot::{Mutex, RwLock};
@@ -201,7 +202,7 @@ pub struct History {
 
 impl History {
     /// Opens or creates the history as it was after the `Settle` of `batch_id` at `log_index`, or
-    /// after nothing if both are 0. Later chunks are removed. It needs a tokio runtime.
+    /// after nothing if both are 0. Later chunks are retained, but not served. It needs a tokio runtime.
     pub fn open(
         environment: &Environment,
         directory: &Path,

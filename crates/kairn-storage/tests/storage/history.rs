@@ -186,6 +186,35 @@ async fn chunks_skipped_by_a_snapshot_are_missing_until_imported() {
 }
 
 #[tokio::test]
+async fn chunks_after_the_snapshot_survive_a_restart_that_crashes_at_any_step() {
+    crash_at_every_operation(
+        4,
+        |environment, _, is_synced: &mut bool| {
+            let mut history = open_history(environment, 0)?;
+            append_through(&mut history, 40)?;
+            history.get_handle().sync()?;
+            *is_synced = true;
+            drop(history);
+            let mut history = open_history(environment, 1)?;
+            append_through(&mut history, 20)?;
+            history.get_handle().sync()
+        },
+        |environment, is_synced| {
+            let handle = open_history(environment, 4).unwrap().get_handle();
+            let missing_chunks = list_missing_chunks(&handle);
+            handle.restore_retained_chunks(|_| false).unwrap();
+            assert_eq!(list_missing_chunks(&handle), missing_chunks);
+            handle.restore_retained_chunks(|_| true).unwrap();
+            if *is_synced {
+                check_streams(&handle, 0, 500).unwrap();
+                let names = environment.file_system.list_directory(Path::new("/history")).unwrap();
+                assert_eq!(names.len(), 4, "{names:?}");
+            }
+        },
+    );
+}
+
+#[tokio::test]
 async fn import_refuses_damaged_and_foreign_chunks() {
     let environment = create_environment(0).1;
     let handle = create_history(&environment, 3).get_handle();
@@ -338,7 +367,8 @@ async fn imported_group_is_durable_and_a_crash_publishes_no_partial_chunk() {
             let handle = open_history(environment, 4)?.get_handle();
             let imports = (1..=4).map(BatchId).map(|batch_id| {
                 let mut import = handle.begin_import(batch_id)?;
-                import.write(&source.read_chunk_bytes(batch_id, 0, usize::MAX)?).map(|()| import)
+                import.write(&source.read_chunk_bytes(batch_id, 0, usize::MAX)?)?;
+                import.verify()
             });
             handle.finish_imports(imports.collect::<Result<_>>()?).map(|()| *is_imported = true)
         },

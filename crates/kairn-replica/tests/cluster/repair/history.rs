@@ -2,10 +2,10 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use kairn_platform::{FileSystem, MemoryFileSystem};
+use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use kairn_replica::{Faults, backup::allow_lost_majority};
-use kairn_storage::Chunk;
+use kairn_storage::{Chunk, History, HistoryOptions};
 
 use crate::fixture::*;
 
@@ -317,4 +317,120 @@ async fn replica_that_stopped_before_the_restored_state_rejoins_and_supplies_its
     let mut fixture = start_replica_that_missed_a_restore(5).await;
     fixture.wait_for_batch(REPLICAS[4], BatchId(25)).await;
     assert!(!get_storage(&fixture, REPLICAS[0]).await.history.is_missing(BatchId(2)));
+}
+
+fn open_chunk(disk: &MemoryFileSystem, batch: u64) -> Chunk {
+    Chunk::open(&Environment::in_memory(disk, 0), Path::new(HISTORY_DIRECTORY), BatchId(batch))
+        .unwrap()
+}
+
+fn read_events(disk: &MemoryFileSystem, batch: u64) -> Vec<(StreamId, (LogIndex, Event))> {
+    let (chunk, mut events) = (open_chunk(disk, batch), Vec::new());
+    for stream in chunk.list_streams() {
+        let frames = chunk.read(stream, 0, usize::MAX).unwrap().frames;
+        events.extend(decode_events(&frames).map(|event| (stream, event.unwrap())));
+    }
+    events.sort_by_key(|(_, (log_index, _))| *log_index);
+    events
+}
+
+/// Replaces a chunk with one that has valid checksums, the same log indexes, and edited events.
+fn edit_chunk(disk: &MemoryFileSystem, batch: u64, edit_event: fn(&mut Event)) {
+    let (scratch, original) = (MemoryFileSystem::new(0), open_chunk(disk, batch));
+    let mut history = History::open(
+        &Environment::in_memory(&scratch, 0),
+        Path::new(HISTORY_DIRECTORY),
+        HistoryOptions::default(),
+        BatchId(batch - 1),
+        original.get_after_index(),
+    )
+    .unwrap();
+    for events in read_events(disk, batch).chunk_by_mut(|left, right| left.1.0 == right.1.0) {
+        let mut buffer = EventBuffer::default();
+        for (stream, (_, event)) in &mut *events {
+            edit_event(event);
+            buffer.push(*stream, event);
+        }
+        history.append(events[0].1.0, &buffer).unwrap();
+    }
+    history.seal(BatchId(batch), original.get_through_index()).unwrap();
+    history.get_handle().sync().unwrap();
+    let path = Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(batch));
+    disk.replace_file(&path, &read_chunk(&scratch, HISTORY_DIRECTORY, batch).unwrap()).unwrap();
+}
+
+fn edit_certificate(event: &mut Event) {
+    if let Event::BatchSettled(report) = event {
+        report.certificate.result.close_time_ms += 1;
+    }
+}
+
+fn edit_freeze_time(event: &mut Event) {
+    if let Event::BatchFrozen { time_ms, .. } = event {
+        *time_ms += 1;
+    }
+}
+
+/// Erases replica 5, while replicas 1 and 2 have wrong chunks of batches 3 and 5. One of the two is
+/// the first source. `intact_count` of replicas 3 and 4 keep those chunks, and nobody else does.
+/// Returns the number of batches that replica 5 then lacks; it must have no wrong one.
+async fn rebuild_beside_wrong_chunks(edit_event: fn(&mut Event), intact_count: usize) -> u64 {
+    let (mut fixture, [sources @ .., erased]) = (Fixture::start().await, REPLICAS);
+    fixture.wait_for_batch(erased, BatchId(12)).await;
+    let (disks, batches) = (sources.map(|replica| get_disk(&mut fixture, replica)), [3, 5]);
+    let expected = batches.map(|batch| read_events(&disks[0], batch));
+    for (wrong_index, batch) in batches.into_iter().enumerate() {
+        edit_chunk(&disks[wrong_index], batch, edit_event);
+        for index in (0..4 - intact_count).filter(|index| *index != wrong_index) {
+            remove_chunk(&mut fixture, sources[index], batch);
+        }
+    }
+    fixture.cluster.replace_disk(erased, None);
+    fixture.cluster.start_replica(erased);
+    sleep_ms(15_000).await;
+    let history = get_storage(&fixture, erased).await.history;
+    for (batch, expected) in batches.into_iter().zip(expected) {
+        if !history.is_missing(BatchId(batch)) {
+            let actual = read_events(&get_disk(&mut fixture, erased), batch);
+            assert!(actual == expected, "the wrong chunk of batch {batch} was copied");
+        }
+    }
+    history.count_missing_batches()
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunk_outside_the_certificate_chain_is_never_copied() {
+    assert_eq!(rebuild_beside_wrong_chunks(edit_certificate, 0).await, 2);
+    assert_eq!(rebuild_beside_wrong_chunks(edit_certificate, 1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunk_whose_events_differ_from_every_other_copy_is_never_copied() {
+    assert_eq!(rebuild_beside_wrong_chunks(edit_freeze_time, 1).await, 2);
+    assert_eq!(rebuild_beside_wrong_chunks(edit_freeze_time, 2).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_keeps_the_last_copy_of_a_batch_after_the_snapshot() {
+    let (mut fixture, [others @ .., stopped]) = (start_with_snapshot_interval(8).await, REPLICAS);
+    fixture.wait_for_batch(stopped, BatchId(13)).await;
+    fixture.cluster.kill_replica(stopped);
+    let expected = read_events(&get_disk(&mut fixture, stopped), 11);
+    fixture.wait_for_batch(others[0], BatchId(20)).await;
+    // The others purge the log that the stopped replica needs, and it loses its own.
+    for replica in others {
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.consensus.max_retained_log_bytes = 0;
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, BatchId(20)).await;
+    }
+    fixture.wait_for_batch(others[0], BatchId(36)).await;
+    get_disk(&mut fixture, stopped).remove_directory(Path::new("/data/consensus")).unwrap();
+    others.into_iter().for_each(|replica| remove_chunk(&mut fixture, replica, 11));
+    fixture.cluster.start_replica(stopped);
+    sleep_ms(10_000).await;
+    for replica in REPLICAS {
+        assert_eq!(get_storage(&fixture, replica).await.history.missing_batches, []);
+        assert!(read_events(&get_disk(&mut fixture, replica), 11) == expected);
+    }
 }

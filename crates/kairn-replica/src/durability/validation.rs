@@ -1,0 +1,124 @@
+//! Decides whether a chunk with valid checksums is this network's history.
+//!
+//! Its certificate must be the one to which the next batch's refers. A certificate does not cover
+//! every event, so a copied chunk must also equal a second peer's, unless no other peer that answers
+//! has that batch.
+
+use anyhow::{Context, ensure};
+use kairn_protocol::{BatchId, Digest, ReplicaId, is_in_history};
+use kairn_storage::{Chunk, HistoryHandle};
+
+use super::{
+    backfill::{MAX_GROUP_CHUNKS, download_peer_chunk, is_invalid, is_missing_on_peer},
+    peers::Source,
+};
+use crate::{node::Node, peer::PeerRequest};
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum WrongChunk {
+    #[error("the certificate of batch {0} is not the one that the next batch continues")]
+    OutsideChain(BatchId),
+    #[error(
+        "replica {replica} has other events for batch {batch_id}; \
+         audit both history directories, and remove the chunk that fails"
+    )]
+    Disputed { batch_id: BatchId, replica: ReplicaId },
+}
+
+/// Returns the settlement digest of `batch_id`, unless this replica lacks the next chunk.
+fn find_settlement_digest(node: &Node, batch_id: BatchId) -> Option<Digest> {
+    if node.history.get_sealed_batch() == batch_id {
+        let settlement = node.settlement.lock();
+        if settlement.chain().batch_id == batch_id {
+            return Some(settlement.chain().digest);
+        }
+    }
+    let certificate = node.history.open_chunk(batch_id.next()).ok()?.read_certificate().ok()?;
+    Some(certificate.result.previous_digest)
+}
+
+/// Returns the settlement digest of the batch before `chunk`.
+fn check_certificate(
+    node: &Node,
+    chunk: &Chunk,
+    expected_digest: Option<Digest>,
+) -> anyhow::Result<Digest> {
+    let result = chunk.read_certificate()?.result;
+    ensure!(
+        (result.network_id, result.batch_id) == (node.network_id, chunk.get_batch_id())
+            && expected_digest.is_none_or(|digest| digest == result.compute_digest()),
+        WrongChunk::OutsideChain(chunk.get_batch_id())
+    );
+    Ok(result.previous_digest)
+}
+
+/// Returns whether `chunk`, which this replica wrote before it restarted, was not abandoned since.
+pub(super) fn is_own_chunk_valid(node: &Node, chunk: &Chunk) -> bool {
+    let Ok(result) = chunk.read_certificate().map(|it| it.result) else { return false };
+    if let Some(digest) = find_settlement_digest(node, chunk.get_batch_id()) {
+        return digest == result.compute_digest();
+    }
+    let (admission, epoch) = (node.admission.lock(), result.context.unwrap_or_default().epoch);
+    admission.chain().batch_id >= chunk.get_batch_id()
+        && is_in_history(admission.history_epochs(), epoch, chunk.get_through_index())
+}
+
+/// Checks `chunks` from `source`, which are consecutive and newest first.
+pub(super) async fn validate_copies(
+    node: &Node,
+    source: ReplicaId,
+    mut chunks: Vec<&Chunk>,
+) -> anyhow::Result<()> {
+    let mut digest = find_settlement_digest(node, chunks[0].get_batch_id());
+    for chunk in &chunks {
+        digest = Some(check_certificate(node, chunk, digest)?);
+    }
+    let mut objections = Vec::new();
+    for peer in super::peers::list_sources(node).iter().filter(|peer| peer.replica != source) {
+        let shared: Vec<_>;
+        (shared, chunks) =
+            chunks.iter().partition(|it| peer.batches.contains(&it.get_batch_id().0));
+        let mut digests = fetch_file_digests(node, peer, &shared).await.into_iter();
+        for chunk in shared {
+            if digests.next().flatten() == Some(chunk.hash_file()?) {
+                continue;
+            }
+            let (batch_id, replica) = (chunk.get_batch_id(), peer.replica);
+            match has_equal_events(node, replica, chunk).await {
+                Ok(true) => continue,
+                Ok(false) => {
+                    objections.push((batch_id, WrongChunk::Disputed { batch_id, replica }.into()))
+                }
+                Err(error) if is_invalid(&error) || is_missing_on_peer(&error) => {}
+                Err(error) => {
+                    return Err(error).with_context(|| format!("comparing with replica {replica}"));
+                }
+            }
+            chunks.push(chunk);
+        }
+    }
+    objections.retain(|(batch_id, _)| chunks.iter().any(|it| it.get_batch_id() == *batch_id));
+    objections.pop().map_or(Ok(()), |(_, error)| Err(error))
+}
+
+/// Replicas of one release write equal files, so these digests usually save a second download.
+async fn fetch_file_digests(node: &Node, peer: &Source, chunks: &[&Chunk]) -> Vec<Option<Digest>> {
+    if chunks.is_empty() || !peer.is_upgraded {
+        return Vec::new();
+    }
+    let request = PeerRequest::HashChunks(chunks.iter().map(|it| it.get_batch_id()).collect());
+    node.peers.call(peer.replica, &request).await.unwrap_or_default()
+}
+
+/// Returns the digest of each chunk's file, if it is readable. It blocks.
+pub(crate) fn hash_chunks(history: &HistoryHandle, batch_ids: &[BatchId]) -> Vec<Option<Digest>> {
+    let hash_chunk = |batch_id: &BatchId| history.open_chunk(*batch_id).ok()?.hash_file().ok();
+    batch_ids.iter().take(MAX_GROUP_CHUNKS).map(hash_chunk).collect()
+}
+
+/// Fails if the peer's copy is itself invalid.
+async fn has_equal_events(node: &Node, peer: ReplicaId, chunk: &Chunk) -> anyhow::Result<bool> {
+    let copy = download_peer_chunk(node, peer, chunk.get_batch_id()).await?;
+    check_certificate(node, copy.get_chunk(), find_settlement_digest(node, chunk.get_batch_id()))?;
+    Ok(copy.get_chunk().hash_events()? == chunk.hash_events()?)
+}
