@@ -17,7 +17,7 @@ const TAG_BYTES: usize = 8;
 pub const MAX_AUTHENTICATOR_BYTES: usize = MAX_REPLICAS * TAG_BYTES;
 
 /// Identifies every byte of a [`SignedCommand`]. The digest alone does not cover the signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommandId {
     pub digest: Digest,
     pub signature: Signature,

@@ -3,12 +3,14 @@
 
 mod config;
 mod connection;
+mod histogram;
 mod metrics;
 mod page;
 mod server;
 mod token;
 
 pub use config::{ServerConfig, TlsConfig};
+pub use histogram::{BucketCounts, Histogram};
 pub use metrics::encode_metrics;
 pub use page::create_page_routes;
 pub use server::{Server, is_body_timeout};

@@ -34,7 +34,9 @@ pub use directory::{Directory, InvalidGenesis};
 pub use index_keys::{find_member_trade, find_request_index};
 pub use ledger::Ledger;
 pub use parameters::validate_parameters;
-pub use prepare::{PreparedEntry, SignatureCheck, prepare_entries, prepare_entry};
+pub use prepare::{
+    PreparedEntry, SignatureCheck, prepare_endorsed_entries, prepare_entries, prepare_entry,
+};
 pub use settlement::{
     DeferredWork, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
     SettlementSnapshot, Step,

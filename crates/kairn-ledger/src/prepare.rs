@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
     BatchId, Command, Digest, Entry, FIRST_RULES_VERSION, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    PayloadParts, PublicKey, RULES_4, Rejection, SettleEntry, SignedCommand, TradeDate, TradeGroup,
-    TradeId, TradeKey, TradeTerms,
+    PayloadParts, PublicKey, RULES_4, Rejection, SettleEntry, Signature, SignedCommand, TradeDate,
+    TradeGroup, TradeId, TradeKey, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
     verify_signatures,
 };
@@ -152,23 +152,43 @@ pub fn prepare_entries(
     let mut prepared: Vec<_> =
         entries.into_iter().map(|entry| decode_entry(entry, directory, check)).collect();
     if check == SignatureCheck::Verify {
-        check_signatures(&mut prepared, directory);
+        check_signatures(&mut prepared, directory, |_, _| false);
     }
     prepared
 }
 
-fn check_signatures(entries: &mut [PreparedEntry], directory: &Directory) {
-    let (items, statuses): (Vec<_>, Vec<_>) = entries
-        .iter_mut()
-        .flat_map(|entry| match &mut entry.body {
-            PreparedBody::Commands(commands) => commands.as_mut_slice(),
-            _ => &mut [],
-        })
-        .filter_map(|command| {
-            let key = directory.get_key(command.signed.signer)?;
-            Some(((key, command.digest, command.signed.signature), &mut command.signature_status))
-        })
-        .unzip();
+/// Like [`prepare_entries`], but it does not verify a signature that `is_endorsed` knows to be valid.
+/// That takes the index of the entry and of its command, and the key, the digest and the signature.
+pub fn prepare_endorsed_entries(
+    entries: Vec<Entry>,
+    directory: &Directory,
+    is_endorsed: impl Fn([usize; 2], (PublicKey, Digest, Signature)) -> bool,
+) -> Vec<PreparedEntry> {
+    let decode = |entry| decode_entry(entry, directory, SignatureCheck::Verify);
+    let mut prepared: Vec<_> = entries.into_iter().map(decode).collect();
+    check_signatures(&mut prepared, directory, is_endorsed);
+    prepared
+}
+
+fn check_signatures(
+    entries: &mut [PreparedEntry],
+    directory: &Directory,
+    is_endorsed: impl Fn([usize; 2], (PublicKey, Digest, Signature)) -> bool,
+) {
+    let (mut items, mut statuses) = (Vec::new(), Vec::new());
+    for (entry_index, entry) in entries.iter_mut().enumerate() {
+        let PreparedBody::Commands(commands) = &mut entry.body else { continue };
+        for (command_index, command) in commands.iter_mut().enumerate() {
+            let Some(key) = directory.get_key(command.signed.signer) else { continue };
+            let item = (key, command.digest, command.signed.signature);
+            if is_endorsed([entry_index, command_index], item) {
+                command.signature_status = SignatureStatus::Checked { key, is_valid: true };
+            } else {
+                items.push(item);
+                statuses.push(&mut command.signature_status);
+            }
+        }
+    }
     for ((status, item), is_valid) in
         statuses.into_iter().zip(&items).zip(verify_signatures(&items))
     {

@@ -23,6 +23,8 @@ pub struct GatewayStatus {
     pub subscription_count: u64,
     /// The commands that it has answered since it started.
     pub reply_count: u64,
+    /// The trades that it has acknowledged, by bucket of the metric `ack_latency_seconds`.
+    pub ack_counts: Vec<u64>,
     pub cpu_time_ms: u64,
     pub version: String,
 }

@@ -27,6 +27,8 @@ pub enum Command {
     Cluster(cluster::ClusterArgs),
     /// Run a replica until SIGTERM or SIGINT
     Replica(node::NodeArgs),
+    /// Run a gateway until SIGTERM or SIGINT
+    Gateway(node::NodeArgs),
     /// Run a member node until SIGTERM or SIGINT
     Member(node::NodeArgs),
     /// Show each replica's role and progress, and the batches in flight
@@ -67,6 +69,7 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Replica(args) => node::run_replica(args),
+            Self::Gateway(args) => node::run_gateway(args),
             Self::Demo(args) => run::demo::run(args, output),
             Self::Init(args) => init::run(args, output),
             Self::Cluster(args) => cluster::run(args, output),

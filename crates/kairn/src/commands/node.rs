@@ -1,7 +1,8 @@
-//! `kairn replica` and `kairn member`: the long-running nodes.
+//! `kairn replica`, `kairn gateway` and `kairn member`: the long-running nodes.
 
 use std::path::PathBuf;
 
+use kairn_gateway::GatewayConfig;
 use kairn_member::MemberConfig;
 use kairn_replica::ReplicaConfig;
 
@@ -10,6 +11,10 @@ pub struct NodeArgs {
     /// The node's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+}
+
+pub fn run_gateway(args: NodeArgs) -> anyhow::Result<()> {
+    kairn_gateway::run_process(GatewayConfig::load(&args.config)?)
 }
 
 pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {

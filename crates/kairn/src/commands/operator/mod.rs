@@ -1,6 +1,7 @@
 //! `kairn operator`: the association's commands.
 
 mod admission;
+pub mod gateways;
 mod genesis;
 mod replicas;
 mod rules;
@@ -67,6 +68,8 @@ enum OnlineCommand {
     RemoveReplica(replicas::RemoveReplicaArgs),
     /// Remove a replica, and add one with a new id and key
     ReplaceReplica(replicas::ReplaceReplicaArgs),
+    #[command(flatten)]
+    Gateway(gateways::GatewayCommand),
     /// Write a network.toml with the current replicas
     ExportNetwork { file: PathBuf },
 }
@@ -114,6 +117,7 @@ async fn run_online(
         AddReplica(args) => replicas::add_replica(client, args, output).await,
         RemoveReplica(args) => replicas::remove_replica(client, args, output).await,
         ReplaceReplica(args) => replicas::replace_replica(client, args, output).await,
+        Gateway(command) => gateways::run(client, command, output).await,
         ExportNetwork { file } => replicas::export_network(client, session, &file, output).await,
     }
 }

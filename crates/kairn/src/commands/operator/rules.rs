@@ -111,7 +111,7 @@ pub async fn set_schedule(
 }
 
 /// Fails unless rules 4 are active, or `is_exempt`. The ledger would only say "malformed".
-async fn require_rules_4(
+pub async fn require_rules_4(
     client: &Client,
     is_exempt: impl FnOnce(&NetworkView) -> bool,
 ) -> anyhow::Result<NetworkView> {

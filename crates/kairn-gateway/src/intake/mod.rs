@@ -1,0 +1,122 @@
+//! The commands that a gateway has taken and not yet answered.
+
+mod date;
+mod quota;
+mod summary;
+mod window;
+
+use kairn_api::{CommandId, proto};
+use kairn_protocol::{Outcome, Principal, Refusal, SignedCommand, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::Instant,
+};
+
+pub use self::summary::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES, ReplySummary};
+pub(crate) use self::window::Resend;
+use self::{date::find_date_refusal, window::Window};
+use crate::{BundledCommand, ReplyMetrics};
+
+/// What the replicas know, and a gateway needs, to decide whether it takes a command.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct IntakeConditions {
+    pub is_disk_full: bool,
+    pub member_bytes_per_second: u64,
+    pub next_close_ms: Option<u64>,
+    /// An upper bound of the current time by the majority's clocks, if one is known.
+    pub max_time_ms: Option<u64>,
+}
+
+/// Names the command that a reply answers. It includes the signature, so that the rejection of a
+/// damaged copy is not taken for that of the original.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaiterKey {
+    pub signer: Principal,
+    pub sequence: u64,
+    pub command: CommandId,
+}
+
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub message: proto::Reply,
+    pub summary: ReplySummary,
+}
+
+impl Reply {
+    /// Returns an unsealed reply.
+    pub fn from_outcome(sequence: u64, outcome: &Outcome) -> Self {
+        let message = proto::Reply { sequence, outcome: encode(outcome).into(), seal: None };
+        Self { message, summary: ReplySummary::new(outcome) }
+    }
+}
+
+/// Takes replies back to one submit stream, whose window bounds them.
+pub(crate) type ReplySender = mpsc::UnboundedSender<Reply>;
+
+#[derive(Default)]
+pub struct Intake {
+    window: Mutex<Window>,
+    has_unsent: Notify,
+    pub metrics: Mutex<ReplyMetrics>,
+}
+
+impl Intake {
+    /// Takes `command`, and later sends its reply to `stream`.
+    pub(crate) fn take_command(
+        &self,
+        command: BundledCommand,
+        id: CommandId,
+        conditions: &IntakeConditions,
+        stream: &ReplySender,
+    ) -> Result<(), Refusal> {
+        let IntakeConditions { next_close_ms, max_time_ms, .. } = *conditions;
+        if let Some(refusal) = find_date_refusal(&command.command, next_close_ms, max_time_ms) {
+            return Err(refusal);
+        }
+        self.window.lock().insert_command(command, id, conditions, stream, Instant::now())?;
+        self.has_unsent.notify_one();
+        Ok(())
+    }
+
+    /// Sends a replica's own command to the leader once, unless another replaces it first.
+    pub fn send_unanswered(&self, command: SignedCommand) {
+        self.window.lock().own_command = Some(command);
+        self.has_unsent.notify_one();
+    }
+
+    /// Passes replies to the streams that wait for them. `build_reply` runs only for those.
+    pub fn deliver_replies<T>(
+        &self,
+        replies: impl IntoIterator<Item = (WaiterKey, T)>,
+        build_reply: impl Fn(u64, T) -> Reply,
+    ) {
+        let (mut window, now) = (self.window.lock(), Instant::now());
+        for (key, item) in replies {
+            window.answer_command(&key, || build_reply(key.sequence, item), now);
+        }
+    }
+
+    /// Returns the quota bytes of all unanswered commands.
+    pub fn get_waiting_bytes(&self) -> usize {
+        self.window.lock().get_waiting_bytes()
+    }
+
+    /// Waits for the commands of the next bundle, and returns them and whether more are unsent.
+    /// It is cancel-safe.
+    pub(crate) async fn take_bundle(&self) -> (Vec<BundledCommand>, bool) {
+        loop {
+            let (commands, has_more) = self.window.lock().take_bundle(Instant::now());
+            if !commands.is_empty() {
+                return (commands, has_more);
+            }
+            self.has_unsent.notified().await;
+        }
+    }
+
+    pub(crate) fn resend_commands(&self, selection: Resend) {
+        self.window.lock().resend_commands(selection, Instant::now());
+        self.has_unsent.notify_one();
+    }
+}

@@ -1,0 +1,317 @@
+//! The state machine of the intake: which commands it takes, and in which order it sends them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kairn_api::CommandId;
+use kairn_protocol::{Principal, Refusal, SignedCommand};
+use tokio::time::Instant;
+
+use super::{
+    IntakeConditions, REPEATED_TRADE_COST_BYTES, Reply, ReplySender, WaiterKey, quota::Quota,
+};
+use crate::{BundledCommand, RESEND_TIMEOUT};
+
+/// Once this much waits in a class, only signers below an equal share of it are admitted.
+const SHARED_BYTES: usize = 128 << 20;
+/// The limit of a class, whatever the shares.
+const MAX_WAITING_BYTES: usize = 2 * SHARED_BYTES;
+/// A bundle ends with the command that takes it to this size.
+const BUNDLE_BYTES: usize = 512 << 10;
+/// What one signer may put into a bundle before the next signer's turn.
+const TURN_BYTES: usize = 32 << 10;
+
+/// Returns what `command` counts for in quotas. Verifying its signature costs about as much as
+/// applying 1 KiB of trades.
+fn get_cost_bytes(command: &SignedCommand) -> usize {
+    command.payload.len() + 1024
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Resend {
+    All,
+    /// Those that are overdue, unless the leader is still working through their signer's earlier ones.
+    Lost,
+    None,
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// Control commands, then trade groups. They are limited and queued separately, so that funding
+    /// never waits behind trades.
+    classes: [Class; 2],
+    pub own_command: Option<SignedCommand>,
+}
+
+#[derive(Default)]
+struct Class {
+    lanes: BTreeMap<Principal, Lane>,
+    /// The signers that have unsent commands, served round-robin.
+    turns: VecDeque<Principal>,
+    waiting_bytes: usize,
+    /// The number of lanes that have waiters.
+    active_lane_count: usize,
+}
+
+/// One signer's commands of one class.
+struct Lane {
+    waiters: BTreeMap<WaiterKey, Waiter>,
+    /// It may name commands that have been answered since.
+    unsent: VecDeque<WaiterKey>,
+    quota: Quota,
+    /// When the last answered command was sent, and when it was answered.
+    last_answer: Option<(Instant, Instant)>,
+}
+
+struct Waiter {
+    command: BundledCommand,
+    streams: Vec<ReplySender>,
+    /// `None` while the command is in `Lane::unsent`.
+    sent_at: Option<Instant>,
+}
+
+impl Class {
+    fn remove_waiter(&mut self, key: &WaiterKey) -> Option<(&mut Lane, Waiter)> {
+        let lane = self.lanes.get_mut(&key.signer)?;
+        let waiter = lane.waiters.remove(key)?;
+        let cost_bytes = get_cost_bytes(&waiter.command.command);
+        lane.quota.release(cost_bytes);
+        self.waiting_bytes -= cost_bytes;
+        self.active_lane_count -= usize::from(lane.waiters.is_empty());
+        Some((lane, waiter))
+    }
+}
+
+impl Window {
+    pub fn get_waiting_bytes(&self) -> usize {
+        self.classes.iter().map(|class| class.waiting_bytes).sum()
+    }
+
+    pub fn insert_command(
+        &mut self,
+        command: BundledCommand,
+        id: CommandId,
+        conditions: &IntakeConditions,
+        stream: &ReplySender,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let signed = &command.command;
+        let key = WaiterKey { signer: signed.signer, sequence: signed.sequence, command: id };
+        let (is_trades, cost_bytes) = (signed.is_trade_group(), get_cost_bytes(signed));
+        let class = &mut self.classes[usize::from(is_trades)];
+        let lane = class.lanes.entry(key.signer).or_insert_with(|| {
+            let is_bulk_signer = matches!(key.signer, Principal::Operator | Principal::Issuer(_));
+            let rate = (!is_bulk_signer).then_some(conditions.member_bytes_per_second.max(1));
+            let quota = Quota::new(rate, now);
+            Lane { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota, last_answer: None }
+        });
+        if let Some(waiter) = lane.waiters.get_mut(&key) {
+            waiter.streams.retain(|other| !other.is_closed() && !other.same_channel(stream));
+            waiter.streams.push(stream.clone());
+            return Ok(());
+        }
+        if is_trades && conditions.is_disk_full {
+            return Err(Refusal::DiskFull);
+        }
+        let is_below_share =
+            lane.quota.get_in_flight_bytes() * class.active_lane_count < SHARED_BYTES;
+        let limit = if is_below_share { MAX_WAITING_BYTES } else { SHARED_BYTES };
+        if class.waiting_bytes >= limit || !lane.quota.try_acquire(cost_bytes, now) {
+            return Err(Refusal::Overloaded);
+        }
+        class.waiting_bytes += cost_bytes;
+        class.active_lane_count += usize::from(lane.waiters.is_empty());
+        class.turns.extend(lane.unsent.is_empty().then_some(key.signer));
+        lane.unsent.push_back(key);
+        lane.waiters.insert(key, Waiter { command, streams: vec![stream.clone()], sent_at: None });
+        Ok(())
+    }
+
+    pub fn answer_command(
+        &mut self,
+        key: &WaiterKey,
+        build_reply: impl FnOnce() -> Reply,
+        now: Instant,
+    ) {
+        let found = self.classes.iter_mut().find_map(|class| class.remove_waiter(key));
+        let Some((lane, waiter)) = found else { return };
+        let (reply, cost_bytes) = (build_reply(), get_cost_bytes(&waiter.command.command));
+        let summary = reply.summary;
+        lane.quota.charge(summary.repeated_trade_count as usize * REPEATED_TRADE_COST_BYTES, now);
+        lane.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
+        lane.last_answer = waiter.sent_at.map(|sent_at| (sent_at, now)).or(lane.last_answer);
+        for stream in waiter.streams {
+            let _ = stream.send(reply.clone());
+        }
+    }
+
+    /// Returns the commands of the next bundle, and whether more are unsent.
+    pub fn take_bundle(&mut self, now: Instant) -> (Vec<BundledCommand>, bool) {
+        let mut commands = Vec::from_iter(self.own_command.take().map(BundledCommand::from));
+        let mut byte_count = 0;
+        for Class { lanes, turns, .. } in &mut self.classes {
+            while let Some(signer) = turns.pop_front_if(|_| byte_count < BUNDLE_BYTES) {
+                let lane = lanes.get_mut(&signer).expect("a signer with a turn has a lane");
+                let turn_end = byte_count + TURN_BYTES;
+                while let Some(key) = lane.unsent.pop_front_if(|_| byte_count < turn_end) {
+                    if let Some(waiter) = lane.waiters.get_mut(&key) {
+                        waiter.sent_at = Some(now);
+                        byte_count += get_cost_bytes(&waiter.command.command);
+                        commands.push(waiter.command.clone());
+                    }
+                }
+                turns.extend((!lane.unsent.is_empty()).then_some(signer));
+            }
+        }
+        (commands, self.classes.iter().any(|class| !class.turns.is_empty()))
+    }
+
+    /// Queues the selected commands again, and forgets those for which no stream waits.
+    pub fn resend_commands(&mut self, selection: Resend, now: Instant) {
+        for class in &mut self.classes {
+            let mut abandoned = Vec::new();
+            for (signer, lane) in &mut class.lanes {
+                let is_lost = |sent_at: &mut Instant| {
+                    let is_progressing = lane.last_answer.is_some_and(|(last_sent_at, time)| {
+                        last_sent_at <= *sent_at && now - time < RESEND_TIMEOUT
+                    });
+                    now - *sent_at >= RESEND_TIMEOUT && !is_progressing
+                };
+                let is_selected = |sent_at: &mut Instant| {
+                    selection == Resend::All || (selection == Resend::Lost && is_lost(sent_at))
+                };
+                for (key, waiter) in &mut lane.waiters {
+                    if waiter.streams.iter().all(ReplySender::is_closed) {
+                        abandoned.push(*key);
+                    } else if waiter.sent_at.take_if(is_selected).is_some() {
+                        class.turns.extend(lane.unsent.is_empty().then_some(*signer));
+                        lane.unsent.push_back(*key);
+                    }
+                }
+                lane.unsent.make_contiguous().sort_unstable();
+            }
+            for key in abandoned {
+                class.remove_waiter(&key);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{MemberId, NetworkId, Outcome, Receipt, Signature};
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    const TRADES: u8 = 0;
+    const FUNDING: u8 = 4;
+
+    struct Fixture {
+        window: Window,
+        stream: ReplySender,
+        replies: mpsc::UnboundedReceiver<Reply>,
+        now: Instant,
+        next_sequence: u64,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (stream, replies) = mpsc::unbounded_channel();
+            Self {
+                window: Window::default(),
+                stream,
+                replies,
+                now: Instant::now(),
+                next_sequence: 1,
+            }
+        }
+
+        fn insert_command(
+            &mut self,
+            member: u16,
+            variant: u8,
+            length: usize,
+        ) -> Result<WaiterKey, Refusal> {
+            let (signer, sequence) = (Principal::Member(MemberId(member)), self.next_sequence);
+            self.next_sequence += 1;
+            let (payload, signature) = (vec![variant; length].into(), Signature([0; 64]));
+            let header = SignedCommand { signer, sequence, payload: Default::default(), signature };
+            let id = CommandId::new(&header, NetworkId([0; 32]));
+            let conditions =
+                IntakeConditions { member_bytes_per_second: 4 << 20, ..Default::default() };
+            let command = SignedCommand { payload, ..header }.into();
+            self.window.insert_command(command, id, &conditions, &self.stream, self.now)?;
+            Ok(WaiterKey { signer, sequence, command: id })
+        }
+
+        fn take_sequences(&mut self) -> Vec<u64> {
+            self.window.take_bundle(self.now).0.iter().map(|it| it.command.sequence).collect()
+        }
+
+        fn answer_command(&mut self, key: WaiterKey) {
+            let reply = Reply::from_outcome(key.sequence, &Outcome::Applied(Receipt::Done));
+            self.window.answer_command(&key, || reply, self.now);
+        }
+    }
+
+    #[test]
+    fn flooding_member_delays_neither_others_nor_its_own_funding() {
+        let mut fixture = Fixture::new();
+        for _ in 0..10 {
+            fixture.insert_command(0, TRADES, 300_000).unwrap();
+        }
+        fixture.insert_command(1, TRADES, 50).unwrap();
+        fixture.insert_command(0, FUNDING, 50).unwrap();
+        assert_eq!(fixture.take_sequences(), [12, 1, 11, 2]);
+    }
+
+    #[test]
+    fn full_window_admits_only_members_below_an_equal_share() {
+        let mut fixture = Fixture::new();
+        for member in 0..40 {
+            while fixture.insert_command(member, TRADES, 500_000).is_ok() {}
+        }
+        assert!((SHARED_BYTES..MAX_WAITING_BYTES).contains(&fixture.window.get_waiting_bytes()));
+        assert_eq!(fixture.insert_command(39, TRADES, 50), Err(Refusal::Overloaded));
+        fixture.insert_command(39, FUNDING, 50).unwrap();
+        fixture.insert_command(40, TRADES, 50).unwrap();
+    }
+
+    #[test]
+    fn resends_an_overdue_command_only_if_it_was_overtaken_or_its_lane_has_stopped() {
+        let mut fixture = Fixture::new();
+        let keys = [(); 3].map(|()| {
+            fixture.now += RESEND_TIMEOUT;
+            let key = fixture.insert_command(0, TRADES, 50).unwrap();
+            assert_eq!(fixture.take_sequences(), [key.sequence]);
+            key
+        });
+        fixture.now += RESEND_TIMEOUT;
+        fixture.answer_command(keys[1]);
+        fixture.window.resend_commands(Resend::Lost, fixture.now);
+        assert_eq!(fixture.take_sequences(), [1]);
+        fixture.now += RESEND_TIMEOUT;
+        fixture.window.resend_commands(Resend::Lost, fixture.now);
+        assert_eq!(fixture.take_sequences(), [1, 3]);
+    }
+
+    #[test]
+    fn ignores_the_reply_to_a_copy_with_another_signature() {
+        let mut fixture = Fixture::new();
+        let key = fixture.insert_command(0, TRADES, 50).unwrap();
+        let command = CommandId { signature: Signature([1; 64]), ..key.command };
+        fixture.answer_command(WaiterKey { command, ..key });
+        assert!(fixture.replies.is_empty());
+        fixture.answer_command(key);
+        assert_eq!((fixture.replies.len(), fixture.window.get_waiting_bytes()), (1, 0));
+    }
+
+    #[test]
+    fn forgets_the_commands_of_a_closed_stream() {
+        let mut fixture = Fixture::new();
+        fixture.insert_command(0, TRADES, 50).unwrap();
+        fixture.replies.close();
+        fixture.window.resend_commands(Resend::All, fixture.now);
+        assert_eq!((fixture.take_sequences(), fixture.window.get_waiting_bytes()), (vec![], 0));
+    }
+}

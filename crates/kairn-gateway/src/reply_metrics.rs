@@ -1,0 +1,57 @@
+//! The latency of acknowledgements, and the refusals, of one intake.
+
+use std::time::Duration;
+
+use kairn_http::Histogram;
+use kairn_protocol::Refusal;
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+
+use crate::ReplySummary;
+
+/// Each is exported from the start, so that a first refusal shows as an increase.
+const REFUSAL_LABELS: [&str; 6] =
+    ["batch_full", "pending_quota", "overloaded", "no_majority", "disk_full", "ledger_date_behind"];
+
+/// Returns an index into [`REFUSAL_LABELS`].
+fn get_refusal_index(refusal: Refusal) -> usize {
+    match refusal {
+        Refusal::BatchFull => 0,
+        Refusal::PendingQuota => 1,
+        Refusal::Overloaded => 2,
+        Refusal::NoMajority => 3,
+        Refusal::DiskFull => 4,
+        Refusal::LedgerDateBehind { .. } => 5,
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct ReplyMetrics {
+    pub ack_latency: Histogram,
+    pub reply_count: u64,
+    refusal_counts: [u64; REFUSAL_LABELS.len()],
+}
+
+impl ReplyMetrics {
+    /// Records the reply to a command that arrived `latency` ago.
+    pub(crate) fn record_reply(&mut self, summary: ReplySummary, latency: Duration) {
+        self.reply_count += 1;
+        self.ack_latency.observe(latency, summary.trade_count.into());
+        if let Some(refusal) = summary.refusal {
+            self.refusal_counts[get_refusal_index(refusal)] += 1;
+        }
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let help = "Per trade, from its arrival at this node to the reply";
+        registry.register("ack_latency_seconds", help, self.ack_latency);
+        let refusals = Family::<[(&str, &str); 1], Counter>::default();
+        for (label, count) in REFUSAL_LABELS.into_iter().zip(self.refusal_counts) {
+            refusals.get_or_create(&[("reason", label)]).inc_by(count);
+        }
+        let help = "Commands answered with a temporary refusal";
+        registry.register("refused_commands", help, refusals);
+    }
+}

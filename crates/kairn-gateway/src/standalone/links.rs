@@ -1,0 +1,189 @@
+//! The gateway's two calls to each replica.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{Stream, StreamExt, stream};
+use kairn_api::{Channel, MAX_RESPONSE_BYTES, proto};
+use kairn_protocol::{ReplicaId, ReplicaInfo, decode, encode};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{sleep, timeout},
+};
+use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Status, Streaming};
+
+use super::{Directory, Gateway};
+use crate::{
+    Reply,
+    link::{
+        HEARTBEAT_INTERVAL, LinkUpdate,
+        proto::{
+            FeedRequest, LinkRequest, LinkResponse, link_request::Body, relay_client::RelayClient,
+        },
+    },
+};
+
+/// A replica that is silent for this long is not used.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a partition, TCP's retransmission timer can keep a connection silent long after the route
+/// is back. So one that is silent for this long is replaced.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A follower that is further behind loses bundles, and reads them from the leader.
+const MAX_QUEUED_BUNDLES: usize = 4;
+
+pub(super) struct Link {
+    pub bundles: mpsc::Sender<Body>,
+    pub source_token: watch::Sender<u64>,
+    /// It holds a few requests for each subscription.
+    pub feed_requests: mpsc::UnboundedSender<FeedRequest>,
+    pub directory: Arc<Directory>,
+}
+
+/// Runs a link to each replica of the directory or, before there is one, of the network file.
+pub(super) async fn maintain_links(gateway: &Arc<Gateway>) {
+    let mut tasks = BTreeMap::new();
+    loop {
+        let replicas = list_replicas(gateway);
+        tasks.retain(|_, (replica, _)| replicas.contains(replica));
+        // This also lets the routing's timeouts expire.
+        gateway.update_upstream(|upstream| {
+            for (id, _) in upstream.links.extract_if(.., |id, _| !tasks.contains_key(id)) {
+                upstream.routing.remove_state(id);
+            }
+        });
+        for replica in replicas {
+            tasks.entry(replica.id).or_insert_with(|| {
+                let task = tokio::spawn(reconnect_link(gateway.clone(), replica.clone()));
+                (replica, AbortOnDropHandle::new(task))
+            });
+        }
+        sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+fn list_replicas(gateway: &Gateway) -> Vec<ReplicaInfo> {
+    let (listed, seeds) = (gateway.directory.borrow().replicas.clone(), &gateway.seed_replicas);
+    if listed.is_empty() {
+        return seeds.clone();
+    }
+    let locate = |replica: ReplicaInfo| match replica.address.is_empty() {
+        true => seeds.iter().find(|seed| seed.id == replica.id).cloned(),
+        false => Some(replica),
+    };
+    listed.into_iter().filter_map(locate).collect()
+}
+
+async fn reconnect_link(gateway: Arc<Gateway>, replica: ReplicaInfo) {
+    let create_clients = || {
+        [(); 2].map(|()| {
+            RelayClient::new(gateway.connector.create_channel(&replica.address, replica.key))
+                .max_decoding_message_size(MAX_RESPONSE_BYTES)
+        })
+    };
+    let (mut clients, mut last_message) = (create_clients(), String::new());
+    loop {
+        let Err(status) = run_link(&gateway, replica.id, clients.clone()).await;
+        gateway.update_upstream(|upstream| {
+            upstream.routing.remove_state(replica.id);
+            if upstream.links.remove(&replica.id).is_some() || status.message() != last_message {
+                tracing::warn!(replica = %replica.id, cause = status.message(), "no link");
+            }
+        });
+        status.message().clone_into(&mut last_message);
+        if status.code() == Code::DeadlineExceeded {
+            clients = create_clients();
+        }
+        sleep(RECONNECT_INTERVAL).await;
+    }
+}
+
+async fn run_link(
+    gateway: &Arc<Gateway>,
+    replica: ReplicaId,
+    [mut link_client, mut feed_client]: [RelayClient<Channel>; 2],
+) -> Result<std::convert::Infallible, Status> {
+    let (bundles, bundle_receiver) = mpsc::channel(MAX_QUEUED_BUNDLES);
+    let (source_token, token_receiver) = watch::channel(0);
+    let (feed_requests, feed_receiver) = mpsc::unbounded_channel();
+    let open = futures::future::try_join(
+        link_client.link(merge_requests(gateway, bundle_receiver, token_receiver)),
+        feed_client.feed(UnboundedReceiverStream::new(feed_receiver)),
+    );
+    let (updates, pages) = timeout(CONNECTION_TIMEOUT, open).await.map_err(to_silence)??;
+    let link = Link { bundles, source_token, feed_requests, directory: Arc::default() };
+    gateway.update_upstream(|upstream| drop(upstream.links.insert(replica, link)));
+    let mut pages = pages.into_inner();
+    let receive_pages = async {
+        while let Some(page) = pages.message().await? {
+            gateway.feed.lock().deliver_page(replica, page);
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = receive_updates(gateway, replica, updates.into_inner()) => result,
+        result = receive_pages => result,
+    }?;
+    Err(Status::unavailable("the replica ended the call"))
+}
+
+fn to_silence(_: tokio::time::error::Elapsed) -> Status {
+    Status::deadline_exceeded("the replica is silent")
+}
+
+/// The stream ends when the [`Link`] is dropped.
+fn merge_requests(
+    gateway: &Arc<Gateway>,
+    bundles: mpsc::Receiver<Body>,
+    source_token: watch::Receiver<u64>,
+) -> impl Stream<Item = LinkRequest> + use<> {
+    let state = (Arc::downgrade(gateway), source_token);
+    let controls = stream::unfold(state, async |(gateway, mut token)| {
+        let body = match timeout(STATUS_INTERVAL, token.changed()).await {
+            Ok(result) => result.ok().map(|()| Body::SourceToken(*token.borrow_and_update()))?,
+            Err(_) => Body::Status(encode(&gateway.upgrade()?.get_status()).into()),
+        };
+        Some((body, (gateway, token)))
+    });
+    let bodies = stream::select(controls.boxed(), ReceiverStream::new(bundles));
+    bodies.map(|body| LinkRequest { body: Some(body) }).boxed()
+}
+
+async fn receive_updates(
+    gateway: &Gateway,
+    replica: ReplicaId,
+    mut responses: Streaming<LinkResponse>,
+) -> Result<(), Status> {
+    loop {
+        let response = match timeout(SILENCE_TIMEOUT, responses.message()).await {
+            Ok(response) => response,
+            Err(_) => {
+                gateway.update_upstream(|upstream| upstream.routing.remove_state(replica));
+                timeout(CONNECTION_TIMEOUT, responses.message()).await.map_err(to_silence)?
+            }
+        };
+        let Some(LinkResponse { update }) = response? else { return Ok(()) };
+        match decode(&update).map_err(|error| Status::data_loss(error.to_string()))? {
+            LinkUpdate::Directory(directory) => {
+                let directory = Arc::new(Directory::new(directory, gateway.key.public_key()));
+                gateway.update_upstream(|upstream| {
+                    upstream.links.entry(replica).and_modify(|link| link.directory = directory);
+                });
+            }
+            LinkUpdate::State(state) => {
+                gateway.update_upstream(|upstream| upstream.routing.set_state(replica, state));
+            }
+            LinkUpdate::Replies(history_epoch, replies) => {
+                let seal = Some(proto::Seal { replica: replica.0, history_epoch: history_epoch.0 });
+                let replies = replies.into_iter().map(|(key, summary, it)| (key, (summary, it)));
+                gateway.intake.deliver_replies(replies, |sequence, (summary, outcome)| Reply {
+                    message: proto::Reply { sequence, outcome, seal },
+                    summary,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Verifies the members' signatures, and sends their commands to the replicas.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kairn_protocol::{NetworkId, ReplicaId, verify_signatures};
+use tokio::sync::mpsc;
+
+use super::Gateway;
+use crate::{
+    BundleSink, BundledCommand,
+    broadcast::BundleEncoder,
+    forward_commands,
+    link::proto::{Bundle, link_request::Body},
+};
+
+/// Bounds the interval that a leader can ask for.
+const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Sends every waiting command again whenever the route changes.
+pub(super) async fn forward_to_leaders(gateway: &Gateway) {
+    let mut routes = gateway.route.subscribe();
+    loop {
+        let route = *routes.borrow_and_update();
+        let uplink = route.and_then(|route| {
+            let bundles = gateway.upstream.lock().links.get(&route.leader)?.bundles.clone();
+            let encoder = BundleEncoder::new(gateway.environment.generate_u64());
+            Some(Uplink { gateway, leader: route.leader, bundles, encoder })
+        });
+        let forward = async {
+            if let Some(uplink) = uplink {
+                forward_commands(&gateway.intake, uplink, || true).await;
+            }
+            // A broken link changes the route.
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = routes.changed() => {}
+            () = forward => {}
+        }
+    }
+}
+
+struct Uplink<'a> {
+    gateway: &'a Gateway,
+    leader: ReplicaId,
+    bundles: mpsc::Sender<Body>,
+    encoder: BundleEncoder,
+}
+
+impl BundleSink for Uplink<'_> {
+    async fn send_bundle(&mut self, mut commands: Vec<BundledCommand>) -> Option<Duration> {
+        remove_invalid_authenticators(&mut commands, self.gateway.network_id);
+        #[cfg(feature = "misbehavior")]
+        super::misbehavior::distort_commands(self.gateway, &mut commands).await;
+        let permit = self.bundles.reserve().await.ok()?;
+        let leader = *self.gateway.upstream.lock().routing.get_state(self.leader)?;
+        let bundle = self.encoder.encode_bundle(&commands, leader.broadcast_bytes_per_second);
+        if bundle.id != 0 {
+            let upstream = self.gateway.upstream.lock();
+            for (_, link) in upstream.links.iter().filter(|(id, _)| **id != self.leader) {
+                let copy = Bundle { endorsements: Bytes::new(), ..bundle.clone() };
+                let _ = link.bundles.try_send(Body::Broadcast(copy));
+            }
+        }
+        permit.send(Body::Proposal(bundle));
+        Some(leader.bundle_interval.min(MAX_BUNDLE_INTERVAL))
+    }
+}
+
+/// A command whose signature is invalid goes on without its tags, so that a replica rejects it.
+fn remove_invalid_authenticators(commands: &mut [BundledCommand], network_id: NetworkId) {
+    let tagged =
+        commands.iter_mut().filter_map(|BundledCommand { command, endorsement, .. }| {
+            let endorsement = endorsement.as_mut().filter(|it| !it.authenticator.is_empty())?;
+            let item =
+                (endorsement.member_key, command.compute_digest(network_id), command.signature);
+            Some((item, endorsement))
+        });
+    let (items, endorsements): (Vec<_>, Vec<_>) = tagged.unzip();
+    for (endorsement, is_valid) in endorsements.into_iter().zip(verify_signatures(&items)) {
+        if !is_valid {
+            endorsement.authenticator.clear();
+        }
+    }
+}
