@@ -50,3 +50,17 @@ tests:
           - { labels: '{alertname="KairnHistoryCopied"}', value: 1 }
           - { labels: '{alertname="KairnArchiveFailing"}', value: 1 }
           - { labels: '{alertname="KairnSnapshotDamaged"}', value: 1 }
+
+  - name: an outage has an alert with its reason
+    interval: 1m
+    input_series:
+      - { series: 'kairn_replica_serving{instance="1"}', values: 1x10 }
+      - { series: 'kairn_replica_outage_start_time_seconds{instance="1",reason="paused"}', values: 0x4 290x5 }
+      - { series: 'kairn_member_outage_start_time_seconds{instance="2",reason="suspended"}', values: _x5 290x5 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - expr: count by (alertname, reason) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="KairnOutage",reason="paused"}', value: 1 }
+          - { labels: '{alertname="KairnMemberOutage",reason="suspended"}', value: 1 }

@@ -89,6 +89,12 @@ groups:
 
   - name: kairn-settlement
     rules:
+      - alert: KairnOutage
+        expr: min by (reason) (kairn_replica_outage_start_time_seconds > 0)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing settles or trades are refused, since {{ $value | humanizeTimestamp }}: {{ $labels.reason }}. `kairn status` explains it."
       - alert: KairnSettlementStalled
         expr: time() - max(kairn_replica_next_close_time_seconds) > 30
         labels: { severity: critical }
@@ -133,6 +139,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is down or catching up, and may miss funding calls."
+      - alert: KairnMemberOutage
+        expr: kairn_member_outage_start_time_seconds > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The trades of {{ $labels.instance }} do not settle, since {{ $value | humanizeTimestamp }}: {{ $labels.reason }}. `kairn funding` explains it."
       - alert: KairnMemberRefusedEvents
         expr: increase(kairn_member_refused_pages_total[10m]) > 0
         labels: { severity: critical }
@@ -143,4 +155,4 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is short of {{ $value }} assets, so its trades roll."
+          summary: "{{ $labels.instance }} lacks a balance or an authorisation in {{ $value }} assets, so its trades roll."

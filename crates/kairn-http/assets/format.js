@@ -44,3 +44,9 @@ export function formatCash(minorUnits, currency) {
 export function formatAmount(amount, asset, currency) {
   return asset === currency ? formatCash(amount, currency) : formatInteger(amount);
 }
+
+/** Formats a start time, with its date if that is not the date of `nowMs`. */
+export function formatSince(timeMs, nowMs = Date.now()) {
+  const [date, today] = [timeMs, nowMs].map((ms) => new Date(ms).toISOString().slice(0, 10));
+  return `${date === today ? "" : `${date} `}${formatTime(timeMs)} UTC`;
+}

@@ -1,11 +1,16 @@
-// Keeps the token, asks for it when the node refuses it, and refreshes the page.
+// Keeps the token, asks for it when the node refuses it, refreshes the page, and shows its problems.
 
 import { createElement, createNote, setContent } from "./dom.js";
+import { formatSince } from "./format.js";
 
 const TOKEN_KEY = "kairn-token";
 const REQUEST_TIMEOUT_MS = 10_000;
+/** Figures count as out of date once their refresh is this late. */
+const MAX_REFRESH_DELAY_MS = 5000;
+const PAGE_TITLE = document.title;
 
 class AuthenticationError extends Error {}
+class ResponseError extends Error {}
 
 export async function fetchJson(path) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
@@ -16,7 +21,7 @@ export async function fetchJson(path) {
   });
   if (response.status === 401) throw new AuthenticationError();
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw new ResponseError(body.message);
   return body;
 }
 
@@ -56,27 +61,51 @@ function requestToken(tokenSetting) {
   });
 }
 
-/** Calls `refresh` every `intervalMs` while the tab is visible. After an error, data is dimmed. */
+/** Shows `problems` above the page. Unless `isLive`, the figures are greyed, and badges hidden. */
+function showProblems({ problems, isLive }) {
+  const banners = problems.map(({ is_outage, since_ms, message, heading = is_outage ? "Outage" : "Warning" }) => {
+    const title = createElement("strong", {}, since_ms ? `${heading} since ${formatSince(since_ms)}` : heading);
+    const parts = message.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+    return createElement("p", { class: is_outage ? "outage" : "warning" }, title, " ", ...parts);
+  });
+  setContent("problems", ...banners);
+  document.body.classList.toggle("stale", !isLive);
+  document.title = problems.some(({ is_outage }) => is_outage) ? `OUTAGE: ${PAGE_TITLE}` : PAGE_TITLE;
+}
+
+/** Calls `refresh`, which returns the argument of `showProblems`, every `intervalMs` while the tab is visible. */
 export async function runPage(refresh, intervalMs, tokenSetting) {
   const main = document.querySelector("main");
+  let refreshTimeMs, staleTimer;
+  const showFailure = (cause) => {
+    clearTimeout(staleTimer);
+    const message = `${cause}. ${main.hidden ? "" : "The figures below are out of date. "}Retrying.`;
+    showProblems({ problems: [{ heading: "No data", is_outage: true, since_ms: refreshTimeMs, message }] });
+  };
+  const showDelay = () => (document.hidden ? showProblems({ problems: [] }) : showFailure("This node does not answer"));
   for (;;) {
     takeTokenFromFragment();
     try {
       if (!document.hidden || main.hidden) {
-        await refresh();
+        showProblems(await refresh());
         main.hidden = false;
-        main.classList.remove("stale");
-        setContent("error");
+        refreshTimeMs = Date.now();
+        clearTimeout(staleTimer);
+        staleTimer = setTimeout(showDelay, intervalMs + MAX_REFRESH_DELAY_MS);
       }
     } catch (error) {
       if (error instanceof AuthenticationError) {
         main.hidden = true;
-        setContent("error");
+        clearTimeout(staleTimer);
+        showProblems({ problems: [] });
         await requestToken(tokenSetting);
         continue;
       }
-      main.classList.add("stale");
-      setContent("error", `Cannot refresh: ${error.message}. Retrying.`);
+      showFailure(
+        error instanceof ResponseError
+          ? `This node cannot serve: ${error.message}`
+          : `This node does not answer (${error.message})`,
+      );
     }
     await new Promise((resolve) => setTimeout(resolve, intervalMs));
   }

@@ -44,7 +44,7 @@ pub async fn run_member(
     let network = NetworkConfig::load(&config.network_file)?;
     let environment = Environment::from_system();
     let (rotation_sender, rotations) = mpsc::channel(1);
-    let state = ApiState::new(network.genesis.clone(), rotation_sender);
+    let state = ApiState::new(network.genesis.clone(), config.funding.clone(), rotation_sender);
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
         api::serve_api(api, state.clone(), &environment).await

@@ -53,11 +53,12 @@ pub fn parse_deposit_reference(text: &str) -> Result<&str, ParseError> {
 /// Refuses an identifier that was padded or rewritten on its way here.
 fn check_spelling(text: &str) -> Result<(), ParseError> {
     let predicate = if text != text.trim() {
-        "starts or ends with a space, so it would differ from the same text without one; \
-         remove the spaces"
+        "starts or ends with a space, so it would differ from the same text without one. If this \
+         spelling was ever sent, look it up before you remove the spaces, or the row may apply twice"
     } else if is_scientific_notation(text) || SPREADSHEET_ERRORS.contains(&text) {
         "is a number in scientific notation or an error value, which a spreadsheet writes \
-         instead of the original; export the column as text"
+         instead of the original. If this spelling was ever sent, look it up before you export the \
+         column as text, or the row may apply twice"
     } else {
         return Ok(());
     };
@@ -93,7 +94,12 @@ pub fn parse_trade_date(text: &str) -> Result<TradeDate, ParseError> {
     let date = is_date_only.then(|| text.parse::<Date>().ok()).flatten();
     let elapsed = date.map(|date| date.duration_since(Date::constant(1970, 1, 1)));
     let day_count = elapsed.and_then(|elapsed| u16::try_from(elapsed.as_hours() / 24).ok());
-    let predicate = "is not a date from 1970 to 2148 in the form YYYY-MM-DD, without a time";
+    let predicate = if is_date_only {
+        "is not a date from 1970 to 2148 in the form YYYY-MM-DD, without a time"
+    } else {
+        "is not a date from 1970 to 2148 in the form YYYY-MM-DD, without a time. If a trade was \
+         ever sent with a time, keep its day as written: under another date it is a second trade"
+    };
     day_count.map(TradeDate).ok_or_else(|| ParseError::new(text, predicate))
 }
 

@@ -38,6 +38,9 @@ pub enum Query {
     MemberTrade { member: MemberId, trade_date: TradeDate, trade_id: TradeId },
     /// The gateways, as the answering replica knows them. It answers even without a majority.
     Gateways,
+    /// What the answering replica knows to be wrong, outages first. It answers even without a
+    /// majority. Only the operator and auditors get the warnings.
+    Problems,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -55,6 +58,39 @@ pub enum Answer {
     Node(NodeView),
     Request(Option<RequestView>),
     Gateways(Vec<GatewayView>),
+    Problems(Vec<Problem>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// A stable keyword, such as `paused`.
+    pub code: String,
+    /// Whether nothing settles or trades are refused. Otherwise it is a warning.
+    pub is_outage: bool,
+    /// A Unix time, if the start is known.
+    pub since_ms: Option<u64>,
+    pub message: String,
+}
+
+impl Problem {
+    pub fn new_outage(code: &str, message: impl Into<String>) -> Self {
+        Self { code: code.to_owned(), is_outage: true, since_ms: None, message: message.into() }
+    }
+
+    pub fn new_warning(code: &str, message: impl Into<String>) -> Self {
+        Self { is_outage: false, ..Self::new_outage(code, message) }
+    }
+
+    /// Replaces `known` with `current`, outages first. A problem without `since_ms` keeps that of the
+    /// known one with its code, or else starts at `time_ms`.
+    pub fn update_list(known: &mut Vec<Self>, mut current: Vec<Self>, time_ms: u64) {
+        for problem in &mut current {
+            let previous = known.iter().find(|it| it.code == problem.code);
+            problem.since_ms.get_or_insert(previous.and_then(|it| it.since_ms).unwrap_or(time_ms));
+        }
+        current.sort_by_key(|problem| !problem.is_outage);
+        *known = current;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

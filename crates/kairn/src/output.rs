@@ -86,3 +86,13 @@ pub fn format_time(time_ms: u64) -> String {
         i64::try_from(time_ms).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
     format_optional(time)
 }
+
+/// Formats an outage or a warning as one line.
+pub fn format_problem(is_outage: bool, since_ms: Option<u64>, message: &str) -> String {
+    let since = since_ms.map(|time_ms| format!(" since {}", format_time(time_ms / 1000 * 1000)));
+    format!(
+        "{}{}. {message}\n",
+        if is_outage { "OUTAGE" } else { "WARNING" },
+        since.unwrap_or_default()
+    )
+}

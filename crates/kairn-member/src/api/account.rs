@@ -10,6 +10,7 @@ use super::{
     cursor::Cursor,
     error::ApiResult,
     names::Names,
+    problems::list_problems,
     types::{Balances, FundingCallView, HoldingView, NodeRoleView, NodeStatus, U64, U128},
 };
 use crate::{Books, CallState, NodeRole};
@@ -21,6 +22,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
     let node = state.get_node()?;
     let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
     let network = state.probe_network(&node).await;
+    let problems = list_problems(&state, &node, &network).await;
     let books = node.context().books.read().await;
     let cursor = Cursor::from_books(&node, &books);
     Ok(Json(NodeStatus {
@@ -30,7 +32,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
         network_id: node.client().network_id().to_string(),
         is_ready: node.is_ready(),
         is_suspended: books.is_suspended(),
-        is_funding_enabled: node.is_funding_enabled(),
+        is_funding_enabled: state.is_funding_enabled(&node),
         settled_batch: books.settled_batch().0,
         pending_count: books.count_pending(),
         cursor: cursor.into(),
@@ -41,7 +43,8 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
         },
         node_epoch: node.node_epoch().0,
         history_epoch: U64(cursor.epoch.0),
-        network_state: network,
+        network_state: network.state,
+        problems: problems.into_iter().map(Into::into).collect(),
     }))
 }
 

@@ -209,6 +209,10 @@ impl ApiClient {
         self.get(&["balances"], &()).await
     }
 
+    pub async fn get_projection(&self, limit: Option<usize>) -> Result<Projection, ApiClientError> {
+        self.get(&["projection"], &[("limit", limit)]).await
+    }
+
     pub async fn list_funding_calls(&self) -> Result<Vec<FundingCallView>, ApiClientError> {
         self.get(&["funding-calls"], &()).await
     }

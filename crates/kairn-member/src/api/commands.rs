@@ -13,6 +13,7 @@ use super::{
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
     names::Names,
+    projection::find_shortfall,
     state::NETWORK_TIMEOUT,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
@@ -46,6 +47,10 @@ pub(super) async fn execute_command(
     })??;
     // Lets the books catch up, so that the caller's next read shows the effect of its command.
     drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await);
+    if let CommandRequest::Withdraw { asset, .. } = request {
+        let projected_shortfall = find_shortfall(&state, &node, asset).await;
+        return Ok(Json(CommandResult { projected_shortfall, ..Default::default() }));
+    }
     Ok(Json(match receipt {
         Receipt::Revoked { amount } => {
             CommandResult { revoked_amount: Some(U64(amount)), ..Default::default() }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use axum::{extract::State, response::Response};
 use kairn_http::encode_metrics;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::{
+    family::Family,
+    gauge::{ConstGauge, Gauge},
+};
 
-use super::{ApiState, error::ApiError, types::NetworkState};
+use super::{ApiState, error::ApiError, problems::list_problems, types::NetworkState};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/livez", security(()),
@@ -21,7 +24,7 @@ pub(super) async fn check_liveness() -> &'static str {
 pub(super) async fn check_readiness(
     State(state): State<Arc<ApiState>>,
 ) -> Result<&'static str, ApiError> {
-    match state.probe_network(&state.get_ready_node()?).await {
+    match state.probe_network(&state.get_ready_node()?).await.state {
         // The route needs no token, so it does not pass on the cause, which names replicas.
         NetworkState::Unreachable => Err(ApiError::unavailable("the cluster does not answer")),
         NetworkState::Running | NetworkState::Paused => Ok("ok\n"),
@@ -34,10 +37,21 @@ pub(super) async fn check_readiness(
 pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Response, ApiError> {
     let node = state.get_node()?;
     let mut registry = node.context().metrics.create_registry();
+    let start_times = Family::<[(&str, String); 1], Gauge>::default();
+    let problems = list_problems(&state, &node, &state.probe_network(&node).await).await;
+    for outage in problems.into_iter().filter(|problem| problem.is_outage) {
+        let start_seconds = outage.since_ms.map_or(1, |since_ms| since_ms / 1000);
+        start_times.get_or_create(&[("reason", outage.code)]).set(start_seconds as i64);
+    }
+    registry.register("outage_start_time_seconds", "When each current outage began", start_times);
     let books = node.context().books.read().await;
     let gauges = [
         ("ready", "1 once the books have caught up", u64::from(node.is_ready())),
-        ("funding_enabled", "1 unless funding is stopped", u64::from(node.is_funding_enabled())),
+        (
+            "funding_enabled",
+            "1 while the policy answers funding calls",
+            state.is_funding_enabled(&node).into(),
+        ),
         ("settled_batch", "The last verified batch", books.settled_batch().0),
         ("pending_trades", "Acknowledged trades that have not settled", books.count_pending()),
         (

@@ -79,6 +79,9 @@ impl Names {
         PendingTradeView {
             trade: self.describe_trade(&pending.trade),
             roll_reason: pending.roll_reason.map(describe_roll_reason),
+            wait_reason: self
+                .find_wait_reason(pending, instructions)
+                .map_or_else(|| "next_batch".to_owned(), describe_roll_reason),
             is_held: instructions.own.is_held,
             is_held_by_counterparty: instructions.counterparty.is_held,
             is_cancel_requested: instructions.own.is_cancel_requested,
@@ -88,6 +91,28 @@ impl Names {
             awaits_own_submission: pending.is_unmatched && !pending.trade.is_own_submission,
             awaits_counterparty_submission: pending.is_unmatched && pending.trade.is_own_submission,
         }
+    }
+
+    /// Unlike the reason of the last roll, this follows the instructions and suspensions since then.
+    fn find_wait_reason(
+        &self,
+        pending: &PendingTrade,
+        instructions: &TradeInstructions,
+    ) -> Option<RollReason> {
+        use RollReason::*;
+        let is_shortage = |reason: &RollReason| {
+            matches!(
+                reason,
+                OwnCash
+                    | OwnSecurities
+                    | CounterpartyCash
+                    | CounterpartySecurities
+                    | OwnNotAuthorised
+                    | OwnNoAnswer
+            )
+        };
+        find_withholding(&self.directory, self.member, pending, instructions)
+            .or(pending.roll_reason.filter(is_shortage))
     }
 
     pub fn describe_positions(&self, positions: &[Position]) -> Vec<PositionView> {
@@ -105,6 +130,31 @@ impl Names {
         };
         shortfalls.iter().map(describe).collect()
     }
+}
+
+/// Returns why a trade of `member` cannot settle now, whatever its parties' cover.
+pub(super) fn find_withholding(
+    directory: &Directory,
+    member: MemberId,
+    pending: &PendingTrade,
+    TradeInstructions { own, counterparty }: &TradeInstructions,
+) -> Option<RollReason> {
+    let conditions = [
+        (own.is_cancel_requested && counterparty.is_cancel_requested, RollReason::Cancelling),
+        (own.is_held, RollReason::OwnHold),
+        (counterparty.is_held, RollReason::CounterpartyHold),
+        (
+            pending.is_unmatched && pending.trade.is_own_submission,
+            RollReason::CounterpartyUnmatched,
+        ),
+        (pending.is_unmatched, RollReason::OwnUnmatched),
+        (
+            directory.is_suspended(member)
+                || directory.is_suspended(pending.trade.terms.counterparty),
+            RollReason::Suspended,
+        ),
+    ];
+    conditions.into_iter().find(|(is_met, _)| *is_met).map(|(_, reason)| reason)
 }
 
 pub(crate) fn describe_roll_reason(reason: RollReason) -> String {

@@ -6,6 +6,7 @@ use anyhow::Context;
 use axum::{Router, body::Bytes, http::header::CONTENT_TYPE, middleware, routing::get};
 use kairn_http::{Server, Token, create_page_routes, require_token};
 use kairn_platform::Environment;
+use tokio_util::task::AbortOnDropHandle;
 use utoipa::{
     OpenApi,
     openapi::{
@@ -19,6 +20,8 @@ use super::{
     ApiState, account, agreements, batches, commands,
     error::ApiError,
     events, monitoring,
+    problems::track_problems,
+    projection,
     responses::{ResponseLimit, encode_json, limit_responses},
     standby, statements, submission, trades,
     types::ErrorBody,
@@ -38,6 +41,7 @@ fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<A
     OpenApiRouter::new()
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
+        .routes(routes!(projection::get_projection))
         .routes(routes!(agreements::list_agreements))
         .routes(routes!(batches::list_batches))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
@@ -98,6 +102,7 @@ pub(crate) async fn serve_api(
     state: Arc<ApiState>,
     environment: &Environment,
 ) -> anyhow::Result<()> {
+    let _tracker = AbortOnDropHandle::new(tokio::spawn(track_problems(state.clone())));
     let router = create_router(state, Token::load_or_create(&config.token_file, environment)?);
     Server::bind(config, "api").await?.serve(router).await.context("the API failed")
 }

@@ -1,17 +1,17 @@
 //! What the handlers share.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
-use kairn_client::{ClientError, DirectoryCache};
-use kairn_protocol::{Genesis, PublicKey};
+use kairn_client::{ClientError, Directory, DirectoryCache};
+use kairn_protocol::{Answer, Genesis, Problem, PublicKey, Query};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{error::ApiError, names::Names, responses::ResponseLimit, types::NetworkState};
-use crate::{MemberError, MemberNode};
+use crate::{FundingPolicy, MemberError, MemberNode};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,8 +23,22 @@ const MAX_BULK_RESPONSES: usize = 2;
 
 pub(crate) type RotationReply = oneshot::Sender<Result<PublicKey, MemberError>>;
 
+#[derive(Clone)]
+pub(super) struct NetworkProbe {
+    pub state: NetworkState,
+    pub outages: Vec<Problem>,
+    pub next_close_ms: Option<u64>,
+    /// The last one that the network gave.
+    pub directory: Arc<Directory>,
+}
+
 pub(crate) struct ApiState {
     pub genesis: Genesis,
+    pub(super) funding: FundingPolicy,
+    /// The last problems of the node itself.
+    pub(super) problems: Mutex<Vec<Problem>>,
+    /// When the books last advanced, as a Unix time.
+    pub(super) last_event_ms: AtomicU64,
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
     pub rotations: mpsc::Sender<RotationReply>,
@@ -37,14 +51,21 @@ pub(crate) struct ApiState {
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
     /// When the last probe ended, and its result. It is held during a probe.
-    last_probe: tokio::sync::Mutex<Option<(Instant, NetworkState)>>,
+    last_probe: tokio::sync::Mutex<Option<(Instant, NetworkProbe)>>,
     directory: DirectoryCache,
 }
 
 impl ApiState {
-    pub fn new(genesis: Genesis, rotations: mpsc::Sender<RotationReply>) -> Arc<Self> {
+    pub fn new(
+        genesis: Genesis,
+        funding: FundingPolicy,
+        rotations: mpsc::Sender<RotationReply>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             genesis,
+            funding,
+            problems: Mutex::default(),
+            last_event_ms: AtomicU64::new(0),
             node: Mutex::new(None),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
@@ -61,10 +82,25 @@ impl ApiState {
         node.ok_or_else(|| ApiError::unavailable("the member node is waiting for the cluster"))
     }
 
+    /// Returns whether the node's policy answers funding calls.
+    pub(super) fn is_funding_enabled(&self, node: &MemberNode) -> bool {
+        self.funding.batch_cash_limit.is_some() && node.is_funding_enabled()
+    }
+
     /// Books that are still catching up would show old balances as current.
     pub(super) fn get_ready_node(&self) -> Result<MemberNode, ApiError> {
         let node = Some(self.get_node()?).filter(MemberNode::is_ready);
         node.ok_or_else(|| ApiError::unavailable("the member node is reading its event stream"))
+    }
+
+    /// Returns the node once its books show all that the network had applied before this call.
+    pub(super) async fn get_current_node(&self) -> Result<MemberNode, ApiError> {
+        let node = self.get_ready_node()?;
+        let log_index = node.client().with_timeout(PROBE_TIMEOUT).get_identity().await?.log_index;
+        let caught_up = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
+        let result = tokio::time::timeout(NETWORK_TIMEOUT, caught_up).await;
+        result.map_err(|_| ApiError::unavailable("the member node is reading its event stream"))?;
+        Ok(node)
     }
 
     /// Runs `convert` on another thread. If it meets a member or an asset that the cached directory
@@ -88,14 +124,22 @@ impl ApiState {
     }
 
     /// Asks a majority of replicas. Concurrent calls share one query, since `/readyz` needs no token.
-    pub(super) async fn probe_network(&self, node: &MemberNode) -> NetworkState {
+    pub(super) async fn probe_network(&self, node: &MemberNode) -> NetworkProbe {
         let arrival_time = Instant::now();
         let mut last_probe = self.last_probe.lock().await;
-        if let Some((_, state)) = last_probe.filter(|(end_time, _)| *end_time >= arrival_time) {
-            return state;
+        if let Some((end_time, probe)) = &*last_probe
+            && *end_time >= arrival_time
+        {
+            return probe.clone();
         }
         let client = node.client().with_timeout(PROBE_TIMEOUT);
-        let state = match client.get_network().await {
+        let (network, problems, status, _) = tokio::join!(
+            client.get_network(),
+            client.query(&Query::Problems),
+            client.get_status(),
+            tokio::time::timeout(PROBE_TIMEOUT, self.directory.refresh(&client)),
+        );
+        let state = match network {
             Ok(network) if network.is_paused => NetworkState::Paused,
             Ok(_) => NetworkState::Running,
             // A replica that does not know the query cannot be paused.
@@ -104,7 +148,12 @@ impl ApiState {
             }
             Err(_) => NetworkState::Unreachable,
         };
-        last_probe.insert((Instant::now(), state)).1
+        let mut outages = if let Ok(Answer::Problems(it)) = problems { it } else { Vec::new() };
+        // These concern only the replica that answered, and `state` tells whether a majority serves.
+        outages.retain(|outage| !matches!(&*outage.code, "no_majority" | "not_serving"));
+        let next_close_ms = status.ok().and_then(|status| status.pipeline.next_close_ms);
+        let probe = NetworkProbe { state, outages, next_close_ms, directory: self.directory.get() };
+        last_probe.insert((Instant::now(), probe)).1.clone()
     }
 
     pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {

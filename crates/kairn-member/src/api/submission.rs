@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 
 use super::{
     ApiState,
+    earlier_spelling::SpellingLookup,
     error::{ApiError, Query, shorten_text},
     names::Names,
     responses::{CHUNK_ITEMS, stream_json},
@@ -81,7 +82,7 @@ async fn read_submission(
 ) -> Result<(Rows, Vec<NewTrade>), ApiError> {
     check_submission_size(body.size_hint().lower())?;
     let (mut body, mut decoder) = (body.into_data_stream(), TradeDecoder::default());
-    let (mut rows, mut trades) = (Rows::default(), Vec::new());
+    let (mut rows, mut trades, mut lookup) = (Rows::default(), Vec::new(), SpellingLookup::new());
     loop {
         let is_last = match body.try_next().await.map_err(ApiError::from_body_error)? {
             Some(bytes) if decoder.push_bytes(&bytes)? < DECODE_CHUNK_BYTES => continue,
@@ -92,7 +93,12 @@ async fn read_submission(
         (decoder, requests) = node.context().disk.environment.run_blocking(decode).await?;
         let requests = Arc::new(requests);
         let resolve = |names: &Names, requests: &Vec<_>| resolve_trades(names, requests);
-        let resolved = state.convert(node, requests.clone(), resolve).await?;
+        let mut resolved = state.convert(node, requests.clone(), resolve).await?;
+        let rejected = (0..requests.len()).filter(|index| resolved[*index].is_err());
+        let rejected = rejected.map(|index| (index, requests[index].clone())).collect();
+        for (index, trade) in lookup.find_repeats(state, node, rejected).await? {
+            resolved[index] = Ok(trade);
+        }
         for (request, trade) in requests.iter().zip(resolved) {
             rows.push_row(&request.trade_id, trade.as_ref().map(|_| trades.len()));
             trades.extend(trade);
@@ -237,7 +243,10 @@ fn resolve_trade(
     Ok(NewTrade { trade_date, trade_id, terms })
 }
 
-fn resolve_terms(names: &Names, request: &TradeRequest) -> Result<TradeTerms, TradeRejection> {
+pub(super) fn resolve_terms(
+    names: &Names,
+    request: &TradeRequest,
+) -> Result<TradeTerms, TradeRejection> {
     let find_member = |bic| names.find_member(bic).ok_or(TradeRejection::UnknownMember);
     let (side, counterparty) = match (find_member(&request.buyer)?, find_member(&request.seller)?) {
         (buyer, seller) if buyer == names.member => (Side::Buy, seller),

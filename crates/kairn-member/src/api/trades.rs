@@ -146,6 +146,7 @@ pub(super) async fn get_trade(
 ) -> ApiResult<TradeDetails> {
     let node = state.get_ready_node()?;
     let found = find_trade(&state, &node, &trade_id, trade_date.as_deref()).await?;
+    state.probe_network(&node).await;
     let number = found.number;
     let read = move |books: &Books| {
         (
@@ -220,6 +221,8 @@ async fn stream_pending(
     limit: usize,
 ) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
+    // It refreshes the suspensions.
+    state.probe_network(&node).await;
     let page = node.read_books(move |books| {
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =

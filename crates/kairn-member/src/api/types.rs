@@ -2,6 +2,7 @@
 
 use std::{fmt, marker::PhantomData, num::ParseIntError, str::FromStr};
 
+use kairn_protocol::Problem;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
@@ -72,6 +73,7 @@ define_keywords! {
     /// `unknown`: no answer yet. Submitting the trade again is safe in both cases.
     SubmissionStatus { Accepted, Duplicate, Rejected, Queued, Unknown }
     TradeState { Pending, Settled, Cancelled }
+    LimitKind { BatchCash, DailyCash, StandingCap, Agreement }
     MovementKind { Deposit, Withdrawal, Transfer }
     InstructionKind { Hold, Release, Cancel }
     /// `matched`: the submitter's trade settles only once this member has submitted equal terms.
@@ -111,6 +113,7 @@ pub struct NodeStatus {
     pub network_id: String,
     pub is_ready: bool,
     pub is_suspended: bool,
+    /// False while funding is stopped, or the node has no `funding.batch_cash_limit`.
     pub is_funding_enabled: bool,
     pub settled_batch: u64,
     pub pending_count: u64,
@@ -126,6 +129,76 @@ pub struct NodeStatus {
     pub history_epoch: U64,
     #[serde(default)]
     pub network_state: NetworkState,
+    /// Outages first. It is empty while all is well.
+    #[serde(default)]
+    pub problems: Vec<ProblemView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProblemView {
+    /// A stable keyword, such as `no_majority` or `funding_stopped`.
+    pub code: String,
+    /// Whether the member's trades cannot settle, or are refused. Otherwise it is a warning.
+    pub is_outage: bool,
+    pub since_ms: Option<u64>,
+    pub message: String,
+}
+
+impl From<Problem> for ProblemView {
+    fn from(Problem { code, is_outage, since_ms, message }: Problem) -> Self {
+        Self { code, is_outage, since_ms, message }
+    }
+}
+
+/// What the member will owe if the collecting batch closes now.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Projection {
+    pub batch_id: u64,
+    /// The batch's scheduled close.
+    pub close_time_ms: Option<u64>,
+    /// The new and rolled trades that the batch can settle.
+    pub trade_count: u64,
+    /// The pending trades that are held, cancelled, unmatched or of a suspended member.
+    pub withheld_count: u64,
+    /// Cash, then the instruments with a shortfall, then the others.
+    pub assets: Vec<ProjectedAsset>,
+    /// The number of `assets` without the request's `limit`.
+    pub asset_count: u64,
+    /// The number of assets with a `shortfall`.
+    pub short_count: u64,
+    pub limits: Vec<LimitView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProjectedAsset {
+    pub asset: String,
+    pub balance: U64,
+    /// The net of the batches that are frozen and have not settled. Negative for a debit.
+    pub frozen_net: I128,
+    /// The net of the collecting batch. Negative for a debit.
+    pub net: I128,
+    /// The debit of all those batches if each counterparty that owes the member fails, and each
+    /// trade that only a counterparty withholds is released against the member.
+    pub worst_case_debit: U128,
+    /// The deposit with which the balance covers `frozen_net` and `net`.
+    pub shortfall: U128,
+    /// The deposit with which the balance covers `worst_case_debit`.
+    pub worst_case_shortfall: U128,
+    /// The most that a withdrawal can take without causing a shortfall.
+    pub surplus: U64,
+    /// The part of the batch's debit that neither the funding policy nor a standing cap authorises.
+    pub unauthorised: U128,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LimitView {
+    pub kind: LimitKind,
+    /// The asset, or the submitter of an agreement.
+    pub subject: String,
+    pub limit: U64,
+    /// It includes the projected debit.
+    pub used: U128,
+    pub remaining: U64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -202,6 +275,9 @@ pub struct PendingTradeView {
     /// `counterparty_securities`, `own_hold`, `counterparty_hold`, `suspended`, `cancelling`,
     /// `own_unmatched`, `counterparty_unmatched`, `own_not_authorised` or `own_no_answer`.
     pub roll_reason: Option<String>,
+    /// Why the trade waits now: one of the values of `roll_reason`, or `next_batch` if no reason remains.
+    #[serde(default)]
+    pub wait_reason: String,
     pub is_held: bool,
     pub is_held_by_counterparty: bool,
     pub is_cancel_requested: bool,
@@ -360,6 +436,9 @@ pub enum CommandRequest {
 pub struct CommandResult {
     pub revoked_amount: Option<U64>,
     pub is_cancellation_complete: Option<bool>,
+    /// After a withdrawal, the projected shortfall of its asset, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub projected_shortfall: Option<U128>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

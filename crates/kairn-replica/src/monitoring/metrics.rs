@@ -7,7 +7,7 @@ use std::{
 
 use axum::{extract::State, response::Response};
 use kairn_http::encode_metrics;
-use kairn_protocol::{Outcome, Receipt, Refusal, ReplicaRole};
+use kairn_protocol::{Outcome, Problem, Receipt, Refusal, ReplicaRole};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -23,6 +23,7 @@ use super::{
     BucketCounts, Console, ConsoleError,
     health::{ReplicaHealth, count_history_copies, list_replica_health},
     histogram::Histogram,
+    problems::{NETWORK_OUTAGE_CODES, update_problems},
 };
 use crate::{durability, node::Node, readiness};
 
@@ -38,12 +39,19 @@ const ROLES: [(ReplicaRole, &str); 5] = [
 const REFUSAL_LABELS: [&str; 6] =
     ["batch_full", "pending_quota", "overloaded", "no_majority", "disk_full", "ledger_date_behind"];
 
+/// Refusals with no longer gap form a series, and a series that is longer is an outage.
+const REFUSAL_SERIES_INTERVAL: Duration = Duration::from_secs(10);
+
 /// A metric with one label.
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
 /// What the replica's tasks record as they run.
 #[derive(Default)]
-pub(crate) struct Metrics(Mutex<Recorded>);
+pub(crate) struct Metrics {
+    recorded: Mutex<Recorded>,
+    /// The last result of [`update_problems`].
+    pub(super) problems: Mutex<Vec<Problem>>,
+}
 
 #[derive(Clone, Default)]
 struct Recorded {
@@ -53,9 +61,15 @@ struct Recorded {
     finality: Histogram,
     refusal_counts: [u64; REFUSAL_LABELS.len()],
     free_disk_bytes: Option<u64>,
+    /// The latest refusal, and the first and the last time of the series that it belongs to.
+    refusal_series: Option<(Refusal, Instant, Instant)>,
 }
 
 impl Recorded {
+    fn get_refusal_series(&self) -> Option<(Refusal, Instant, Instant)> {
+        self.refusal_series.filter(|(.., end)| end.elapsed() < REFUSAL_SERIES_INTERVAL)
+    }
+
     fn get_recent_ack_latency(&self) -> Option<Duration> {
         let recent =
             self.recent_ack_latency.filter(|(_, time)| time.elapsed() < Duration::from_secs(1));
@@ -68,33 +82,44 @@ impl Metrics {
     pub fn record_reply(&self, outcome: &Outcome, latency: Duration) {
         match outcome {
             Outcome::Applied(Receipt::Trades(acks)) => {
-                let mut recorded = self.0.lock();
+                let mut recorded = self.recorded.lock();
                 recorded.ack_latency.observe(latency, acks.row_count.into());
                 let previous = recorded.get_recent_ack_latency().unwrap_or_default();
                 recorded.recent_ack_latency =
                     Some(((previous * 31 + latency) / 32, Instant::now()));
             }
             Outcome::Refused(refusal) => {
-                self.0.lock().refusal_counts[get_refusal_index(refusal)] += 1;
+                let (mut recorded, now) = (self.recorded.lock(), Instant::now());
+                recorded.refusal_counts[get_refusal_index(refusal)] += 1;
+                // The others concern one submitter, or are problems with their own code.
+                if matches!(refusal, Refusal::BatchFull | Refusal::LedgerDateBehind { .. }) {
+                    let start = recorded.get_refusal_series().map_or(now, |(_, start, _)| start);
+                    recorded.refusal_series = Some((*refusal, start, now));
+                }
             }
             _ => {}
         }
     }
 
+    pub(super) fn find_lasting_refusal(&self) -> Option<Refusal> {
+        let (refusal, start, end) = self.recorded.lock().get_refusal_series()?;
+        (end - start > REFUSAL_SERIES_INTERVAL).then_some(refusal)
+    }
+
     pub fn record_finality(&self, finality_ms: u64) {
-        self.0.lock().finality.observe(Duration::from_millis(finality_ms), 1);
+        self.recorded.lock().finality.observe(Duration::from_millis(finality_ms), 1);
     }
 
     pub fn set_free_disk_bytes(&self, free_disk_bytes: u64) {
-        self.0.lock().free_disk_bytes = Some(free_disk_bytes);
+        self.recorded.lock().free_disk_bytes = Some(free_disk_bytes);
     }
 
     pub fn get_recent_ack_latency(&self) -> Option<Duration> {
-        self.0.lock().get_recent_ack_latency()
+        self.recorded.lock().get_recent_ack_latency()
     }
 
     pub fn get_ack_counts(&self) -> BucketCounts {
-        self.0.lock().ack_latency.counts
+        self.recorded.lock().ack_latency.counts
     }
 }
 
@@ -159,6 +184,16 @@ fn register_status(registry: &mut Registry, node: &Node) {
             ("next_close_time_seconds", "The collecting batch's close", next_close_seconds),
         ],
     );
+}
+
+fn register_outages(registry: &mut Registry, node: &Node) {
+    let (problems, start_times) = (update_problems(node), Labelled::<Gauge>::default());
+    for code in NETWORK_OUTAGE_CODES {
+        let outage = problems.iter().find(|problem| problem.is_outage && problem.code == code);
+        let since_ms = outage.and_then(|outage| outage.since_ms).unwrap_or(0);
+        start_times.get_or_create(&[("reason", code)]).set((since_ms / 1000) as i64);
+    }
+    registry.register("outage_start_time_seconds", "When the outage began, or 0", start_times);
 }
 
 fn register_last_batch(registry: &mut Registry, node: &Node) {
@@ -242,7 +277,7 @@ fn register_storage(registry: &mut Registry, node: &Node) {
 
 fn register_recorded(registry: &mut Registry, node: &Node) {
     let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes, .. } =
-        node.metrics.0.lock().clone();
+        node.metrics.recorded.lock().clone();
     let help = "Per trade, from its arrival at this replica to the reply";
     registry.register("ack_latency_seconds", help, ack_latency);
     let help = "Per batch, from its scheduled close until this replica applied Settle";
@@ -268,6 +303,7 @@ pub(super) async fn get_metrics(
     let node = console.get_node()?;
     let mut registry = Registry::with_prefix("kairn_replica");
     register_status(&mut registry, node);
+    register_outages(&mut registry, node);
     register_last_batch(&mut registry, node);
     register_peers(&mut registry, node);
     register_storage(&mut registry, node);

@@ -7,6 +7,7 @@ mod health;
 mod histogram;
 mod metrics;
 mod overview;
+mod problems;
 mod samples;
 
 use std::sync::{Arc, OnceLock};
@@ -24,7 +25,7 @@ use kairn_platform::Environment;
 use parking_lot::Mutex;
 
 use self::samples::Samples;
-pub(crate) use self::{histogram::BucketCounts, metrics::Metrics};
+pub(crate) use self::{histogram::BucketCounts, metrics::Metrics, problems::update_problems};
 use crate::{ConsoleConfig, node::Node};
 
 const STARTING_REASON: &str = "loading the snapshot and the log";

@@ -7,12 +7,13 @@ use axum::{
     extract::{Path, State},
     http::StatusCode,
 };
-use kairn_protocol::{BatchId, BatchView, Exclusion, HistoryCopies, ReplicaId};
+use kairn_protocol::{BatchId, BatchView, Exclusion, HistoryCopies, Problem, ReplicaId};
 use serde::Serialize;
 
 use super::{
     Console, ConsoleError,
-    health::{ReplicaHealth, count_history_copies, find_unready_reason, list_replica_health},
+    health::{ReplicaHealth, count_history_copies, list_replica_health},
+    problems::update_problems,
     samples::Sample,
 };
 use crate::node::Node;
@@ -26,7 +27,8 @@ pub(super) struct Overview {
     currency: String,
     member_count: usize,
     time_ms: u64,
-    unready_reason: Option<String>,
+    is_serving: bool,
+    problems: Vec<Problem>,
     batch_interval_ms: u64,
     funding_timeout_ms: u64,
     replicas: Vec<ReplicaHealth>,
@@ -41,6 +43,8 @@ struct BatchSummary {
     batch_id: BatchId,
     /// `None` for a batch that closed before this process started, and was replayed from the log.
     finality_ms: Option<u64>,
+    close_time_ms: u64,
+    rolled_value: String,
     trade_count: u64,
     settled_count: u64,
     transfer_count: u64,
@@ -66,6 +70,8 @@ fn summarise_batch(batch: &BatchView, start_time_ms: u64) -> Option<BatchSummary
     Some(BatchSummary {
         batch_id: batch.batch_id,
         finality_ms: batch.timings.filter(|_| !is_replayed).map(|timings| timings.finality_ms),
+        close_time_ms: report.certificate.result.close_time_ms,
+        rolled_value: counts.value.saturating_sub(counts.settled_value).to_string(),
         trade_count: counts.trade_count,
         settled_count: counts.settled_count,
         transfer_count: counts.transfer_count,
@@ -82,13 +88,15 @@ pub(super) async fn get_overview(
     let node = console.get_node()?;
     let directory = node.get_directory();
     let replicas = list_replica_health(node);
+    let is_serving = *node.is_serving.borrow();
     Ok(Json(Overview {
         replica_id: node.id,
         network_id: node.network_id.to_string(),
         currency: directory.currency().to_owned(),
         member_count: directory.member_count(),
         time_ms: node.environment.get_time_ms(),
-        unready_reason: find_unready_reason(node),
+        is_serving,
+        problems: update_problems(node),
         batch_interval_ms: directory.parameters().batch_interval_ms,
         funding_timeout_ms: directory.parameters().funding_timeout_ms,
         history_copies: count_history_copies(&replicas),

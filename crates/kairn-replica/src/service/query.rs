@@ -45,6 +45,11 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
                 gateways.map(|info| kairn_protocol::GatewayView { info, status: None }).collect(),
             )
         }
+        Query::Problems => {
+            let mut problems = crate::monitoring::update_problems(&access.node);
+            problems.retain(|problem| problem.is_outage || may_read_reports(access));
+            Answer::Problems(problems)
+        }
         Query::Storage => Answer::Storage(durability::get_storage_status(&access.node)),
         Query::MemberTrade { member, trade_date, trade_id } => {
             access.check_readable(member.into())?;
@@ -89,6 +94,10 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             Answer::Statement(access.run_history_read(read_statement).await?)
         }
     })
+}
+
+fn may_read_reports(access: &Access) -> bool {
+    access.is_auditor() || access.principal == Principal::Operator
 }
 
 /// A settled batch needs no read barrier. A replica without a majority still refuses it, because a
@@ -151,7 +160,7 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
         });
     }
     // A report names the excluded members and their shortfalls.
-    let may_read_report = access.is_auditor() || access.principal == Principal::Operator;
+    let may_read_report = may_read_reports(access);
     Ok(view.map(|view| BatchView { report: view.report.filter(|_| may_read_report), ..view }))
 }
 

@@ -57,9 +57,11 @@ fn describe_network(network: &RunningNetwork) -> String {
         ]
     });
     let isins = &network.isins;
-    let console = network.console_urls.first().map_or_else(String::new, |url| {
-        format!("The console is at {url}\nA member's address shows its own view, given the token in members/BIC/api-token.\n")
-    });
+    let console = format!(
+        "Each replica has a console:\n  {}\nA member's address shows its own view, given the token in \
+         members/BIC/api-token.\n",
+        network.console_urls.join("\n  ")
+    );
     format!(
         "{}\nThe {} instruments start with {}.\n{console}The network is ready. Try `kairn status` in another \
          terminal. Ctrl-C stops every node.",

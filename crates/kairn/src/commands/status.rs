@@ -8,13 +8,16 @@ use anyhow::bail;
 use futures::future::join_all;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Query, ReplicaId, ReplicaInfo,
-    ReplicaStatus, StorageStatus,
+    Answer, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query, ReplicaId,
+    ReplicaInfo, ReplicaStatus, StorageStatus,
 };
 use serde::Serialize;
 
 use self::format::{format_batches, format_status};
-use crate::{output::Output, session::SessionArgs};
+use crate::{
+    output::{Output, format_list},
+    session::SessionArgs,
+};
 
 /// A replica that is slower than this is reported as unreachable.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +37,8 @@ pub struct NetworkStatus {
     is_paused: Option<bool>,
     history_epoch: Option<HistoryEpoch>,
     history_copies: Option<HistoryCopies>,
+    /// Outages first.
+    problems: Vec<Problem>,
     pub replicas: Vec<ReplicaEntry>,
 }
 
@@ -46,6 +51,8 @@ pub struct ReplicaEntry {
     pub storage: Option<StorageStatus>,
     #[serde(skip)]
     network: Option<NetworkView>,
+    #[serde(skip)]
+    problems: Vec<Problem>,
     error: Option<String>,
 }
 
@@ -68,8 +75,8 @@ pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
     let status =
         crate::block_on(async { collect_status(&args.session.create_client("operator")?).await })?;
     output.print(&status, || format_status(&status))?;
-    if !status.is_available {
-        bail!("no majority of the {} replicas is serving", status.replicas.len());
+    if let Some(outage) = status.problems.iter().find(|problem| problem.is_outage) {
+        bail!("{}", outage.message);
     }
     match status.history_copies {
         Some(copies) if copies.min_copy_count == 0 && !status.has_uncounted_replica() => {
@@ -99,16 +106,45 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         is_paused: view.map(|view| view.is_paused),
         history_epoch: view.and_then(|view| view.epochs.last().copied()),
         history_copies: HistoryCopies::from_statuses(&storage),
+        problems: merge_problems(&replicas, is_available, view),
         replicas,
     })
 }
 
+/// `view` is that of the replica that has come furthest.
+fn merge_problems(
+    replicas: &[ReplicaEntry],
+    is_available: bool,
+    view: Option<&NetworkView>,
+) -> Vec<Problem> {
+    let (serving, others): (Vec<_>, Vec<_>) = replicas.iter().partition(|it| it.is_caught_up());
+    let ids = format_list(&Vec::from_iter(others.iter().map(|replica| replica.id)));
+    if !is_available {
+        let message = format!(
+            "Nothing settles, and trades are refused: no majority of the {} replicas is serving. Not \
+             serving: replica {ids}.",
+            replicas.len()
+        );
+        let since_ms = view.map(|view| view.time_ms);
+        return vec![Problem { since_ms, ..Problem::new_outage("no_majority", message) }];
+    }
+    let mut problems: Vec<_> =
+        serving.iter().flat_map(|replica| replica.problems.clone()).collect();
+    problems.sort_by_key(|it| (!it.is_outage, it.code.clone(), it.since_ms));
+    problems.dedup_by_key(|problem| problem.code.clone());
+    if !others.is_empty() && problems.iter().all(|problem| problem.code != "replica_unreachable") {
+        problems.push(Problem::new_warning("not_serving", format!("Not serving: replica {ids}.")));
+    }
+    problems
+}
+
 async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
     let client = client.with_replica(replica.id);
-    let (status, storage, network) = tokio::join!(
+    let (status, storage, network, problems) = tokio::join!(
         client.get_status(),
         client.query(&Query::Storage),
         client.query(&Query::Network { is_linearizable: false }),
+        client.query(&Query::Problems),
     );
     ReplicaEntry {
         id: replica.id,
@@ -118,6 +154,7 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
             error => error.to_string(),
         }),
         status: status.ok(),
+        problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },
         network: if let Ok(Answer::Network(view)) = network { Some(view) } else { None },
     }

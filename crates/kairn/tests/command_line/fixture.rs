@@ -114,7 +114,12 @@ impl Workspace {
         loop {
             let output = self.run_command(&format!("{arguments} --json"));
             match serde_json::from_slice(&output.stdout) {
-                Ok(value) if output.status.success() && condition(&value) => return value,
+                // `status` also fails while nothing settles.
+                Ok(value)
+                    if (output.status.success() || arguments == "status") && condition(&value) =>
+                {
+                    return value;
+                }
                 _ => assert!(start.elapsed() < WAIT_TIMEOUT, "{arguments}: {output:?}"),
             }
             std::thread::sleep(Duration::from_millis(50));
@@ -251,7 +256,10 @@ impl Workspace {
             let replicas = status["replicas"].as_array().unwrap().iter();
             replicas.map(|replica| replica["status"][field].as_u64()).collect()
         };
-        let applied_indexes = list_indexes(&self.get_json("status"), "applied_index");
+        let applied_indexes = list_indexes(
+            &self.wait_until("status", |it| it["is_available"] == true),
+            "applied_index",
+        );
         self.wait_until("status", |status| {
             list_indexes(status, "snapshot_index").iter().min() >= applied_indexes.iter().max()
         });

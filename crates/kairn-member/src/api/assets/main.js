@@ -1,16 +1,16 @@
 // A member's own view. It sends only GET requests to the back-office API.
 
-import { createBadge, createNote, createTable, setContent, setSummary } from "./dom.js";
+import { createBadge, createElement, createNote, createTable, setContent, setSummary } from "./dom.js";
 import * as format from "./format.js";
 import { fetchJson, runPage } from "./session.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MAX_ROW_COUNT = 200;
-const ROLL_REASONS = {
-  own_cash: ["our cash is short", "bad"],
-  own_securities: ["our securities are short", "bad"],
-  counterparty_cash: ["their cash is not covered", "warning"],
-  counterparty_securities: ["their securities are not covered", "warning"],
+const WAIT_REASONS = {
+  own_cash: ["our cash was short", "bad"],
+  own_securities: ["our securities were short", "bad"],
+  counterparty_cash: ["their cash was not covered", "warning"],
+  counterparty_securities: ["their securities were not covered", "warning"],
   own_hold: ["held by us", "neutral"],
   counterparty_hold: ["held by them", "neutral"],
   suspended: ["a party is suspended", "bad"],
@@ -19,22 +19,18 @@ const ROLL_REASONS = {
   counterparty_unmatched: ["awaiting their submission", "warning"],
   own_not_authorised: ["not authorised by us", "bad"],
   own_no_answer: ["our node did not answer", "bad"],
-};
-/** The roll reasons that apply for exactly as long as a flag of the trade is set, by priority. */
-const REASON_FLAGS = {
-  own_hold: "is_held",
-  counterparty_hold: "is_held_by_counterparty",
-  own_unmatched: "awaits_own_submission",
-  counterparty_unmatched: "awaits_counterparty_submission",
+  next_batch: ["awaiting the next batch", "active"],
 };
 const ROLES = {
   active: ["active", "good"],
   standby: ["standby", "neutral"],
   superseded: ["another node has taken over", "bad"],
 };
-const NETWORK_PROBLEMS = {
-  paused: ["settlement is paused", "warning"],
-  unreachable: ["the network does not answer", "bad"],
+const LIMIT_NAMES = {
+  batch_cash: "Cash per batch",
+  daily_cash: "Cash per day",
+  standing_cap: "Standing cap",
+  agreement: "Agreement",
 };
 
 /** The newest batch in the table of recent batches, whose rows the node reads from its disk. */
@@ -48,28 +44,65 @@ function showTable(id, columns, rows, emptyText, totalCount = rows.length) {
   setContent(id, ...notes, createTable(columns, shownRows, emptyText));
 }
 
-function showSummary(status, holdings, shortfalls) {
+function showSummary(status, holdings, projection) {
   const { bic, currency } = status;
   const [roleText, roleTone] = ROLES[status.role];
-  const problem = NETWORK_PROBLEMS[status.network_state];
+  const isOutage = status.problems.some(({ is_outage }) => is_outage);
   setContent(
     "identity",
     `Member ${bic}`,
-    createBadge(roleText, roleTone === "good" && (problem || status.is_suspended) ? "neutral" : roleTone),
-    status.is_suspended ? createBadge("suspended", "bad") : "",
-    problem ? createBadge(...problem) : "",
-    status.is_funding_enabled ? "" : createBadge("funding is stopped", "warning"),
+    createBadge(roleText, roleTone === "good" && isOutage ? "neutral" : roleTone),
     createNote(`Network ${format.formatDigest(status.network_id)}`),
   );
-  const findCash = (items) => items.find(({ asset }) => asset === currency);
+  const [cash, projectedCash] = [holdings.find(({ asset }) => asset === currency), projection?.assets[0]];
   setSummary([
-    ["Cash balance", format.formatCash(findCash(holdings)?.balance ?? 0, currency)],
-    ["Standing cash cap", format.formatCash(findCash(holdings)?.standing_cap ?? 0, currency)],
-    ["Cash shortfall", format.formatCash(findCash(shortfalls)?.amount ?? 0, currency)],
-    ["Assets short", format.formatInteger(shortfalls.length)],
+    ["Cash balance", format.formatCash(cash?.balance ?? 0, currency)],
+    ["Projected net cash", format.formatCash(projectedCash?.net, currency)],
+    ["Projected cash shortfall", format.formatCash(projectedCash?.shortfall, currency)],
+    ["Assets short", format.formatInteger(projection?.short_count)],
     ["Pending trades", format.formatInteger(status.pending_count)],
     ["Last settled batch", format.formatInteger(status.settled_batch)],
   ]);
+}
+
+/** Returns a column of amounts of each row's asset. With a `tone`, those above 0 are badges. */
+function createAmountColumn(heading, field, currency, tone) {
+  const getCell = (row) => {
+    const text = format.formatAmount(row[field], row.asset, currency);
+    return tone && row[field] !== "0" ? createBadge(text, tone) : text;
+  };
+  return [heading, getCell, "number"];
+}
+
+function showProjection(projection, { currency }) {
+  if (!projection) {
+    for (const id of ["projection", "limits"]) setContent(id, createNote("Unknown while the books are not current."));
+    return;
+  }
+  const { batch_id, close_time_ms, trade_count, withheld_count, assets, asset_count, limits } = projection;
+  const columns = [
+    ["Asset", ({ asset }) => asset, "code"],
+    createAmountColumn("Shortfall", "shortfall", currency, "bad"),
+    createAmountColumn("Not authorised", "unauthorised", currency, "bad"),
+    createAmountColumn("Balance", "balance", currency),
+    createAmountColumn("Frozen net", "frozen_net", currency),
+    createAmountColumn("Net", "net", currency),
+    createAmountColumn("Worst-case debit", "worst_case_debit", currency),
+    createAmountColumn("Worst-case shortfall", "worst_case_shortfall", currency, "warning"),
+    createAmountColumn("Surplus", "surplus", currency),
+  ];
+  const summary =
+    `Batch ${batch_id} has ${format.formatCount(trade_count, "trade")} in ${format.formatCount(asset_count, "asset")}` +
+    `${close_time_ms ? `, and is due at ${format.formatSince(close_time_ms)}` : ""}. ` +
+    `Withheld trades: ${format.formatInteger(withheld_count)}.`;
+  setContent("projection", createNote(summary), createTable(columns, assets));
+  const limitColumns = [
+    ["Limit", ({ kind, subject }) => `${LIMIT_NAMES[kind]}, ${subject}`],
+    createAmountColumn("Remaining", "remaining", currency),
+    createAmountColumn("Used", "used", currency),
+  ];
+  const rows = limits.map((limit) => ({ ...limit, asset: limit.kind === "agreement" ? currency : limit.subject }));
+  showTable("limits", limitColumns, rows, "No limit applies.");
 }
 
 function showCalls(calls, { currency }) {
@@ -88,36 +121,31 @@ function showCalls(calls, { currency }) {
   showTable("calls", columns, calls, "No batch is frozen now.");
 }
 
-function showBalances(holdings, shortfalls, { currency }) {
-  // An asset can be short without being held. The short ones come first, after cash.
-  const rows = new Map([[currency, { asset: currency }]]);
-  for (const item of [...shortfalls, ...holdings]) rows.set(item.asset, { ...rows.get(item.asset), ...item });
-  const createColumn = (heading, field, fallback) => [
-    heading,
-    (row) => format.formatAmount(row[field] ?? fallback, row.asset, currency),
-    "number",
-  ];
+function showBalances(holdings, { currency }) {
   const columns = [
     ["Asset", ({ asset }) => asset, "code"],
-    createColumn("Balance", "balance", 0),
-    createColumn("Standing cap", "standing_cap", 0),
-    createColumn("Shortfall", "amount", null),
+    createAmountColumn("Balance", "balance", currency),
+    createAmountColumn("Standing cap", "standing_cap", currency),
   ];
-  showTable("balances", columns, [...rows.values()]);
+  showTable("balances", columns, holdings, "The account is empty.");
 }
 
-function describeReason(pending) {
-  if (pending.is_held_for_conflict) return createBadge("held: our terms differ", "bad");
-  const reason = Object.keys(REASON_FLAGS).find((key) => pending[REASON_FLAGS[key]]) ?? pending.roll_reason;
-  if (reason === null) return createBadge("awaiting its first batch", "active");
-  if (pending[REASON_FLAGS[reason]] === false) return createBadge("awaiting its next batch", "active");
-  return createBadge(...(ROLL_REASONS[reason] ?? [reason, "neutral"]));
+function describeReason({ wait_reason, ...flags }) {
+  const reason = createBadge(...(WAIT_REASONS[wait_reason] ?? [wait_reason, "neutral"]));
+  if (wait_reason === "cancelling") return reason;
+  return createElement(
+    "div",
+    {},
+    flags.is_held_for_conflict ? createBadge("held: our terms differ", "bad") : reason,
+    flags.is_cancel_requested ? createBadge("we asked to cancel", "neutral") : "",
+    flags.is_cancel_requested_by_counterparty ? createBadge("they ask to cancel", "warning") : "",
+  );
 }
 
 /** Returns the columns for rows with a `trade`. `stateColumns` follow the id. */
 function createTradeColumns({ bic, currency }, ...stateColumns) {
   return [
-    ["Trade id", ({ trade }) => trade.trade_id, "code"],
+    ["Trade id", ({ trade }) => trade.trade_id, "code trade-id"],
     ...stateColumns,
     ["Trade date", ({ trade }) => trade.trade_date],
     ["Side", ({ trade }) => (trade.buyer === bic ? "Buy" : "Sell")],
@@ -135,10 +163,9 @@ function showPending(page, status) {
 
 /** While the node can send, a trade is queued only for milliseconds, so the table is hidden. */
 async function showQueued(status) {
-  const isShown = status.network_state === "unreachable" || status.role === "superseded";
-  document.getElementById("queued").parentElement.hidden = !isShown;
-  if (!isShown) return;
-  const page = await fetchJson(`v1/queued?limit=${MAX_ROW_COUNT}`);
+  const isShown = status.problems.some(({ is_outage }) => is_outage);
+  const page = isShown ? await fetchJson(`v1/queued?limit=${MAX_ROW_COUNT}`) : { trades: [] };
+  document.getElementById("queued").parentElement.hidden = page.trades.length === 0;
   const rows = page.trades.map((trade) => ({ trade }));
   showTable("queued", createTradeColumns(status), rows, "No trade is queued.", page.total_count);
 }
@@ -168,15 +195,19 @@ async function showBatches({ settled_batch, currency }) {
 }
 
 async function refreshPage() {
-  const status = await fetchJson("v1/status");
-  const paths = ["v1/balances", "v1/funding-calls", `v1/pending?limit=${MAX_ROW_COUNT}`, "v1/agreements"];
-  const [{ holdings }, calls, page, agreements] = await Promise.all(paths.map(fetchJson));
-  showSummary(status, holdings, page.shortfalls);
+  const paths = ["v1/status", "v1/balances", "v1/funding-calls", `v1/pending?limit=${MAX_ROW_COUNT}`, "v1/agreements"];
+  // The projection needs the network, and the status says why that fails.
+  const projectionRequest = fetchJson(`v1/projection?limit=${MAX_ROW_COUNT}`).catch(() => null);
+  const responses = await Promise.all([...paths.map(fetchJson), projectionRequest]);
+  const [status, { holdings }, calls, page, agreements, projection] = responses;
+  showSummary(status, holdings, projection);
+  showProjection(projection, status);
   showCalls(calls, status);
-  showBalances(holdings, page.shortfalls, status);
+  showBalances(holdings, status);
   showPending(page, status);
   showAgreements(agreements, status);
   await Promise.all([showBatches(status), showQueued(status)]);
+  return { problems: status.problems, isLive: status.network_state !== "unreachable" };
 }
 
 runPage(refreshPage, REFRESH_INTERVAL_MS, "api.token_file");

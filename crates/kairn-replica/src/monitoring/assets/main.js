@@ -8,9 +8,10 @@ import { fetchJson, runPage } from "./session.js";
 const REFRESH_INTERVAL_MS = 500;
 const PHASES = ["Collecting", "Funding", "Settling", "Final"];
 const SHOWN_BATCH_COUNT = 3;
+const STOPPING_CODES = ["no_majority", "paused", "schedule_ahead"];
 
-/** The batch whose cascade is shown. */
-let shownCascadeId;
+/** The batch whose cascade is shown, with its exclusions. */
+let shownCascade = {};
 
 function getSettledShare(batch) {
   return batch?.trade_count ? batch.settled_count / batch.trade_count : null;
@@ -21,21 +22,24 @@ function describeCopies({ history_copies, replicas }) {
 }
 
 function showSummary(overview, status) {
-  const { replica_id, network_id, member_count, unready_reason, samples, batches } = overview;
+  const { replica_id, network_id, member_count, is_serving, problems, samples, batches } = overview;
+  const isOutage = problems.some(({ is_outage }) => is_outage);
   const members = format.formatCount(member_count, "member");
   const time = format.formatTime(overview.time_ms);
   setContent(
     "identity",
     `Replica ${replica_id}`,
-    unready_reason ? createBadge(unready_reason, "bad") : createBadge("serving", "good"),
+    is_serving ? createBadge("serving", problems.length > 0 ? "neutral" : "good") : "",
     createNote(`Network ${format.formatDigest(network_id)} · ${members} · ${time} UTC`),
   );
   const [sample, batch] = [samples.at(-1), batches.at(-1)];
+  // During an outage, the last batch does not describe the present.
+  const liveBatch = isOutage ? undefined : batch;
   setSummary([
     ["Trades per second", format.formatInteger(sample?.trades_per_second)],
     ["Acknowledgement p99", format.formatDuration(sample?.ack_p99_ms)],
-    ["Last finality", format.formatDuration(batch?.finality_ms)],
-    ["Last settled share", format.formatPercent(getSettledShare(batch))],
+    ["Last finality", format.formatDuration(liveBatch?.finality_ms)],
+    ["Last settled share", format.formatPercent(getSettledShare(liveBatch))],
     ["Backlog", format.formatInteger(batch?.backlog_count)],
     ["Trades accepted", format.formatInteger(status.accepted_trade_count)],
     ["Trades settled", format.formatInteger(status.settled_trade_count)],
@@ -61,6 +65,7 @@ function describePhase(batchId, pipeline, overview) {
     return [1, 1, `Waiting up to ${timeout} for authorisations`];
   }
   if (pipeline.next_close_ms === null) return [0, 0, "The operator has set no schedule"];
+  if (overview.problems.some(({ code }) => STOPPING_CODES.includes(code))) return [0, 0, "Not closing"];
   const remainingMs = pipeline.next_close_ms - overview.time_ms;
   const duration = `${(Math.abs(remainingMs) / 1000).toFixed(1)} s`;
   const caption = remainingMs >= 0 ? `Closes in ${duration}` : `Was due to close ${duration} ago`;
@@ -131,16 +136,32 @@ async function showCascade({ batches, currency }) {
   const batch = selected ?? cascades[0];
   if (!batch) {
     setContent("cascade", createNote("No recent batch has excluded a member."));
-  } else if (batch.batch_id !== shownCascadeId) {
-    const exclusions = await fetchJson(`v1/batches/${batch.batch_id}/exclusions`);
-    const rounds = [...Map.groupBy(exclusions, ({ round }) => round)];
-    const summary =
-      `Batch ${batch.batch_id} excluded ${format.formatCount(exclusions.length, "member")} in ` +
-      `${format.formatCount(rounds.length, "round")}, and settled ` +
-      `${format.formatPercent(getSettledShare(batch))} of its trades.`;
-    setContent("cascade", createNote(summary), ...rounds.map((round) => createRound(round, currency)));
+    return;
   }
-  shownCascadeId = batch?.batch_id;
+  if (batch.batch_id !== shownCascade.batchId) {
+    shownCascade = { batchId: batch.batch_id, exclusions: await fetchJson(`v1/batches/${batch.batch_id}/exclusions`) };
+  }
+  const { exclusions } = shownCascade;
+  const rounds = [...Map.groupBy(exclusions, ({ round }) => round)];
+  const summary =
+    `Batch ${formatBatch(batch)} excluded ${format.formatCount(exclusions.length, "member")} in ` +
+    `${format.formatCount(rounds.length, "round")}. It settled ${format.formatPercent(getSettledShare(batch))} ` +
+    `of its trades, and rolled ${format.formatCash(batch.rolled_value, currency)}.`;
+  const state = createElement("p", {}, describeDefault(batches, batches.indexOf(batch)));
+  setContent("cascade", state, createNote(summary), ...rounds.map((round) => createRound(round, currency)));
+}
+
+function formatBatch({ batch_id, close_time_ms }) {
+  return `${batch_id} (${format.formatTime(close_time_ms)} UTC)`;
+}
+
+/** Says whether the series of batches with exclusions around `batches[index]` has ended. */
+function describeDefault(batches, index) {
+  const end = batches.slice(index).find((batch) => batch.excluded_count === 0);
+  if (end) return createBadge(`Ended: batch ${formatBatch(end)} excluded nobody`, "good");
+  const startIndex = batches.findLastIndex((batch) => batch.excluded_count === 0) + 1;
+  const bound = startIndex === 0 && batches[0].batch_id > 1 ? "at least " : "";
+  return createBadge(`Ongoing since ${bound}batch ${formatBatch(batches[startIndex])}`, "bad");
 }
 
 function describeHealth({ status, is_disk_low }) {
@@ -189,6 +210,7 @@ async function refreshPage() {
   showCharts(overview);
   showReplicas(overview);
   await showCascade(overview);
+  return { problems: overview.problems, isLive: overview.is_serving };
 }
 
 runPage(refreshPage, REFRESH_INTERVAL_MS, "console.token_file");

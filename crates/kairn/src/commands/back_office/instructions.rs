@@ -118,7 +118,11 @@ pub async fn withdraw_asset(
 ) -> anyhow::Result<()> {
     let request = CommandRequest::Withdraw { asset: target.asset.clone(), amount: U64(amount) };
     let result = target.idempotency.execute_command(client, &request).await?;
-    output.print(&result, || format!("withdrew {amount} {}", target.asset))
+    let asset = target.asset;
+    let warning = result.projected_shortfall.map(|shortfall| {
+        format!("WARNING: the pending trades now have a projected shortfall of {shortfall} {asset}")
+    });
+    output.print(&result, || format!("withdrew {amount} {asset}\n{}", warning.unwrap_or_default()))
 }
 
 impl TradeInstructionArgs {

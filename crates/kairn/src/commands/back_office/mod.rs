@@ -3,6 +3,7 @@
 
 mod agreements;
 mod events;
+mod funding;
 mod instructions;
 mod node_args;
 mod reports;
@@ -26,8 +27,8 @@ pub enum BackOfficeCommand {
     Balances(NodeArgs),
     /// Member: print the events after a cursor, or follow them
     Events(WithNode<events::EventsArgs>),
-    /// Member: show the node's state and its funding calls, or stop or resume answering them
-    Funding(WithNode<reports::FundingArgs>),
+    /// Member: show the node's problems and what the next batch needs, or stop or resume funding
+    Funding(WithNode<funding::FundingArgs>),
     /// Member: raise a standing cap, or authorise one batch
     Authorise(WithNode<AuthoriseArgs>),
     /// Member: cancel the part of a standing cap that is neither drawn nor reserved
@@ -62,7 +63,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Pending(it) => it.run(reports::list_pending, output),
         Balances(node) => node.run(reports::show_balances, output),
         Events(it) => it.run(events::list_events, output),
-        Funding(it) => it.run(reports::show_funding, output),
+        Funding(it) => it.run(funding::show_funding, output),
         Authorise(it) => it.run(instructions::authorise_debit, output),
         Revoke(it) => it.run(instructions::revoke_cap, output),
         Withdraw(it) => it.run(instructions::withdraw_asset, output),

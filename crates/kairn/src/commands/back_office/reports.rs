@@ -1,14 +1,9 @@
-//! What the member's node knows: trades, balances and funding calls.
+//! What the member's node knows: trades and balances.
 
-use anyhow::Context;
-use kairn_member::api::{ApiClient, ApiClientError, types::PendingTradeView};
+use kairn_member::api::{ApiClient, types::PendingTradeView};
 use kairn_protocol::TradeDate;
-use serde_json::json;
 
-use crate::{
-    exit::OutcomeUnknown,
-    output::{Output, format_fields, format_flag, format_optional, format_table},
-};
+use crate::output::{Output, format_fields, format_optional, format_table};
 
 /// The most trades that one request asks for.
 const PAGE_SIZE: usize = 10_000;
@@ -29,33 +24,33 @@ pub struct PendingArgs {
     limit: u32,
 }
 
-#[derive(Debug, clap::Args)]
-pub struct FundingArgs {
-    /// A change to make first
-    action: Option<FundingAction>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
-enum FundingAction {
-    /// Answer no more funding calls. Standing caps still count
-    Stop,
-    /// Answer funding calls by the node's policy
-    Resume,
-}
-
 /// Returns why a trade is still pending, and the instructions on it.
 fn describe_pending(view: &PendingTradeView) -> String {
+    let reason = match &*view.wait_reason {
+        "own_hold" if view.is_held_for_conflict => "held because this member submitted other terms",
+        "own_hold" => "held",
+        "counterparty_hold" => "held by the counterparty",
+        "own_unmatched" => "awaits this member's submission",
+        "counterparty_unmatched" => "awaits the counterparty's submission",
+        "suspended" => "a party is suspended",
+        "cancelling" => "being cancelled",
+        "next_batch" if view.roll_reason.is_some() => "awaits its next batch",
+        _ if view.roll_reason.is_none() => "awaits its first batch",
+        _ => &format!("last rolled: {}", format_optional(view.roll_reason.as_ref())),
+    };
+    let (is_open, is_held) =
+        (view.wait_reason != "cancelling", view.wait_reason.ends_with("_hold"));
     let flags = [
-        (view.awaits_own_submission, "awaits this member's submission"),
-        (view.awaits_counterparty_submission, "awaits the counterparty's submission"),
-        (view.is_held_for_conflict, "held because this member submitted other terms"),
-        (view.is_held && !view.is_held_for_conflict, "held"),
-        (view.is_held_by_counterparty, "held by the counterparty"),
-        (view.is_cancel_requested, "cancellation requested"),
-        (view.is_cancel_requested_by_counterparty, "cancellation requested by the counterparty"),
+        (is_held && view.is_held && view.is_held_by_counterparty, "held by the counterparty"),
+        (is_held && view.awaits_own_submission, "awaits this member's submission"),
+        (is_held && view.awaits_counterparty_submission, "awaits the counterparty's submission"),
+        (is_open && view.is_cancel_requested, "cancellation requested"),
+        (
+            is_open && view.is_cancel_requested_by_counterparty,
+            "cancellation requested by the counterparty",
+        ),
     ];
-    let reason = view.roll_reason.as_ref().map(|reason| format!("last rolled: {reason}"));
-    let mut notes = vec![reason.unwrap_or_else(|| "awaits its first batch".to_owned())];
+    let mut notes = vec![reason.to_owned()];
     notes.extend(flags.iter().filter(|(is_set, _)| *is_set).map(|(_, note)| note.to_string()));
     notes.join("; ")
 }
@@ -110,7 +105,16 @@ pub async fn list_pending(
         let mut lines = vec![format_table(headers, rows)];
         lines.push(format!("{} of {} pending trades", list.trades.len(), list.total_count));
         let shortfalls = list.shortfalls.iter();
-        lines.extend(shortfalls.map(|it| format!("short of {} {}", it.amount, it.asset)));
+        lines.extend(
+            shortfalls
+                .map(|it| format!("not covered in the last batch: {} {}", it.amount, it.asset)),
+        );
+        if !list.shortfalls.is_empty() {
+            lines.push(
+                "`kairn funding` shows whether a balance or an authorisation is missing now"
+                    .to_owned(),
+            );
+        }
         lines.join("\n")
     })
 }
@@ -123,48 +127,5 @@ pub async fn show_balances(client: &ApiClient, output: Output) -> anyhow::Result
     output.print(&balances, || {
         let table = format_table(["asset", ">balance", ">standing cap"], rows);
         format!("{table}\nlast settled batch: {}", balances.settled_batch)
-    })
-}
-
-pub async fn show_funding(
-    client: &ApiClient,
-    args: FundingArgs,
-    output: Output,
-) -> anyhow::Result<()> {
-    if let Some(action) = args.action {
-        match client.set_funding_enabled(action == FundingAction::Resume).await {
-            Err(error @ ApiClientError::Response { status: 504, .. }) => {
-                return Err(error).context(OutcomeUnknown("the same arguments".to_owned()));
-            }
-            result => result?,
-        }
-    }
-    let node = client.get_status().await?;
-    // A node that is catching up refuses to list its calls, and its state is still of use.
-    let calls = if node.is_ready { client.list_funding_calls().await? } else { Vec::new() };
-    output.print(&json!({ "node": node, "calls": calls }), || {
-        let fields = format_fields([
-            ("member", node.bic.clone()),
-            ("role", node.role.to_string()),
-            ("network", node.network_state.to_string()),
-            ("ready", format_flag(node.is_ready)),
-            ("suspended", format_flag(node.is_suspended)),
-            ("funding enabled", format_flag(node.is_funding_enabled)),
-            ("last settled batch", node.settled_batch.to_string()),
-            ("pending trades", node.pending_count.to_string()),
-        ]);
-        let rows = calls.iter().map(|call| {
-            let cash = call.positions.iter().find(|position| position.asset == node.currency);
-            [
-                call.batch_id.to_string(),
-                format_flag(call.is_open),
-                cash.map_or(0, |position| position.net.0).to_string(),
-                call.worst_case_cash.to_string(),
-                call.cash_headroom.to_string(),
-                format_optional(call.authorised_cash.as_ref()),
-            ]
-        });
-        let headers = [">batch", "open", ">net cash", ">worst case", ">headroom", ">authorised"];
-        format!("{fields}\n{}", format_table(headers, rows))
     })
 }

@@ -3,11 +3,17 @@
 use kairn_protocol::{HistoryCopies, ReplicaStatus};
 
 use super::{NetworkStatus, ReplicaEntry};
-use crate::output::{format_fields, format_flag, format_optional, format_table, format_time};
+use crate::output::{
+    format_fields, format_flag, format_optional, format_problem, format_table, format_time,
+};
 
 pub(super) fn format_status(network: &NetworkStatus) -> String {
     let problems: Vec<_> = network.replicas.iter().flat_map(list_problems).collect();
-    [format_summary(network), format_replicas(&network.replicas), problems.join("\n")].join("\n")
+    let lines =
+        network.problems.iter().map(|it| format_problem(it.is_outage, it.since_ms, &it.message));
+    let header: String = lines.chain(network.problems.first().map(|_| "\n".to_owned())).collect();
+    [header + &format_summary(network), format_replicas(&network.replicas), problems.join("\n")]
+        .join("\n")
 }
 
 pub(super) fn format_batches(copies: HistoryCopies) -> String {

@@ -1,0 +1,68 @@
+//! Recognises the repeat of a trade whose id or date is no longer accepted for a new one.
+//!
+//! Release 0.4.0 accepted `"T1 "`, and a date with a time. If the repeat of such a trade were
+//! rejected, the back office would correct the row, which would make it a second trade.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kairn_protocol::{TradeId, parse_trade_date};
+use tokio::time::Instant;
+
+use super::{
+    ApiState, error::ApiError, names::Names, submission::resolve_terms, types::TradeRequest,
+};
+use crate::{MemberNode, NewTrade};
+
+const MAX_CONCURRENT_QUERIES: usize = 32;
+/// The most time that one request spends on these queries.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct SpellingLookup {
+    remaining_time: Duration,
+}
+
+impl SpellingLookup {
+    pub fn new() -> Self {
+        Self { remaining_time: LOOKUP_TIMEOUT }
+    }
+
+    /// Returns the index and the trade of each of the rejected `requests` that the network has under
+    /// that spelling. Submitting it gives `duplicate` or a conflict. A row that was not looked up in
+    /// time keeps its reason, which tells the caller to look it up.
+    pub async fn find_repeats(
+        &mut self,
+        state: &ApiState,
+        node: &MemberNode,
+        requests: Vec<(usize, TradeRequest)>,
+    ) -> Result<Vec<(usize, NewTrade)>, ApiError> {
+        if requests.is_empty() || self.remaining_time.is_zero() {
+            return Ok(Vec::new());
+        }
+        let resolve = |names: &Names, requests: &Vec<(usize, TradeRequest)>| -> Vec<_> {
+            requests
+                .iter()
+                .filter_map(|(index, it)| Some((*index, resolve_as_written(names, it)?)))
+                .collect()
+        };
+        let (candidates, start) = (state.convert(node, requests, resolve).await?, Instant::now());
+        let queries = stream::iter(candidates).map(|(index, trade)| async move {
+            let view = node.client().get_trade(trade.trade_date, trade.trade_id).await;
+            view.ok()?.map(|_| (index, trade))
+        });
+        let answers = queries.buffer_unordered(MAX_CONCURRENT_QUERIES);
+        let repeats: Vec<_> =
+            answers.take_until(tokio::time::sleep(self.remaining_time)).collect().await;
+        self.remaining_time = self.remaining_time.saturating_sub(start.elapsed());
+        Ok(repeats.into_iter().flatten().collect())
+    }
+}
+
+fn resolve_as_written(names: &Names, request: &TradeRequest) -> Option<NewTrade> {
+    Some(NewTrade {
+        trade_date: parse_trade_date(request.trade_date.split(['T', 't', ' ', '[']).next()?)
+            .ok()?,
+        trade_id: TradeId::new(request.trade_id.as_bytes())?,
+        terms: resolve_terms(names, request).ok()?,
+    })
+}

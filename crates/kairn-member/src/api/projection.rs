@@ -1,0 +1,250 @@
+//! What the member will owe when the collecting batch closes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Json, extract::State};
+use kairn_client::Directory;
+use kairn_protocol::{
+    AssetId, BatchId, Holding, MemberId, RollReason, Side, TradeDate, TradeNumber,
+};
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    ApiState,
+    error::{ApiResult, Query},
+    names::{Names, find_withholding},
+    types::{I128, LimitKind, LimitView, ProjectedAsset, Projection, U64, U128},
+};
+use crate::{Books, FundingPolicy, MemberNode};
+
+/// Trades of different stages do not offset each other in the worst case.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Stage {
+    Frozen,
+    Collecting,
+    /// Withheld, but it can join the batch without an action of the member.
+    Contingent,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Exposure {
+    holding: Holding,
+    frozen_net: i128,
+    net: i128,
+    worst_case_debit: u128,
+}
+
+fn to_debit(net: i128) -> u128 {
+    net.min(0).unsigned_abs()
+}
+
+fn subtract_usage(limit: u64, used: u128) -> u64 {
+    u128::from(limit).saturating_sub(used) as u64
+}
+
+impl Exposure {
+    fn compute_shortfall(&self) -> u128 {
+        to_debit(i128::from(self.holding.balance) + self.frozen_net + self.net)
+    }
+}
+
+#[derive(Default)]
+struct Exposures {
+    batch_id: BatchId,
+    trade_count: u64,
+    withheld_count: u64,
+    assets: BTreeMap<AssetId, Exposure>,
+    /// The limit and the used value of each agreement that has a limit.
+    agreements: BTreeMap<MemberId, (u64, u128)>,
+    daily_cash_paid: u64,
+}
+
+impl Exposures {
+    fn compute(books: &Books, directory: &Directory, member: MemberId, date: TradeDate) -> Self {
+        let calls = books.list_calls();
+        let batch_id = BatchId(books.get_first_unsettled_batch().0 + calls.len() as u64);
+        let limits = books.list_agreements().into_iter();
+        let mut exposures = Self {
+            batch_id,
+            assets: BTreeMap::from([(AssetId::CASH, Exposure::default())]),
+            agreements: limits
+                .filter_map(|it| Some((it.submitter, (it.limit.get_value()?, 0))))
+                .collect(),
+            daily_cash_paid: books.get_daily_cash_paid(date),
+            ..Self::default()
+        };
+        let frozen_batches = books.settled_batch().next()..batch_id;
+        let mut legs = FxHashMap::<(Stage, MemberId, AssetId), i128>::default();
+        for pending in books.iter_pending(TradeNumber(0)) {
+            let (number, terms) = (pending.trade.number, pending.trade.terms);
+            if !pending.trade.is_own_submission
+                && let Some((_, used)) = exposures.agreements.get_mut(&terms.counterparty)
+            {
+                *used += u128::from(terms.amount);
+            }
+            let withholding =
+                find_withholding(directory, member, &pending, &books.get_instructions(number));
+            exposures.withheld_count += u64::from(withholding.is_some());
+            let stage = match withholding {
+                Some(RollReason::Cancelling | RollReason::OwnHold | RollReason::OwnUnmatched) => {
+                    continue;
+                }
+                Some(_) => Stage::Contingent,
+                None if frozen_batches.contains(&number.batch_id()) => Stage::Frozen,
+                None => Stage::Collecting,
+            };
+            exposures.trade_count += u64::from(stage == Stage::Collecting);
+            let sign = if terms.side == Side::Buy { 1 } else { -1 };
+            for (asset, net) in [
+                (AssetId::CASH, -sign * i128::from(terms.amount)),
+                (terms.instrument, sign * i128::from(terms.quantity)),
+            ] {
+                let net = if stage == Stage::Contingent { net.min(0) } else { net };
+                *legs.entry((stage, terms.counterparty, asset)).or_default() += net;
+            }
+        }
+        for ((stage, _, asset), net) in legs {
+            let exposure = exposures.assets.entry(asset).or_default();
+            exposure.worst_case_debit += to_debit(net);
+            match stage {
+                Stage::Frozen => exposure.frozen_net += net,
+                Stage::Collecting => exposure.net += net,
+                Stage::Contingent => {}
+            }
+        }
+        for holding in books.compute_holdings() {
+            if holding.standing_cap > 0 || exposures.assets.contains_key(&holding.asset) {
+                exposures.assets.entry(holding.asset).or_default().holding = holding;
+            }
+        }
+        exposures
+    }
+
+    /// `policy` is `None` while the node answers no funding call.
+    fn describe(&self, names: &Names, policy: Option<&FundingPolicy>) -> Projection {
+        let mut limits = Vec::new();
+        let mut add_limit = |kind, subject, limit, used| {
+            let remaining = U64(subtract_usage(limit, used));
+            limits.push(LimitView {
+                kind,
+                subject,
+                limit: U64(limit),
+                used: U128(used),
+                remaining,
+            });
+        };
+        let cash = self.assets[&AssetId::CASH];
+        let committed_cash = u128::from(self.daily_cash_paid) + to_debit(cash.frozen_net);
+        let mut cash_cap = if policy.is_some() { u64::MAX } else { 0 };
+        for (kind, limit, used) in [
+            (LimitKind::BatchCash, policy.and_then(|it| it.batch_cash_limit), 0),
+            (LimitKind::DailyCash, policy.and_then(|it| it.daily_cash_limit), committed_cash),
+        ] {
+            let Some(limit) = limit else { continue };
+            cash_cap = cash_cap.min(subtract_usage(limit, used));
+            add_limit(kind, names.get_asset_name(AssetId::CASH), limit, used + to_debit(cash.net));
+        }
+        let mut assets = Vec::with_capacity(self.assets.len());
+        for (&asset, exposure) in &self.assets {
+            let Exposure {
+                holding: Holding { balance, standing_cap, .. },
+                frozen_net,
+                net,
+                worst_case_debit,
+            } = *exposure;
+            let batch_cap =
+                if asset == AssetId::CASH || policy.is_none() { cash_cap } else { u64::MAX };
+            let [frozen_draw, draw] =
+                [frozen_net, net].map(|net| to_debit(net).saturating_sub(batch_cap.into()));
+            if standing_cap > 0 {
+                add_limit(
+                    LimitKind::StandingCap,
+                    names.get_asset_name(asset),
+                    standing_cap,
+                    frozen_draw + draw,
+                );
+            }
+            assets.push(ProjectedAsset {
+                asset: names.get_asset_name(asset),
+                balance: U64(balance),
+                frozen_net: I128(frozen_net),
+                net: I128(net),
+                worst_case_debit: U128(worst_case_debit),
+                shortfall: U128(exposure.compute_shortfall()),
+                worst_case_shortfall: U128(worst_case_debit.saturating_sub(balance.into())),
+                surplus: U64(subtract_usage(balance, to_debit(frozen_net + net.min(0)))),
+                unauthorised: U128(
+                    draw.saturating_sub(subtract_usage(standing_cap, frozen_draw).into()),
+                ),
+            });
+        }
+        for (submitter, (limit, used)) in &self.agreements {
+            add_limit(LimitKind::Agreement, names.get_bic(*submitter), *limit, *used);
+        }
+        assets[1..].sort_by_key(|it| (it.shortfall.0 == 0, it.worst_case_shortfall.0 == 0));
+        limits.sort_by_key(|it| (it.kind == LimitKind::StandingCap, it.remaining.0 > 0));
+        Projection {
+            batch_id: self.batch_id.0,
+            close_time_ms: None,
+            trade_count: self.trade_count,
+            withheld_count: self.withheld_count,
+            asset_count: assets.len() as u64,
+            short_count: assets.iter().filter(|asset| asset.shortfall.0 > 0).count() as u64,
+            assets,
+            limits,
+        }
+    }
+}
+
+/// Also returns the scheduled close.
+async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Option<u64>) {
+    let (probe, member) = (state.probe_network(node).await, node.member_id());
+    let (close_ms, time_ms) = (probe.next_close_ms, node.context().disk.environment.get_time_ms());
+    let date = TradeDate::from_time_ms(close_ms.unwrap_or(time_ms));
+    let compute = move |books: &Books| Exposures::compute(books, &probe.directory, member, date);
+    (node.read_books(compute).await, close_ms)
+}
+
+/// Returns the projected shortfall of the asset `name`, unless it is 0.
+pub(super) async fn find_shortfall(
+    state: &ApiState,
+    node: &MemberNode,
+    name: String,
+) -> Option<U128> {
+    let asset =
+        state.convert(node, name, |names, name: &String| names.find_asset(name)).await.ok()??;
+    let shortfall = read_exposures(state, node).await.0.assets.get(&asset)?.compute_shortfall();
+    (shortfall > 0).then_some(U128(shortfall))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ProjectionParameters {
+    /// The most assets, and the most limits, to list. The default is all.
+    limit: Option<usize>,
+}
+
+/// Returns what the member will owe per asset if the collecting batch closes now, what it lacks for
+/// that, and what remains of each limit.
+///
+/// It includes every trade and deposit that was acknowledged before, so it needs the network.
+#[utoipa::path(get, path = "/v1/projection", params(ProjectionParameters),
+    responses((status = OK, description = "The projection", body = Projection)))]
+pub(super) async fn get_projection(
+    State(state): State<Arc<ApiState>>,
+    Query(parameters): Query<ProjectionParameters>,
+) -> ApiResult<Projection> {
+    let node = state.get_current_node().await?;
+    let (exposures, close_time_ms) = read_exposures(&state, &node).await;
+    let policy = state.is_funding_enabled(&node).then(|| state.funding.clone());
+    let describe = |names: &Names, (exposures, policy): &(Exposures, Option<_>)| {
+        exposures.describe(names, policy.as_ref())
+    };
+    let mut projection = state.convert(&node, (exposures, policy), describe).await?;
+    projection.assets.truncate(parameters.limit.unwrap_or(usize::MAX));
+    projection.limits.truncate(parameters.limit.unwrap_or(usize::MAX));
+    Ok(Json(Projection { close_time_ms, ..projection }))
+}

@@ -1,0 +1,209 @@
+//! Decides whether settlement has stopped or trades are refused, and why. The console, the metrics,
+//! `kairn status` and the member nodes all show this list.
+
+use std::sync::atomic::Ordering;
+
+use kairn_coordinator::schedule::PipelineView;
+use kairn_protocol::{BatchCounts, DAY_MS, Problem, TradeDate};
+
+use super::health::find_unready_reason;
+use crate::node::Node;
+
+/// The codes of the outages that concern the whole network.
+pub(super) const NETWORK_OUTAGE_CODES: [&str; 8] = [
+    "paused",
+    "not_scheduled",
+    "schedule_ahead",
+    "stalled",
+    "nothing_settles",
+    "clock_ahead",
+    "disk_full",
+    "trades_refused",
+];
+/// How far a close may be from its expected time. It exceeds an election and a large batch.
+const MAX_SCHEDULE_ERROR_MS: u64 = 30_000;
+/// This many consecutive batches that have new trades and settle none are an outage.
+const MAX_UNSETTLED_BATCHES: usize = 3;
+
+/// Returns the current problems. The replica calls it periodically, which dates them.
+pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
+    let skew_ms = node.consensus.get_clock_skew_ms().unwrap_or(0);
+    let time_ms = node.environment.get_time_ms().saturating_add_signed(-skew_ms);
+    let mut problems = find_replica_problems(node);
+    // Any other replica's view of the batches may be out of date.
+    if *node.is_serving.borrow() {
+        let view = *node.pipeline.borrow();
+        let has_trades = node.admission_progress.borrow().accepted_trade_count > 0;
+        let batches = node
+            .batches
+            .select_newest(MAX_UNSETTLED_BATCHES, |it| Some(it.report.as_ref()?.counts));
+        let retention_days = node.get_directory().parameters().retention_days;
+        problems.extend(
+            find_schedule_problem(&view, has_trades, time_ms)
+                .or_else(|| find_funding_problem(&batches)),
+        );
+        problems.extend(find_clock_problem(view.ledger_time_ms, retention_days, time_ms));
+        problems.extend(node.metrics.find_lasting_refusal().map(|refusal| {
+            Problem::new_outage(
+                "trades_refused",
+                format!("Replica {} refuses trades: {refusal}.", node.id),
+            )
+        }));
+    }
+    let mut known = node.metrics.problems.lock();
+    Problem::update_list(&mut known, problems, time_ms);
+    known.clone()
+}
+
+fn find_replica_problems(node: &Node) -> Vec<Problem> {
+    let (id, peers, reports) = (node.id, node.peers.list_peers(), node.peers.list_health());
+    let (replica_count, mut problems) = (peers.len() + 1, Vec::new());
+    if let Some(reason) = find_unready_reason(node) {
+        let is_taking_trades = *node.is_serving.borrow();
+        problems.push(if is_taking_trades {
+            Problem::new_warning("repairing", format!("Replica {id} is not ready: {reason}."))
+        } else if reports.iter().any(|report| report.status.is_serving) {
+            Problem::new_outage("not_serving", format!("Replica {id} refuses trades, and its figures are out of date: {reason}. Another replica serves."))
+        } else {
+            Problem::new_outage("no_majority", format!("No majority: replica {id} reaches {} of {replica_count} replicas ({reason}). It refuses \
+                 trades, and nothing settles unless a majority runs without it.", reports.len() + 1))
+        });
+    }
+    let is_disk_low = node.is_disk_low.load(Ordering::Relaxed);
+    let low_count = reports.iter().filter(|it| it.is_disk_low).count() + usize::from(is_disk_low);
+    let cause = format!(
+        "{low_count} of {replica_count} replicas have less free disk space than min_free_disk_bytes."
+    );
+    if 2 * low_count >= replica_count {
+        problems.push(Problem::new_outage("disk_full", format!("Every trade is refused: {cause}")));
+    } else if low_count > 0 {
+        problems.push(Problem::new_warning("disk_low", cause));
+    }
+    let silent_peers = peers.iter().filter(|id| reports.iter().all(|it| it.status.replica != **id));
+    let silent_ids: Vec<_> = silent_peers.map(ToString::to_string).collect();
+    if !silent_ids.is_empty() {
+        let message =
+            format!("Replica {id} gets no answer from replica {}.", silent_ids.join(", "));
+        problems.push(Problem::new_warning("replica_unreachable", message));
+    }
+    problems
+}
+
+fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) -> Option<Problem> {
+    let (pipeline, interval_ms) = (view.pipeline, view.batch_interval_ms);
+    // The ledger's clock is that of the last `Freeze`.
+    let since_ms =
+        Some(view.ledger_time_ms).filter(|it| pipeline.last_frozen.0 > 0 && *it <= time_ms);
+    let report = |code, cause: &str| {
+        Some(Problem {
+            since_ms,
+            ..Problem::new_outage(code, format!("Nothing settles: {cause}."))
+        })
+    };
+    if view.is_paused {
+        return report(
+            "paused",
+            "settlement is paused until the operator runs `kairn operator resume`",
+        );
+    }
+    let Some(close_ms) = pipeline.next_close_ms else {
+        let problem = report(
+            "not_scheduled",
+            "no batch closes until the operator runs `kairn operator schedule`",
+        );
+        return problem.map(|problem| Problem { is_outage: has_trades, ..problem });
+    };
+    let due_ms = match pipeline.last_frozen > pipeline.last_settled {
+        true => close_ms.saturating_sub(interval_ms).saturating_add(2 * view.funding_timeout_ms),
+        false => close_ms,
+    };
+    if close_ms.saturating_sub(time_ms) > interval_ms + MAX_SCHEDULE_ERROR_MS {
+        let (date, minutes) = (TradeDate::from_time_ms(close_ms), close_ms % DAY_MS / 60_000);
+        let (hour, minute) = (minutes / 60, minutes % 60);
+        report(
+            "schedule_ahead",
+            &format!(
+                "the next batch closes only on {date} at {hour:02}:{minute:02} UTC, unless the operator \
+             runs `kairn operator schedule`"
+            ),
+        )
+    } else if time_ms.saturating_sub(due_ms) > MAX_SCHEDULE_ERROR_MS {
+        report(
+            "stalled",
+            &format!(
+                "batch {} is overdue although a majority serves; see the leader's log",
+                pipeline.last_settled.next()
+            ),
+        )
+    } else {
+        None
+    }
+}
+
+fn find_funding_problem(batches: &[BatchCounts]) -> Option<Problem> {
+    let is_unsettled =
+        |it: &&BatchCounts| it.trade_count > it.retried_count && it.settled_count == 0;
+    (batches.iter().filter(is_unsettled).count() == MAX_UNSETTLED_BATCHES).then(|| {
+        Problem::new_outage("nothing_settles", format!("Nothing settles: every trade of the last {MAX_UNSETTLED_BATCHES} batches rolled, because \
+             it was unfunded, held or unmatched."))
+    })
+}
+
+fn find_clock_problem(ledger_time_ms: u64, retention_days: u16, time_ms: u64) -> Option<Problem> {
+    let [ledger_date, date] = [ledger_time_ms, time_ms].map(TradeDate::from_time_ms);
+    (ledger_date.0.saturating_sub(retention_days) > date.0).then(|| {
+        Problem::new_outage("clock_ahead", format!("Today's trades are rejected: the ledger's date is {ledger_date}, until the operator runs \
+             `kairn operator rewind-clock`."))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{BatchId, PipelineState};
+
+    use super::*;
+
+    #[test]
+    fn schedule_is_an_outage_only_if_a_close_is_far_from_its_time() {
+        const TIME_MS: u64 = 1_000_000;
+        for (close_ms, frozen_count, expected) in [
+            (TIME_MS + 10_000, 1, None),
+            (TIME_MS - 25_000, 0, None),
+            (TIME_MS - 25_000, 1, Some("stalled")),
+            (TIME_MS - 31_000, 0, Some("stalled")),
+            (TIME_MS + 41_000, 0, Some("schedule_ahead")),
+            (u64::MAX, 1, Some("schedule_ahead")),
+        ] {
+            let pipeline = PipelineState {
+                last_frozen: BatchId(frozen_count),
+                next_close_ms: Some(close_ms),
+                ..Default::default()
+            };
+            let view = PipelineView {
+                pipeline,
+                batch_interval_ms: 10_000,
+                funding_timeout_ms: 2000,
+                ..Default::default()
+            };
+            let code = find_schedule_problem(&view, true, TIME_MS).map(|problem| problem.code);
+            assert_eq!(code.as_deref(), expected, "{close_ms}");
+        }
+    }
+
+    #[test]
+    fn an_idle_backlog_is_no_outage() {
+        let rolled = BatchCounts { trade_count: 5, retried_count: 4, ..Default::default() };
+        assert!(find_funding_problem(&[rolled; 3]).is_some());
+        for other in
+            [BatchCounts { retried_count: 5, ..rolled }, BatchCounts { settled_count: 1, ..rolled }]
+        {
+            assert_eq!(find_funding_problem(&[rolled, other, rolled]), None);
+        }
+    }
+
+    #[test]
+    fn clock_is_an_outage_once_today_is_before_the_retention_window() {
+        assert_eq!(find_clock_problem(15 * DAY_MS, 5, 10 * DAY_MS), None);
+        assert!(find_clock_problem(16 * DAY_MS, 5, 10 * DAY_MS).is_some());
+    }
+}
