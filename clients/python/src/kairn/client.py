@@ -33,6 +33,7 @@ from .models import (
     NodeStatus,
     PendingPage,
     PendingTrade,
+    Projection,
     Trade,
     TradeDetails,
     TradeResult,
@@ -86,6 +87,8 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
     request: list[_EncodedTrade] = []
     while part := list(itertools.islice(trades, min(YIELD_TRADES, REQUEST_TRADES - len(request)))):
         request += part
+        if len(part) < YIELD_TRADES:
+            break
         # Otherwise the thread that sends waits 5 ms for the interpreter lock after each socket call.
         time.sleep(0)
     return request
@@ -160,6 +163,8 @@ class MemberClient:
         results: list[TradeResult] = []
         encoded = map(_encode_trade, trades)
         request = _take_request(encoded)
+        if len(request) < REQUEST_TRADES:
+            return self._submit_until_answered(request, holds_conflicts) if request else []
         # This thread builds the next request while the node handles the current one. Only one is
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
@@ -254,6 +259,10 @@ class MemberClient:
     def get_balances(self) -> Balances:
         return decode_json(self._get("/v1/balances"), Balances)
 
+    def get_projection(self) -> Projection:
+        """Return what the member will owe, and lacks, if the collecting batch closes now."""
+        return decode_json(self._get("/v1/projection"), Projection)
+
     def list_funding_calls(self) -> list[FundingCall]:
         return decode_json(self._get("/v1/funding-calls"), list[FundingCall])
 
@@ -307,10 +316,14 @@ class MemberClient:
         encoded = str(check_amount("amount", amount))
         self._execute_command("authorise", idempotency_key, asset=asset, amount=encoded)
 
-    def withdraw(self, asset: str, amount: int, *, idempotency_key: str) -> None:
-        """Redeem part of the unreserved balance, once per `idempotency_key`."""
+    def withdraw(self, asset: str, amount: int, *, idempotency_key: str) -> int:
+        """Redeem part of the unreserved balance, once per `idempotency_key`.
+
+        Returns the projected shortfall of `asset` afterwards, which is normally 0.
+        """
         encoded = str(check_amount("amount", amount))
-        self._execute_command("withdraw", idempotency_key, asset=asset, amount=encoded)
+        result = self._execute_command("withdraw", idempotency_key, asset=asset, amount=encoded)
+        return int(result.get("projected_shortfall", 0))
 
     def revoke(self, asset: str, *, idempotency_key: str | None = None) -> int:
         """Cancel the undrawn, unreserved part of a standing cap, and return that amount."""

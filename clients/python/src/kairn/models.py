@@ -97,6 +97,8 @@ class PendingTrade:
     is_held_for_conflict: bool = False
     awaits_own_submission: bool = False
     awaits_counterparty_submission: bool = False
+    # Why the trade waits now: a value of `roll_reason`, or "next_batch".
+    wait_reason: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +129,15 @@ class PendingPage:
 
 
 @dataclass(frozen=True, slots=True)
+class Problem:
+    code: str
+    # Whether the member's trades cannot settle, or are refused. Otherwise it is a warning.
+    is_outage: bool
+    since_ms: int | None
+    message: str
+
+
+@dataclass(frozen=True, slots=True)
 class NodeStatus:
     bic: str
     member_id: int
@@ -142,6 +153,7 @@ class NodeStatus:
     node_epoch: int = 0
     history_epoch: int = 0
     network_state: Literal["running", "paused", "unreachable"] = "running"
+    problems: tuple[Problem, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -195,3 +207,39 @@ class Movement:
     asset: str
     counterparty: str | None
     amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class ProjectedAsset:
+    """The nets are negative for a debit."""
+
+    asset: str
+    balance: int
+    frozen_net: int
+    net: int
+    worst_case_debit: int
+    shortfall: int
+    worst_case_shortfall: int
+    surplus: int
+    unauthorised: int
+
+
+@dataclass(frozen=True, slots=True)
+class Limit:
+    kind: Literal["batch_cash", "daily_cash", "standing_cap", "agreement"]
+    # The asset, or the submitter of an agreement.
+    subject: str
+    limit: int
+    used: int
+    remaining: int
+
+
+@dataclass(frozen=True, slots=True)
+class Projection:
+    batch_id: int
+    close_time_ms: int | None
+    trade_count: int
+    withheld_count: int
+    # Cash is first.
+    assets: list[ProjectedAsset]
+    limits: list[Limit]

@@ -1,15 +1,20 @@
 """Sends requests, retries them, and turns failures into this package's exceptions."""
 
-import ipaddress
+import http.client
 import random
+import shutil
 import ssl
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from urllib.parse import urlencode, urlsplit
 
-import httpx
 import msgspec
 
+from .connections import ConnectError, ConnectionPool
 from .errors import (
     ApiError,
     AuthenticationError,
@@ -24,6 +29,7 @@ from .models import decode_json
 
 MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 1.0
+DOWNLOAD_BLOCK_BYTES = 1 << 20
 
 ERROR_TYPES: dict[str, type[ApiError]] = {
     "unauthenticated": AuthenticationError,
@@ -59,43 +65,38 @@ def iterate_attempts(timeout_seconds: float) -> Iterator[float]:
             return
 
 
-def _is_loopback(host: str) -> bool:
+def _decode_error(status: int, content: bytes) -> ApiError:
     try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def _decode_error(response: httpx.Response) -> ApiError:
-    try:
-        body = decode_json(response.content, _ErrorBody)
+        body = decode_json(content, _ErrorBody)
     except msgspec.DecodeError:
-        return ApiError(f"http_{response.status_code}", response.text[:200])
+        return ApiError(f"http_{status}", content[:200].decode(errors="replace"))
     error = ERROR_TYPES.get(body.code, ApiError)(body.code, body.message)
     if isinstance(error, CursorAbandonedError) and body.resume:
         error.resume_cursor, error.settled_batch = body.resume.cursor, body.resume.settled_batch
     return error
 
 
+def _read_body(response: http.client.HTTPResponse, output_path: Path | None) -> bytes:
+    if output_path is None:
+        return response.read()
+    with output_path.open("wb") as output:
+        shutil.copyfileobj(response, output, DOWNLOAD_BLOCK_BYTES)
+    if response.length:
+        raise http.client.IncompleteRead(b"", response.length)
+    return b""
+
+
 class Transport:
     def __init__(self, url: str, token: str, ssl_context: ssl.SSLContext | None) -> None:
-        base_url = httpx.URL(url)
-        if not (
-            base_url.scheme == "https" or base_url.scheme == "http" and _is_loopback(base_url.host)
-        ):
-            raise ValueError(f"url must use https, or http with a loopback address: {url!r}")
         if not (token.isascii() and token.isprintable() and token and " " not in token):
             raise ValueError("token must be printable ASCII without spaces")
-        # A proxy from the environment would receive the token, so the environment is ignored.
-        self._client = httpx.Client(
-            base_url=base_url,
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            verify=ssl_context or True,
-            trust_env=False,
-        )
+        self._pool = ConnectionPool(url, ssl_context)
+        self._url = url.rstrip("/")
+        self._base_path = urlsplit(self._url).path
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
     def close(self) -> None:
-        self._client.close()
+        self._pool.close()
 
     def send_request(
         self,
@@ -106,38 +107,41 @@ class Transport:
         query: Mapping[str, object] | None = None,
         body: object = None,
         idempotency_key: str | None = None,
+        output_path: Path | None = None,
     ) -> bytes:
-        """Return the response body. The request must be idempotent, because it is repeated."""
-        parameters = {key: str(value) for key, value in (query or {}).items() if value is not None}
+        """Return the response body, or write it to `output_path`.
+
+        The request must be idempotent, because it is repeated.
+        """
+        parameters = {key: value for key, value in (query or {}).items() if value is not None}
+        target = self._base_path + path + (f"?{urlencode(parameters)}" if parameters else "")
         content = None if body is None else msgspec.json.encode(body)
-        headers = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
+        headers = self._headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
         is_write = method != "GET"
         may_be_applied = False
         failure: Exception
         for remaining_seconds in iterate_attempts(timeout_seconds):
             try:
-                response = self._client.request(
-                    method,
-                    path,
-                    params=parameters,
-                    content=content,
-                    headers=headers,
-                    timeout=remaining_seconds,
-                )
-            except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+                with self._pool.borrow_connection(remaining_seconds) as connection:
+                    # The node may refuse a request, and close the connection, before it has the body.
+                    with suppress(BrokenPipeError, ConnectionResetError):
+                        connection.request(method, target, content, headers)
+                    response = connection.getresponse()
+                    if response.status == HTTPStatus.OK:
+                        return _read_body(response, output_path)
+                    failure = _decode_error(response.status, response.read())
+            except ConnectError as error:
                 failure = error
                 continue
-            except httpx.TransportError as error:
+            except (OSError, http.client.HTTPException) as error:
                 failure, may_be_applied = error, is_write
                 continue
-            if response.is_success:
-                return response.content
-            failure = _decode_error(response)
-            if response.status_code == httpx.codes.REQUEST_TIMEOUT:
-                continue
-            if response.is_server_error:
+            if response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
+                delay = response.getheader("Retry-After", "")
+                time.sleep(min(int(delay) if delay.isdecimal() else 0, remaining_seconds))
+            elif response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                 may_be_applied = is_write
-                if response.status_code == httpx.codes.INTERNAL_SERVER_ERROR:
+                if response.status == HTTPStatus.INTERNAL_SERVER_ERROR:
                     break
             # A rejection is the stored outcome of this idempotency key. Any other refusal says
             # nothing about an earlier attempt.
@@ -145,7 +149,7 @@ class Transport:
                 break
             else:
                 raise failure
-        cause = f"{method} {self._client.base_url.join(path)} failed: {failure!r}"
+        cause = f"{method} {self._url}{path} failed: {failure!r}"
         if not may_be_applied:
             raise UnavailableError(cause) from failure
         key_hint = "" if idempotency_key is None else f" with idempotency_key={idempotency_key!r}"
