@@ -4,7 +4,6 @@ import json
 import os
 import random
 import re
-import shutil
 import subprocess
 import time
 import tomllib
@@ -14,11 +13,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 REPOSITORY = Path(__file__).parent.parent
 KAIRN = os.environ.get("KAIRN_BINARY", REPOSITORY / "target/debug/kairn")
-BROWSER = shutil.which("chromium") or shutil.which("chromium-browser")
 TIMEOUT_SECONDS = 60
 MARKUP_TRADE_ID = "<img/src=x>&amp;"
 # No member can pay it, and a JavaScript number cannot hold it.
@@ -145,7 +143,9 @@ def test_console_needs_tls_beyond_loopback(tmp_path):
 def check_console(page, cluster):
     page.goto(cluster["console_urls"][0])
     expect(page.locator("#cascade")).to_contain_text("excluded 1 member in 1 round")
-    expect(page.locator("#cascade .badge")).to_contain_text(cluster["members"][0]["bic"])
+    expect(page.locator("#cascade .round .badge")).to_contain_text(cluster["members"][0]["bic"])
+    expect(page.locator("#cascade")).to_contain_text("Ongoing since")
+    expect(page.locator("#cascade")).to_contain_text("rolled €46,116,860,184,273,879.05")
     expect(page.locator("#pipeline .batch")).to_have_count(3)
     expect(page.locator("#replicas").get_by_text("agrees")).to_have_count(3)
     expect(page.locator("#backlog .legend")).to_have_text("trades 1")
@@ -163,7 +163,7 @@ def check_member_page(page, member, directory):
     page.get_by_label("Token").fill(token.strip())
     page.get_by_role("button").click()
     expect(page.locator("#pending tbody tr")).to_have_count(1)
-    for text in [MARKUP_TRADE_ID, "our cash is short", "€46,116,860,184,273,879.05"]:
+    for text in [MARKUP_TRADE_ID, "our cash was short", "€46,116,860,184,273,879.05"]:
         expect(page.locator("#pending")).to_contain_text(text)
     expect(page.locator("#pending img")).to_have_count(0)
     expect(page.locator("#balances")).to_contain_text("EUR")
@@ -187,34 +187,26 @@ def check_member_states(page, cluster, directory):
         run_kairn(directory, "submit", "trades.csv", "--as", submitter, check=False)
         expect(page.locator("#pending")).to_contain_text(expected)
     run_kairn(directory, "operator", "pause")
-    expect(page.locator("#identity")).to_contain_text("settlement is paused")
+    expect(page.locator("#problems")).to_contain_text("settlement is paused")
     expect(page.locator("#identity .good")).to_have_count(0)
 
 
-@pytest.mark.skipif(BROWSER is None, reason="the browser test needs chromium on PATH")
-def test_pages_show_a_default_in_a_browser(cluster, tmp_path):
-    expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
+def test_pages_show_a_default_in_a_browser(cluster, page, tmp_path):
     member = cluster["members"][0]
     origins = (cluster["console_urls"][0].partition("#")[0], f"http://{member['address']}/")
     requested_urls, errors = [], []
-    with sync_playwright() as playwright:
-        # Chromium cannot start its sandbox as root.
-        browser = playwright.chromium.launch(
-            executable_path=BROWSER, chromium_sandbox=os.geteuid() != 0
-        )
-        page = browser.new_page()
-        page.on("request", lambda request: requested_urls.append(request.url))
-        page.on("pageerror", lambda error: errors.append(error.message))
-        page.on("console", lambda message: errors.append(message.text))
-        check_console(page, cluster)
-        page.screenshot(path=tmp_path / "console.png", full_page=True)
-        check_member_page(page, member, tmp_path)
-        check_member_states(page, cluster, tmp_path)
-        page.screenshot(path=tmp_path / "member.png", full_page=True)
-        assert [error for error in errors if "401" not in error] == []
-        assert [url for url in requested_urls if not url.startswith(origins)] == []
+    page.on("request", lambda request: requested_urls.append(request.url))
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", lambda message: errors.append(message.text))
+    check_console(page, cluster)
+    page.screenshot(path=tmp_path / "console.png", full_page=True)
+    check_member_page(page, member, tmp_path)
+    check_member_states(page, cluster, tmp_path)
+    page.screenshot(path=tmp_path / "member.png", full_page=True)
+    assert [error for error in errors if "401" not in error] == []
+    assert [url for url in requested_urls if not url.startswith(origins)] == []
 
-        page.context.set_offline(True)
-        expect(page.locator("#error")).to_contain_text("Cannot refresh")
-        page.context.set_offline(False)
-        expect(page.locator("#error")).to_be_empty()
+    page.context.set_offline(True)
+    expect(page.locator("#problems")).to_contain_text("No data since")
+    page.context.set_offline(False)
+    expect(page.locator("#problems")).not_to_contain_text("No data")

@@ -95,7 +95,7 @@ fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
     let summary: Value = serde_json::from_str(&workspace.read_file("summary.json")).unwrap();
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
-    let status = &workspace.get_json("status")["replicas"][0]["status"];
+    let status = &workspace.wait_until("status", |_| true)["replicas"][0]["status"];
     assert!(status["snapshot_index"].as_u64() > Some(0));
     for field in ["settled_digest", "accepted_trade_count"] {
         assert_eq!(status[field], summary[field]);

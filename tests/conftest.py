@@ -1,0 +1,22 @@
+"""The browser of the tests of the web pages."""
+
+import os
+import shutil
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+
+@pytest.fixture
+def page():
+    executable = shutil.which("chromium") or shutil.which("chromium-browser")
+    if executable is None:
+        pytest.skip("the browser tests need chromium on PATH")
+    expect.set_options(timeout=60_000)
+    with sync_playwright() as playwright:
+        # Chromium cannot start its sandbox as root.
+        browser = playwright.chromium.launch(
+            executable_path=executable, chromium_sandbox=os.geteuid() != 0
+        )
+        # A test's certificate is self-signed.
+        yield browser.new_context(ignore_https_errors=True).new_page()
