@@ -152,39 +152,39 @@ pub fn prepare_entries(
     let mut prepared: Vec<_> =
         entries.into_iter().map(|entry| decode_entry(entry, directory, check)).collect();
     if check == SignatureCheck::Verify {
-        check_signatures(&mut prepared, directory, |_, _| false);
+        check_signatures(&mut prepared, directory, |_, _, _| None);
     }
     prepared
 }
 
-/// Like [`prepare_entries`], but it does not verify a signature that `is_endorsed` knows to be valid.
-/// That takes the index of the entry and of its command, and the key, the digest and the signature.
+/// Like [`prepare_entries`], but a signature counts as valid under the key that `find_endorsed_key`
+/// returns for it. That takes the indexes of the entry and of its command, the digest and the signature.
 pub fn prepare_endorsed_entries(
     entries: Vec<Entry>,
     directory: &Directory,
-    is_endorsed: impl Fn([usize; 2], (PublicKey, Digest, Signature)) -> bool,
+    find_endorsed_key: impl Fn([usize; 2], Digest, Signature) -> Option<PublicKey>,
 ) -> Vec<PreparedEntry> {
     let decode = |entry| decode_entry(entry, directory, SignatureCheck::Verify);
     let mut prepared: Vec<_> = entries.into_iter().map(decode).collect();
-    check_signatures(&mut prepared, directory, is_endorsed);
+    check_signatures(&mut prepared, directory, find_endorsed_key);
     prepared
 }
 
 fn check_signatures(
     entries: &mut [PreparedEntry],
     directory: &Directory,
-    is_endorsed: impl Fn([usize; 2], (PublicKey, Digest, Signature)) -> bool,
+    find_endorsed_key: impl Fn([usize; 2], Digest, Signature) -> Option<PublicKey>,
 ) {
     let (mut items, mut statuses) = (Vec::new(), Vec::new());
     for (entry_index, entry) in entries.iter_mut().enumerate() {
         let PreparedBody::Commands(commands) = &mut entry.body else { continue };
         for (command_index, command) in commands.iter_mut().enumerate() {
-            let Some(key) = directory.get_key(command.signed.signer) else { continue };
-            let item = (key, command.digest, command.signed.signature);
-            if is_endorsed([entry_index, command_index], item) {
+            let (digest, signature) = (command.digest, command.signed.signature);
+            // This ignores `directory`, so that a replay with an older one gives the same result.
+            if let Some(key) = find_endorsed_key([entry_index, command_index], digest, signature) {
                 command.signature_status = SignatureStatus::Checked { key, is_valid: true };
-            } else {
-                items.push(item);
+            } else if let Some(key) = directory.get_key(command.signed.signer) {
+                items.push((key, digest, signature));
                 statuses.push(&mut command.signature_status);
             }
         }

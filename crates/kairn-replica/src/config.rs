@@ -40,14 +40,19 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two messages with commands from a follower to the leader.
+    /// The least time between two messages with commands from a follower or a gateway.
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,
     /// A follower that forwards at least this many bytes a second also sends them to the other
     /// followers, which relieves the leader's network. Below it, the further packets would cost more
     /// than they gain. See `journal/dissemination.md`.
-    pub spread_bytes_per_second: u64,
+    /// The gateways broadcast from the same total rate.
+    #[serde(alias = "spread_bytes_per_second")]
+    pub broadcast_bytes_per_second: u64,
+    /// The bundles a second that the leader asks of all gateways together, for every two cores or
+    /// fewer. More lower the latency, and each costs a packet. See `journal/gateways.md`.
+    pub bundles_per_second: u32,
     /// One member's quota of command bytes per second, for each core of the replica.
     pub member_bytes_per_second_per_core: u64,
     /// The bytes of old history per second that all clients together may read while trades arrive, for
@@ -79,7 +84,8 @@ impl Default for Tuning {
         Self {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
-            spread_bytes_per_second: 2 << 20,
+            bundles_per_second: 1_000,
+            broadcast_bytes_per_second: 2 << 20,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
             snapshot_interval_bytes: 64 << 20,
@@ -147,6 +153,7 @@ impl Validate for ReplicaConfig {
         let ranges = [
             ("id", self.id, 1..=u64::MAX),
             ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
+            ("tuning.bundles_per_second", tuning.bundles_per_second.into(), 100..=100_000),
             ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
             (
                 "tuning.member_bytes_per_second_per_core",

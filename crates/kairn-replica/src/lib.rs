@@ -1,6 +1,6 @@
 //! A replica: consensus, storage, threads and servers around the ledger.
 //!
-//! A command takes one path. `service` reads it from a member, `intake` holds it and passes it to
+//! A command takes one path. `service` reads it from a member or a gateway, `relay` passes it to
 //! the leader, consensus commits it, and `pipeline` applies it on every replica: `Admission` answers
 //! the member, and `Settlement` writes the events that `service` streams back. `leader` proposes
 //! the control entries, and `snapshot`, `durability` and `maintenance` manage the disk.
@@ -12,7 +12,6 @@ mod config;
 mod durability;
 mod error;
 mod faults;
-mod intake;
 mod leader;
 mod maintenance;
 mod memory;
@@ -24,10 +23,10 @@ mod process;
 mod quarantine;
 mod read_pacer;
 mod readiness;
+mod relay;
 mod service;
 mod snapshot;
 mod split;
-mod spread;
 mod startup;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -64,7 +64,9 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
         let reports: Vec<PeerHealth> =
             join_all(polls).await.into_iter().flatten().flatten().collect();
         let low_disk_count = reports.iter().filter(|report| report.is_disk_low).count();
-        node.intake.set_disk_full(is_disk_low || 2 * low_disk_count > peer_ids.len());
+        node.relay
+            .is_disk_full
+            .store(is_disk_low || 2 * low_disk_count > peer_ids.len(), Ordering::Relaxed);
         node.peers.record_health(reports);
         crate::monitoring::update_problems(&node);
         node.consensus.set_lagging_replicas(leader::list_lagging_replicas(&node));

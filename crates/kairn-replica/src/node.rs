@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use kairn_consensus::Consensus;
 use kairn_coordinator::schedule::PipelineView;
+use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{Digest, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey};
@@ -15,13 +16,12 @@ use crate::{
     Faults, ReplicaConfig,
     batches::RecentBatches,
     durability::Durability,
-    intake::Intake,
     leader::ProposalQueue,
     monitoring::Metrics,
     peer::{Attestations, PeerTable},
     read_pacer::ReadPacer,
+    relay::Relay,
     snapshot::Snapshots,
-    spread::Spreader,
 };
 
 pub(crate) struct Node {
@@ -45,9 +45,11 @@ pub(crate) struct Node {
     pub snapshots: Snapshots,
     pub batches: RecentBatches,
     pub attestations: Attestations,
+    /// That of the embedded gateway, for direct callers.
     pub intake: Intake,
     pub proposals: ProposalQueue,
-    pub spreader: Arc<Spreader>,
+    pub broadcast: Arc<BroadcastStore>,
+    pub relay: Relay,
     pub metrics: Metrics,
 
     pub admission_progress: watch::Sender<AdmissionProgress>,

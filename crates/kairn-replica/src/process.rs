@@ -9,9 +9,7 @@ use std::{
 
 use anyhow::Context;
 use kairn_api::{Listener, NetworkConfig, TlsConnector, load_key};
-use kairn_platform::{Environment, LowPriority, Threading};
-use tokio::signal::unix::{SignalKind, signal};
-use tokio_util::sync::CancellationToken;
+use kairn_platform::{Environment, LowPriority, watch_shutdown_signals};
 
 use crate::{ReplicaConfig, ReplicaSetup, monitoring::Console, startup::run_replica_with_console};
 
@@ -58,11 +56,7 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
     let client_runtime = build_runtime("clients", MAX_CLIENT_BLOCKING_THREADS)?;
 
     let result = runtime.block_on(async {
-        let shutdown = CancellationToken::new();
-        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-            let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
-            tokio::spawn(async move { signals.recv().await.map(|()| shutdown.cancel()) });
-        }
+        let shutdown = watch_shutdown_signals()?;
         let listener = Listener::bind(&config.listen_address)
             .await
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
@@ -94,27 +88,4 @@ pub fn run_process(config: ReplicaConfig) -> anyhow::Result<()> {
         .args(std::env::args_os().skip(1))
         .env(REPAIR_COUNT_VARIABLE, (repair_count + 1).to_string());
     Err(command.exec()).context("cannot restart the replica")
-}
-
-/// Returns the process's CPU time in milliseconds and its peak resident bytes; 0 in a simulation.
-pub(crate) fn measure_resource_usage(environment: &Environment) -> (u64, u64) {
-    use nix::sys::{
-        resource::{UsageWho, getrusage},
-        time::TimeValLike,
-    };
-    const RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
-    match (environment.threading, getrusage(UsageWho::RUSAGE_SELF)) {
-        (Threading::Threads, Ok(usage)) => (
-            (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
-            read_peak_rss_bytes().unwrap_or(usage.max_rss() as u64 * RSS_UNIT_BYTES),
-        ),
-        _ => (0, 0),
-    }
-}
-
-/// On Linux, `getrusage` also counts the resident size of the parent at the time of the fork.
-fn read_peak_rss_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
 }

@@ -108,7 +108,7 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
     let status = node.consensus.watch_status().borrow().clone();
     let admission = *node.admission_progress.borrow();
     let is_caught_up = *node.is_serving.borrow();
-    let (cpu_time_ms, peak_rss_bytes) = crate::process::measure_resource_usage(&node.environment);
+    let (cpu_time_ms, peak_rss_bytes) = node.environment.measure_resource_usage();
     ReplicaStatus {
         replica: node.id,
         role: match status.role {

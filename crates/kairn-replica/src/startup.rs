@@ -8,6 +8,7 @@ use kairn_api::{
 };
 use kairn_consensus::{Consensus, ConsensusConfig};
 use kairn_coordinator::flow::fit_batch_to_memory;
+use kairn_gateway::broadcast::BroadcastStore;
 use kairn_platform::{Environment, Threading};
 use kairn_protocol::{ReplicaId, SecretKey};
 use kairn_storage::{History, HistoryOptions};
@@ -20,9 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
-    ReplicaConfig, ReplicaError, backup, durability, faults, intake,
-    intake::Intake,
-    leader, maintenance, memory,
+    ReplicaConfig, ReplicaError, backup, durability, faults, leader, maintenance, memory,
     monitoring::Console,
     node::Node,
     peer::{self, PeerTable},
@@ -30,9 +29,9 @@ use crate::{
     quarantine::Quarantine,
     read_pacer::ReadPacer,
     readiness,
+    relay::{self, ManifestCodec, Relay},
     service::{SettlementService, guard_routes},
     snapshot::{self, Snapshots},
-    spread::Spreader,
 };
 
 /// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
@@ -142,8 +141,10 @@ pub(crate) async fn run_replica_with_console(
         network.genesis.replicas.iter().map(|replica| replica.id).collect();
     let mut consensus_config =
         ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
-    let spreader = Arc::new(Spreader::new(peers.clone(), core_count));
-    consensus_config.payload_codec = Some(spreader.clone());
+    let (broadcast, relay) = (Arc::new(BroadcastStore::new(core_count)), Relay::default());
+    relay.update_directory(state.admission.directory());
+    let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };
+    consensus_config.payload_codec = Some(Arc::new(codec));
     consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
     consensus_config.bootstrap_deadline_ms =
         backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
@@ -190,9 +191,10 @@ pub(crate) async fn run_replica_with_console(
         snapshots: Snapshots::new(store),
         batches: Default::default(),
         attestations: Default::default(),
-        intake: Intake::new(config.tuning.member_bytes_per_second_per_core * core_count as u64),
+        intake: Default::default(),
         proposals: Default::default(),
-        spreader,
+        broadcast,
+        relay,
         metrics: Default::default(),
         admission_progress: watch::Sender::default(),
         settlement_progress: watch::Sender::default(),
@@ -213,7 +215,7 @@ pub(crate) async fn run_replica_with_console(
     }
     supervisor.spawn(faults::poll_control_file(node.clone()));
     supervisor.spawn(readiness::track_readiness(node.clone()));
-    supervisor.spawn(intake::forward_commands(node.clone()));
+    supervisor.spawn(relay::forward_own_commands(node.clone()));
     supervisor.spawn(backup::record_first_service(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
@@ -242,6 +244,7 @@ pub(crate) async fn run_replica_with_console(
     }
     let service = SettlementService::new(node.clone());
     let routes = Routes::new(create_settlement_server(service.clone()))
+        .add_service(service.to_relay_server())
         .add_service(peer::proto::backup_server::BackupServer::new(service))
         .add_service(peer::create_server(node.clone()));
     let peers = node.peers.clone();

@@ -93,8 +93,8 @@ impl MemoryCluster {
         config.tuning = Tuning {
             snapshot_interval_batches: 3,
             index_run_bits: 6,
-            // Entries then mix commands that were spread with others.
-            spread_bytes_per_second: if id.0.is_multiple_of(3) { u64::MAX } else { 0 },
+            // Entries then mix commands that were broadcast with others.
+            broadcast_bytes_per_second: if id.0.is_multiple_of(3) { u64::MAX } else { 0 },
             min_free_disk_bytes: 1 << 20,
             ..Tuning::default()
         };

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_ledger::{SignatureCheck, prepare_entries};
-use kairn_protocol::{BatchId, CertificateChain, Digest, Entry, EventBuffer, Genesis, decode};
+use kairn_protocol::{BatchId, CertificateChain, Digest, EventBuffer, Genesis};
 use kairn_storage::{History, HistoryOptions, Snapshot, SnapshotStore};
 
 use super::{
@@ -144,7 +144,7 @@ impl<'a> CopyPlan<'a> {
                 ensure!(indexes.next() == Some(index), "log entry {index} is out of order");
                 if let Some(payload) = payload {
                     entry_indexes.push(index);
-                    entries.push(decode::<Entry>(&payload)?);
+                    entries.push(kairn_gateway::decode_entry(&payload)?.0);
                 }
             }
             let entries = prepare_entries(entries, admission.directory(), SignatureCheck::Verify);

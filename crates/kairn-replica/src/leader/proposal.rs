@@ -3,18 +3,16 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
-use kairn_consensus::Proposal;
 use kairn_coordinator::flow::{
     Credit, EntryBytes, FairQueue, NetworkProgress, Windows, compute_batch_allowance,
     compute_batch_limit,
 };
-use kairn_protocol::{Entry, SignedCommand, encode_into};
+use kairn_gateway::BundledCommand;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{node::Node, spread::Span};
+use crate::node::Node;
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
 const ENTRY_BYTES: u64 = 128 << 10;
@@ -26,9 +24,6 @@ const TYPICAL_TRADE_BYTES: u64 = 24;
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// A command, and where the followers find its bytes if it was spread.
-type QueuedCommand = (SignedCommand, Option<Span>);
-
 /// A command that it drops is sent again by whoever waits for its reply.
 #[derive(Default)]
 pub(crate) struct ProposalQueue {
@@ -39,8 +34,8 @@ pub(crate) struct ProposalQueue {
 
 #[derive(Default)]
 struct Queues {
-    trades: FairQueue<QueuedCommand>,
-    other: FairQueue<QueuedCommand>,
+    trades: FairQueue<BundledCommand>,
+    other: FairQueue<BundledCommand>,
     last_push: Option<Instant>,
 }
 
@@ -51,17 +46,18 @@ impl Queues {
 }
 
 impl ProposalQueue {
-    pub fn push_commands(&self, commands: impl IntoIterator<Item = QueuedCommand>) {
+    pub fn push_commands(&self, commands: impl IntoIterator<Item = BundledCommand>) {
         let queues = &mut *self.queues.lock();
         queues.last_push = Some(Instant::now());
         let previous_bytes = queues.count_bytes();
-        for (command, span) in commands {
+        for item in commands {
+            let command = &item.command;
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             // The longer the queue, the more retries arrive, and every replica would verify each.
-            if !queue.iter_items(command.signer).any(|(queued, _)| *queued == command) {
+            if !queue.iter_items(command.signer).any(|queued| *queued == item) {
                 let byte_count = command.payload.len() as u64 + ENVELOPE_BYTES;
-                queue.push(command.signer, (command, span), byte_count);
+                queue.push(command.signer, item, byte_count);
             }
         }
         if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
@@ -84,7 +80,7 @@ impl ProposalQueue {
         }
     }
 
-    fn take_entry(&self, credit: Credit) -> (Vec<QueuedCommand>, EntryBytes) {
+    fn take_entry(&self, credit: Credit) -> (Vec<BundledCommand>, EntryBytes) {
         let (mut queues, mut commands) = (self.queues.lock(), Vec::new());
         let mut take_commands = |queue: &mut FairQueue<_>, is_allowed| {
             queue.take_items(if is_allowed { ENTRY_BYTES } else { 0 }, &mut commands)
@@ -120,7 +116,8 @@ pub(super) async fn propose_commands(node: &Node) {
             continue;
         }
         let sum = windows.record_proposal(bytes);
-        proposals.push_back(propose_entry(node, commands, bytes).map(move |it| (it.ok(), sum)));
+        let proposal = node.consensus.propose(node.broadcast.encode_entry(commands));
+        proposals.push_back(proposal.map(move |it| (it.ok(), sum)));
         last_message = Instant::now();
         let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;
     }
@@ -138,14 +135,4 @@ fn has_batch_room(node: &Node, windows: &Windows, progress: &NetworkProgress) ->
     // At its own limit the ledger refuses, which tells the member why.
     admission.collecting_trade_count + proposed_count < allowance
         || admission.collecting_trade_count >= ledger_limit
-}
-
-fn propose_entry(node: &Node, commands: Vec<QueuedCommand>, bytes: EntryBytes) -> Proposal {
-    let (commands, spans): (Vec<_>, Vec<_>) = commands.into_iter().unzip();
-    // The log's cache keeps this buffer, so growth by doubling would waste memory and copies.
-    let mut payload = Vec::with_capacity((bytes.trades + bytes.other) as usize);
-    encode_into(&Entry::Commands(commands.clone()), &mut payload);
-    let payload = Bytes::from(payload);
-    node.spreader.record_entry(&payload, &commands, &spans);
-    node.consensus.propose(payload)
 }

@@ -6,23 +6,21 @@ use std::{
 };
 
 use axum::{extract::State, response::Response};
-use kairn_http::encode_metrics;
-use kairn_protocol::{Outcome, Problem, Receipt, Refusal, ReplicaRole};
+use kairn_http::{Histogram, encode_metrics};
+use kairn_protocol::{Problem, ReplicaRole};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
-        counter::{ConstCounter, Counter},
+        counter::ConstCounter,
         family::Family,
         gauge::{ConstGauge, Gauge},
     },
     registry::Registry,
 };
-use tokio::time::Instant;
 
 use super::{
-    BucketCounts, Console, ConsoleError,
+    Console, ConsoleError,
     health::{ReplicaHealth, count_history_copies, list_replica_health},
-    histogram::Histogram,
     problems::{NETWORK_OUTAGE_CODES, update_problems},
 };
 use crate::{durability, node::Node, readiness};
@@ -34,13 +32,6 @@ const ROLES: [(ReplicaRole, &str); 5] = [
     (ReplicaRole::Candidate, "candidate"),
     (ReplicaRole::Leader, "leader"),
 ];
-
-/// Each is exported from the start, so that a first refusal shows as an increase.
-const REFUSAL_LABELS: [&str; 6] =
-    ["batch_full", "pending_quota", "overloaded", "no_majority", "disk_full", "ledger_date_behind"];
-
-/// Refusals with no longer gap form a series, and a series that is longer is an outage.
-const REFUSAL_SERIES_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A metric with one label.
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
@@ -55,83 +46,17 @@ pub(crate) struct Metrics {
 
 #[derive(Clone, Default)]
 struct Recorded {
-    ack_latency: Histogram,
-    /// The moving average over the last few dozen groups, and the time of the last one.
-    recent_ack_latency: Option<(Duration, Instant)>,
     finality: Histogram,
-    refusal_counts: [u64; REFUSAL_LABELS.len()],
     free_disk_bytes: Option<u64>,
-    /// The latest refusal, and the first and the last time of the series that it belongs to.
-    refusal_series: Option<(Refusal, Instant, Instant)>,
-}
-
-impl Recorded {
-    fn get_refusal_series(&self) -> Option<(Refusal, Instant, Instant)> {
-        self.refusal_series.filter(|(.., end)| end.elapsed() < REFUSAL_SERIES_INTERVAL)
-    }
-
-    fn get_recent_ack_latency(&self) -> Option<Duration> {
-        let recent =
-            self.recent_ack_latency.filter(|(_, time)| time.elapsed() < Duration::from_secs(1));
-        recent.map(|(latency, _)| latency)
-    }
 }
 
 impl Metrics {
-    /// Records the reply to a command that this replica took `latency` ago.
-    pub fn record_reply(&self, outcome: &Outcome, latency: Duration) {
-        match outcome {
-            Outcome::Applied(Receipt::Trades(acks)) => {
-                let mut recorded = self.recorded.lock();
-                recorded.ack_latency.observe(latency, acks.row_count.into());
-                let previous = recorded.get_recent_ack_latency().unwrap_or_default();
-                recorded.recent_ack_latency =
-                    Some(((previous * 31 + latency) / 32, Instant::now()));
-            }
-            Outcome::Refused(refusal) => {
-                let (mut recorded, now) = (self.recorded.lock(), Instant::now());
-                recorded.refusal_counts[get_refusal_index(refusal)] += 1;
-                // The others concern one submitter, or are problems with their own code.
-                if matches!(refusal, Refusal::BatchFull | Refusal::LedgerDateBehind { .. }) {
-                    let start = recorded.get_refusal_series().map_or(now, |(_, start, _)| start);
-                    recorded.refusal_series = Some((*refusal, start, now));
-                }
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn find_lasting_refusal(&self) -> Option<Refusal> {
-        let (refusal, start, end) = self.recorded.lock().get_refusal_series()?;
-        (end - start > REFUSAL_SERIES_INTERVAL).then_some(refusal)
-    }
-
     pub fn record_finality(&self, finality_ms: u64) {
         self.recorded.lock().finality.observe(Duration::from_millis(finality_ms), 1);
     }
 
     pub fn set_free_disk_bytes(&self, free_disk_bytes: u64) {
         self.recorded.lock().free_disk_bytes = Some(free_disk_bytes);
-    }
-
-    pub fn get_recent_ack_latency(&self) -> Option<Duration> {
-        self.recorded.lock().get_recent_ack_latency()
-    }
-
-    pub fn get_ack_counts(&self) -> BucketCounts {
-        self.recorded.lock().ack_latency.counts
-    }
-}
-
-/// Returns an index into [`REFUSAL_LABELS`].
-fn get_refusal_index(refusal: &Refusal) -> usize {
-    match refusal {
-        Refusal::BatchFull => 0,
-        Refusal::PendingQuota => 1,
-        Refusal::Overloaded => 2,
-        Refusal::NoMajority => 3,
-        Refusal::DiskFull => 4,
-        Refusal::LedgerDateBehind { .. } => 5,
     }
 }
 
@@ -276,17 +201,10 @@ fn register_storage(registry: &mut Registry, node: &Node) {
 }
 
 fn register_recorded(registry: &mut Registry, node: &Node) {
-    let Recorded { ack_latency, finality, refusal_counts, free_disk_bytes, .. } =
-        node.metrics.recorded.lock().clone();
-    let help = "Per trade, from its arrival at this replica to the reply";
-    registry.register("ack_latency_seconds", help, ack_latency);
+    let Recorded { finality, free_disk_bytes } = node.metrics.recorded.lock().clone();
+    node.intake.metrics.lock().register_metrics(registry);
     let help = "Per batch, from its scheduled close until this replica applied Settle";
     registry.register("finality_seconds", help, finality);
-    let refusals = Labelled::<Counter>::default();
-    for (label, count) in REFUSAL_LABELS.into_iter().zip(refusal_counts) {
-        refusals.get_or_create(&[("reason", label)]).inc_by(count);
-    }
-    registry.register("refused_commands", "Commands answered with a temporary refusal", refusals);
     let min_free_disk_bytes = Some(node.config.tuning.min_free_disk_bytes);
     register_gauges(
         registry,

@@ -4,7 +4,6 @@
 //! takes a stage's lock or a worker of the replica's runtime.
 
 mod health;
-mod histogram;
 mod metrics;
 mod overview;
 mod problems;
@@ -25,7 +24,7 @@ use kairn_platform::Environment;
 use parking_lot::Mutex;
 
 use self::samples::Samples;
-pub(crate) use self::{histogram::BucketCounts, metrics::Metrics, problems::update_problems};
+pub(crate) use self::{metrics::Metrics, problems::update_problems};
 use crate::{ConsoleConfig, node::Node};
 
 const STARTING_REASON: &str = "loading the snapshot and the log";

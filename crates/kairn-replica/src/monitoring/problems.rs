@@ -43,7 +43,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
                 .or_else(|| find_funding_problem(&batches)),
         );
         problems.extend(find_clock_problem(view.ledger_time_ms, retention_days, time_ms));
-        problems.extend(node.metrics.find_lasting_refusal().map(|refusal| {
+        problems.extend(node.intake.metrics.lock().find_lasting_refusal().map(|refusal| {
             Problem::new_outage(
                 "trades_refused",
                 format!("Replica {} refuses trades: {refusal}.", node.id),

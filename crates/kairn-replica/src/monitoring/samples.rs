@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use kairn_protocol::ReplicaId;
+use kairn_http::BucketCounts;
+use kairn_protocol::Principal;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::{BucketCounts, Console};
+use super::Console;
 use crate::node::Node;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +30,7 @@ pub(super) struct Sample {
 pub(super) struct Samples {
     pub recent: VecDeque<Sample>,
     last_accepted: Option<(Instant, u64)>,
-    last_ack_counts: BTreeMap<ReplicaId, BucketCounts>,
+    last_ack_counts: BTreeMap<Principal, BucketCounts>,
 }
 
 impl Samples {
@@ -41,12 +42,19 @@ impl Samples {
             end_count.saturating_sub(start_count) as f64 / (end - start).as_secs_f64()
         });
 
-        // Each trade is timed by the one replica that took it, so the histograms are summed.
+        // Each trade is timed by the one replica or gateway that took it, so the histograms are summed.
         let peers =
             node.peers.list_health().into_iter().map(|it| (it.status.replica, it.ack_counts));
+        let own_counts = node.intake.metrics.lock().ack_latency.counts;
+        let replicas =
+            peers.chain([(node.id, own_counts)]).map(|(id, it)| (Principal::Replica(id), it));
+        let gateways = node.relay.list_gateways().into_iter().filter_map(|gateway| {
+            let counts = BucketCounts(gateway.status?.ack_counts.try_into().ok()?);
+            Some((Principal::Gateway(gateway.info.id), counts))
+        });
         let mut ack_counts = BucketCounts::default();
         let previous_counts = std::mem::take(&mut self.last_ack_counts);
-        for (id, current) in peers.chain([(node.id, node.metrics.get_ack_counts())]) {
+        for (id, current) in replicas.chain(gateways) {
             ack_counts.add_increase(previous_counts.get(&id).unwrap_or(&current), &current);
             self.last_ack_counts.insert(id, current);
         }

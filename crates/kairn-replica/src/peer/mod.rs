@@ -4,6 +4,8 @@ mod attestation;
 mod server;
 mod table;
 
+use kairn_gateway::broadcast::BundleId;
+use kairn_http::BucketCounts;
 use kairn_protocol::{BatchId, Digest, LogIndex, ReplicaInfo, ReplicaStatus};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +14,6 @@ pub(crate) use self::{
     server::create_server,
     table::PeerTable,
 };
-use crate::{monitoring::BucketCounts, spread::BundleId};
 
 pub(crate) mod proto {
     tonic::include_proto!("kairn.peer.v1");
@@ -51,8 +52,8 @@ pub(crate) enum PeerRequest {
 pub(crate) struct PeerHealth {
     pub status: ReplicaStatus,
     pub is_disk_low: bool,
-    /// The recent mean latency of acknowledgements, if there were any.
-    pub ack_latency: Option<std::time::Duration>,
+    /// Always `None`. Release 0.4.0 expects the field.
+    pub retired: Option<std::time::Duration>,
     /// The ledger's replicas, so that a replica that was away learns of those added meanwhile.
     pub replicas: Vec<ReplicaInfo>,
     /// The latencies of the trades that this process has acknowledged, for the console.

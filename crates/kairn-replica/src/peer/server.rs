@@ -5,13 +5,14 @@ use std::sync::{Arc, atomic::Ordering};
 use bytes::Bytes;
 use kairn_api::Caller;
 use kairn_consensus::Peers;
+use kairn_gateway::{decode_bundle, link::proto::Bundle};
 use kairn_protocol::{decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
     FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
     proto::{
-        Bundle, Encoded,
+        Encoded,
         peer_server::{Peer, PeerServer},
     },
 };
@@ -20,7 +21,6 @@ use crate::{
     node::Node,
     readiness,
     service::{to_invalid_argument, to_unavailable},
-    spread::decode_bundle,
 };
 
 pub(crate) struct PeerService(Arc<Node>);
@@ -46,10 +46,7 @@ impl PeerService {
         let mut bundles = request.into_inner();
         while let Some(bundle) = bundles.message().await? {
             self.authorize(&caller)?;
-            if bundle.id != 0 {
-                // A copy, because a slice would keep the whole receive buffer allocated.
-                self.0.spreader.bundles.insert(bundle.id, Bytes::copy_from_slice(&bundle.commands));
-            }
+            self.0.broadcast.cache_bundle(&bundle);
             handle_bundle(bundle)?;
         }
         Ok(Response::new(Encoded::default()))
@@ -61,8 +58,8 @@ impl PeerService {
             PeerRequest::Health => {
                 return Ok(encode(&PeerHealth {
                     status: readiness::get_status(node),
-                    ack_counts: node.metrics.get_ack_counts(),
-                    ack_latency: node.metrics.get_recent_ack_latency(),
+                    ack_counts: node.intake.metrics.lock().ack_latency.counts,
+                    retired: None,
                     is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
                     replicas: node.get_directory().list_replicas(),
                 }));
@@ -82,7 +79,7 @@ impl PeerService {
                 return Ok(encode(&()));
             }
             PeerRequest::ReadBundle(id) => {
-                let bundle = node.spreader.bundles.get_bundle(id);
+                let bundle = node.broadcast.bundles.get_bundle(id);
                 return Ok(encode(&bundle.ok_or_else(|| to_unavailable("the bundle is evicted"))?));
             }
             PeerRequest::Retired => return Err(to_invalid_argument("the request is retired")),
@@ -118,8 +115,7 @@ impl Peer for PeerService {
         request: Request<Streaming<Bundle>>,
     ) -> Result<Response<Encoded>, Status> {
         self.receive_bundles(request, |bundle| {
-            let commands =
-                decode_bundle(bundle.id, &bundle.commands).map_err(to_invalid_argument)?;
+            let commands = decode_bundle(&bundle, None).map_err(to_invalid_argument)?;
             self.0.proposals.push_commands(commands);
             Ok(())
         })

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kairn_consensus::{ApplyPoint, FatalError};
+use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
 use kairn_protocol::LogIndex;
 use kairn_storage::{PartialLookup, TradeIndex};
@@ -11,8 +12,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use super::{Prepared, settlement::Admitted};
 use crate::{
     ReplicaError,
-    intake::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES},
     node::Node,
+    relay::deliver_replies,
     snapshot::{self, AdmissionSnapshot, LedgerState},
 };
 
@@ -114,7 +115,7 @@ impl AdmissionStage {
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
-        node.intake.deliver_replies(output.replies);
+        deliver_replies(node, index, output.replies, false);
         self.trade_index.insert(&output.new_records)?;
         self.trade_index.drop_dates_before(admission.index_floor());
         let snapshot = output.admitted.is_snapshot_due().then(|| {
@@ -162,6 +163,7 @@ fn publish_directory(node: &Node, admission: &Admission) {
     if !Arc::ptr_eq(directory, &node.directory.read()) {
         *node.directory.write() = directory.clone();
         node.peers.update_directory(directory);
+        node.relay.update_directory(directory);
     }
 }
 

@@ -8,14 +8,16 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
-use kairn_ledger::{PreparedEntry, SignatureCheck, prepare_entries};
-use kairn_protocol::{Entry, LogIndex, ReplicaId, decode};
+use kairn_ledger::PreparedEntry;
+use kairn_protocol::{LogIndex, ReplicaId};
 use kairn_storage::{History, PartialLookup, TradeIndex};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 
 use self::{admission::AdmissionStage, settlement::SettlementStage};
-use crate::{ReplicaError, node::Node, split::split_by_size, startup::Supervisor};
+use crate::{
+    ReplicaError, node::Node, relay::prepare_payloads, split::split_by_size, startup::Supervisor,
+};
 
 /// The entries that may wait for `Settlement`. `AdmissionStage` also bounds their trades.
 const MAX_ADMITTED_ENTRIES: usize = 8192;
@@ -95,16 +97,14 @@ fn split_output(output: Output) -> impl Stream<Item = Output> {
 fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared, ReplicaError> {
     let payloads = committed.iter().filter_map(|entry| entry.payload.as_ref());
     node.snapshots.add_log_bytes(payloads.clone().map(|payload| payload.len() as u64).sum());
-    let entries = payloads
-        .map(|payload| decode::<Entry>(payload))
-        .collect::<Result<_, _>>()
-        .map_err(|error| {
-            ReplicaError::Config(format!(
-                "the log holds an entry that this version cannot read: {error}"
-            ))
-        })?;
+    let payloads =
+        committed.iter().filter_map(|it| Some((it.point.get_index(), it.payload.as_deref()?)));
+    let prepared = prepare_payloads(node, payloads).map_err(|error| {
+        ReplicaError::Config(format!(
+            "the log holds an entry that this version cannot read: {error}"
+        ))
+    })?;
     let trade_index = node.trade_index.read().clone();
-    let prepared = prepare_entries(entries, &node.get_directory(), SignatureCheck::Verify);
     let mut prepared = prepared.into_iter().map(|entry| {
         // After a failure `Admission` does the whole lookup, and reports a failure of its own.
         let lookup = trade_index.start_lookup(entry.lookups()).unwrap_or_default();

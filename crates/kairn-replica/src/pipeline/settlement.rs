@@ -15,6 +15,7 @@ use crate::{
     ReplicaError,
     node::{Node, SettlementProgress},
     peer::Subject,
+    relay::deliver_replies,
     snapshot::AdmissionSnapshot,
 };
 
@@ -173,7 +174,7 @@ impl SettlementStage {
             }
             record_progress(node, progress, &times);
         }
-        node.intake.deliver_replies(output.replies);
+        deliver_replies(node, index, output.replies, true);
         drop(deferred_work);
         if let Some(admission) = snapshot {
             let settlement =

@@ -38,7 +38,7 @@ impl Default for CallLimits {
 pub(super) struct Access {
     pub node: Arc<Node>,
     pub principal: Principal,
-    key: PublicKey,
+    pub key: PublicKey,
     read_limits: [Arc<Semaphore>; 2],
     call_permit: OwnedSemaphorePermit,
 }
@@ -117,6 +117,10 @@ impl Access {
     /// Fails if the replica has stopped serving, or the caller's key has been replaced.
     pub fn check_current(&self) -> Result<(), Status> {
         check_serving(&self.node)?;
+        self.check_key()
+    }
+
+    pub fn check_key(&self) -> Result<(), Status> {
         let is_key_current = self.node.directory.read().get_key(self.principal) == Some(self.key);
         if is_key_current { Ok(()) } else { Err(reject_key(self.key)) }
     }

@@ -19,9 +19,11 @@ use tonic::{Status, service::Routes};
 use super::{to_invalid_argument, to_unavailable};
 use crate::peer::PeerTable;
 
-const CLIENT_PATH_PREFIXES: [&str; 2] = ["/kairn.v1.Settlement/", "/kairn.peer.v1.Backup/"];
-/// This call reads its stream of messages only after it has authenticated the caller.
+const CLIENT_PATH_PREFIXES: [&str; 3] =
+    ["/kairn.v1.Settlement/", RELAY_PATH_PREFIX, "/kairn.peer.v1.Backup/"];
+/// These calls read their streams of messages only after they have authenticated the caller.
 const SUBMIT_PATH: &str = "/kairn.v1.Settlement/Submit";
+const RELAY_PATH_PREFIX: &str = "/kairn.relay.v1.Relay/";
 /// The limits of the one message of any other call of a client.
 const MAX_READ_REQUEST_BYTES: usize = 16 << 10;
 const READ_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,7 +59,8 @@ impl Guard {
         let _permit = permit.transpose().map_err(|_| {
             to_unavailable(format!("{MAX_UNREGISTERED_CALLS} calls of unregistered keys are open"))
         })?;
-        let request = if path == SUBMIT_PATH { request } else { buffer_body(request).await? };
+        let is_stream = path == SUBMIT_PATH || path.starts_with(RELAY_PATH_PREFIX);
+        let request = if is_stream { request } else { buffer_body(request).await? };
         Ok(next.run(request).await)
     }
 }

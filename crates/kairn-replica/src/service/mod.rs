@@ -1,7 +1,8 @@
-//! The gRPC service for members, issuers, the operator and auditors.
+//! The gRPC service for members, gateways, issuers, the operator and auditors.
 
 mod access;
 mod backup;
+mod gateway;
 mod guard;
 mod history;
 mod query;
@@ -13,6 +14,7 @@ use std::{fmt::Display, sync::Arc};
 use futures::stream::BoxStream;
 use kairn_api::{Caller, proto};
 use kairn_protocol::{BatchId, StreamId, decode, encode};
+use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
@@ -58,7 +60,7 @@ impl proto::settlement_server::Settlement for SettlementService {
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let mut access = self.authenticate(Caller::from_request(&request)?).await?;
         access.reserve_submit_stream()?;
-        submit::open_stream(access, request.into_inner()).map(Response::new)
+        kairn_gateway::open_submit_stream(access, request.into_inner()).map(Response::new)
     }
 
     async fn subscribe(
@@ -67,8 +69,13 @@ impl proto::settlement_server::Settlement for SettlementService {
     ) -> Result<Response<Self::SubscribeStream>, Status> {
         let access = self.authenticate(Caller::from_request(&request)?).await?;
         let request = request.into_inner();
-        subscribe::open_stream(access, StreamId(request.stream), request.after_index)
-            .map(Response::new)
+        subscribe::open_stream(
+            access,
+            StreamId(request.stream),
+            request.after_index,
+            Instant::now(),
+        )
+        .map(Response::new)
     }
 
     async fn query(

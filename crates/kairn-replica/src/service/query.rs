@@ -39,12 +39,7 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             };
             Answer::Trade(find_trade(access, member, trade_date, trade_id).await?)
         }
-        Query::Gateways => {
-            let gateways = access.node.get_directory().list_gateways().into_iter();
-            Answer::Gateways(
-                gateways.map(|info| kairn_protocol::GatewayView { info, status: None }).collect(),
-            )
-        }
+        Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
             let mut problems = crate::monitoring::update_problems(&access.node);
             problems.retain(|problem| problem.is_outage || may_read_reports(access));

@@ -16,9 +16,6 @@ use crate::node::Node;
 /// Messages cost more than trades, so trades are sent together. Funding calls and statements are not
 /// delayed.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
-/// Under overload the interval is this many times the latency of acknowledgements, up to that of
-/// heartbeats, so that pages leave the processor to commands.
-const FLUSH_LATENCY_FACTOR: u32 = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const PAGE_BYTES: usize = 1 << 20;
 
@@ -30,12 +27,15 @@ struct Subscription {
     urgent_events: watch::Receiver<()>,
     is_behind: bool,
     heartbeat_at: Instant,
+    /// Flushes are at multiples of the interval after this time.
+    flush_origin: Instant,
 }
 
 pub(super) fn open_stream(
     access: Access,
     stream: StreamId,
     after_index: LogIndex,
+    flush_origin: Instant,
 ) -> Result<ResponseStream<EventPage>, Status> {
     access.check_readable(stream)?;
     access.check_current()?;
@@ -48,6 +48,7 @@ pub(super) fn open_stream(
         urgent_events,
         is_behind: true,
         heartbeat_at: Instant::now(),
+        flush_origin,
     };
     Ok(futures::stream::try_unfold(subscription, async |mut subscription| {
         Ok(Some((subscription.wait_for_page().await?, subscription)))
@@ -80,11 +81,10 @@ impl Subscription {
     async fn wait_for_page(&mut self) -> Result<EventPage, Status> {
         loop {
             if !self.is_behind {
-                let latency = self.access.node.metrics.get_recent_ack_latency().unwrap_or_default();
-                let until_heartbeat = self.heartbeat_at.saturating_duration_since(Instant::now());
-                let interval =
-                    (latency * FLUSH_LATENCY_FACTOR).min(until_heartbeat).max(FLUSH_INTERVAL);
-                let _ = tokio::time::timeout(interval, self.urgent_events.changed()).await;
+                let elapsed = self.flush_origin.elapsed();
+                let flush_count = elapsed.div_duration_f64(FLUSH_INTERVAL) as u32 + 1;
+                let flush_time = self.flush_origin + FLUSH_INTERVAL * flush_count;
+                let _ = tokio::time::timeout_at(flush_time, self.urgent_events.changed()).await;
             }
             let through_index = self.access.node.history.get_through_index();
             let page = self.read_next_page().await?;
@@ -93,7 +93,7 @@ impl Subscription {
             self.cursor = page.through_index;
             self.is_behind = page.through_index < through_index;
             if !page.frames.is_empty() || Instant::now() >= self.heartbeat_at {
-                self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
+                self.heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL - FLUSH_INTERVAL / 2;
                 return Ok(EventPage {
                     through_index: page.through_index,
                     frames: page.frames.into(),

@@ -7,13 +7,13 @@ use tokio::time::Instant;
 
 use crate::fixture::*;
 
-/// Submits 40 trades at replicas that all spread, while the links between the followers have
+/// Submits 40 trades at replicas that all broadcast, while the links between the followers have
 /// `delay`, or are blocked. Returns the slowest acknowledgement, once every replica has settled them.
 async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> Duration {
     let replicas: Vec<_> = fixture.cluster.machines.keys().copied().collect();
     for id in &replicas {
         fixture.cluster.kill_replica(*id);
-        fixture.cluster.get_machine(*id).config.tuning.spread_bytes_per_second = 0;
+        fixture.cluster.get_machine(*id).config.tuning.broadcast_bytes_per_second = 0;
         fixture.cluster.start_replica(*id);
         fixture.wait_for_status(*id, |status| status.is_serving).await;
     }

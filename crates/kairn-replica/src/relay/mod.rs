@@ -1,0 +1,103 @@
+//! The replica's side of the gateways: those that run as nodes, and the one that it embeds.
+
+mod codec;
+mod forward;
+mod replies;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use kairn_api::PairKey;
+use kairn_gateway::{
+    IntakeConditions,
+    link::{GatewayDirectory, compute_topology_hash},
+};
+use kairn_ledger::Directory;
+use kairn_protocol::{
+    GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey,
+    limits::MAX_MEMBERS,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, watch};
+
+use self::replies::Origin;
+pub(crate) use self::{
+    codec::ManifestCodec,
+    forward::forward_own_commands,
+    replies::{RelayedReply, deliver_replies, prepare_payloads},
+};
+use crate::node::Node;
+
+/// A faulty gateway can name any number of keys, so the cache is emptied at this size.
+const MAX_PAIR_KEYS: usize = 4 * MAX_MEMBERS;
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    pub links: Mutex<BTreeMap<GatewayId, LinkHandle>>,
+    pub directory: watch::Sender<GatewayDirectory>,
+    pub topology_hash: AtomicU64,
+    /// Whether this replica's disk, or a majority's, is nearly full.
+    pub is_disk_full: AtomicBool,
+    /// By member key.
+    pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
+    /// Those of each entry's commands, from its preparation until `Settlement` has applied it.
+    origins: Mutex<BTreeMap<LogIndex, Arc<[Origin]>>>,
+}
+
+/// A gateway's newest `Link` call. Dropping it ends the call.
+pub(crate) struct LinkHandle {
+    pub replies: mpsc::Sender<Vec<RelayedReply>>,
+    /// Whether the gateway takes its replies from this replica.
+    pub is_source: bool,
+    pub status: Option<GatewayStatus>,
+}
+
+impl Relay {
+    pub fn update_directory(&self, directory: &Directory) {
+        let (replicas, gateways) = (directory.list_replicas(), directory.list_gateways());
+        self.topology_hash.store(compute_topology_hash(&replicas, &gateways), Ordering::Relaxed);
+        let member_ids = (0..directory.member_count() as u16).map(MemberId);
+        let member_keys = member_ids.map_while(|id| directory.get_key(Principal::Member(id)));
+        let view = GatewayDirectory { member_keys: member_keys.collect(), replicas, gateways };
+        if *self.directory.borrow() != view {
+            self.directory.send_replace(view);
+        }
+    }
+
+    pub fn list_gateways(&self) -> Vec<GatewayView> {
+        let gateways = self.directory.borrow().gateways.clone();
+        let links = self.links.lock();
+        let get_status = |id| links.get(&id).filter(|it| !it.replies.is_closed())?.status.clone();
+        gateways.into_iter().map(|info| GatewayView { status: get_status(info.id), info }).collect()
+    }
+}
+
+/// Returns `None` if `member_key` is not a valid key.
+pub(crate) fn get_pair_key(node: &Node, member_key: PublicKey) -> Option<Arc<PairKey>> {
+    if let Some(key) = node.relay.pair_keys.read().get(&member_key) {
+        return Some(key.clone());
+    }
+    let key = Arc::new(PairKey::derive_as_replica(node.network_id, member_key, &node.key)?);
+    let mut keys = node.relay.pair_keys.write();
+    if keys.len() >= MAX_PAIR_KEYS {
+        keys.clear();
+    }
+    keys.insert(member_key, key.clone());
+    Some(key)
+}
+
+pub(crate) fn get_intake_conditions(node: &Node) -> IntakeConditions {
+    let rate_per_core = node.config.tuning.member_bytes_per_second_per_core;
+    let next_close_ms = node.admission_progress.borrow().pipeline.next_close_ms;
+    IntakeConditions {
+        is_disk_full: node.relay.is_disk_full.load(Ordering::Relaxed),
+        member_bytes_per_second: rate_per_core * node.core_count as u64,
+        next_close_ms,
+        max_time_ms: node.consensus.get_majority_time().map(|time| time.max_time_ms),
+    }
+}

@@ -1,0 +1,105 @@
+//! Checks the endorsements of committed commands, and routes each reply to where it is awaited.
+
+use std::collections::BTreeMap;
+
+use kairn_api::CommandId;
+use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
+use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
+use kairn_protocol::{DecodeError, Entry, GatewayId, LogIndex, Outcome, PublicKey, Signature};
+
+use super::get_pair_key;
+use crate::node::Node;
+
+pub(super) struct Origin {
+    signature: Signature,
+    /// The gateway that sent the command, and the key for which its reply is sealed.
+    route: Option<(GatewayId, PublicKey)>,
+}
+
+pub(crate) struct RelayedReply {
+    pub key: WaiterKey,
+    pub member_key: PublicKey,
+    pub outcome: Outcome,
+}
+
+/// Prepares the payloads of log entries. It verifies the signature of each command that lacks this
+/// replica's tag under the signer's key.
+pub(crate) fn prepare_payloads<'a>(
+    node: &Node,
+    payloads: impl Iterator<Item = (LogIndex, &'a [u8])>,
+) -> Result<Vec<PreparedEntry>, DecodeError> {
+    let (mut entries, mut endorsements) = (Vec::new(), Vec::new());
+    for (index, payload) in payloads {
+        let decoded = decode_entry(payload)?;
+        record_origins(node, index, &decoded.0, &decoded.1);
+        entries.push(decoded.0);
+        endorsements.push(decoded.1);
+    }
+    let find_endorsed_key = |[entry_index, command_index]: [usize; 2], digest, signature| {
+        let endorsement = endorsements[entry_index].get(command_index)?.as_ref()?;
+        let (key, command) = (endorsement.member_key, CommandId { digest, signature });
+        get_pair_key(node, key)?
+            .verify_authenticator(&command, &endorsement.authenticator)
+            .then_some(key)
+    };
+    Ok(prepare_endorsed_entries(entries, &node.get_directory(), find_endorsed_key))
+}
+
+fn record_origins(
+    node: &Node,
+    index: LogIndex,
+    entry: &Entry,
+    endorsements: &[Option<Endorsement>],
+) {
+    let Entry::Commands(commands) = entry else { return };
+    let mut endorsements = endorsements.iter();
+    let origins = commands.iter().map(|command| {
+        let endorsement = endorsements.next().and_then(Option::as_ref);
+        let route = endorsement.map(|it| (it.gateway, it.member_key));
+        Origin { signature: command.signature, route }
+    });
+    let origins = origins.collect();
+    node.relay.origins.lock().insert(index, origins);
+}
+
+/// Sends the `replies` of the entry at `index`. `Settlement` is the last stage that has any.
+pub(crate) fn deliver_replies(
+    node: &Node,
+    index: LogIndex,
+    replies: Vec<kairn_ledger::Reply>,
+    is_last_stage: bool,
+) {
+    let origins = match &mut *node.relay.origins.lock() {
+        origins if is_last_stage => origins.remove(&index),
+        origins => origins.get(&index).cloned(),
+    };
+    let Some(origins) = origins.filter(|_| !replies.is_empty()) else { return };
+    let get_key = |reply: &kairn_ledger::Reply| {
+        let signature = origins[reply.index_in_entry as usize].signature;
+        let command = CommandId { digest: reply.command_digest, signature };
+        WaiterKey { signer: reply.signer, sequence: reply.sequence, command }
+    };
+    for reply in &replies {
+        if let Outcome::Refused(refusal) = reply.outcome {
+            node.intake.metrics.lock().extend_refusal_series(refusal);
+        }
+    }
+    let outcomes = replies.iter().map(|reply| (get_key(reply), &reply.outcome));
+    node.intake.deliver_replies(outcomes, Reply::from_outcome);
+
+    let (mut links, mut by_gateway) = (node.relay.links.lock(), BTreeMap::<_, Vec<_>>::new());
+    for reply in replies {
+        if let Some((gateway, member_key)) = origins[reply.index_in_entry as usize].route
+            && links.get(&gateway).is_some_and(|link| link.is_source)
+        {
+            let relayed = RelayedReply { key: get_key(&reply), member_key, outcome: reply.outcome };
+            by_gateway.entry(gateway).or_default().push(relayed);
+        }
+    }
+    for (gateway, replies) in by_gateway {
+        // A gateway that does not read loses its link, and then sends its commands again.
+        if links[&gateway].replies.try_send(replies).is_err() {
+            links.remove(&gateway);
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! Standalone gateways, with honest and faulty parties on either side. Durations are virtual.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kairn_api::{Channel, CommandId, MemberKeyring, create_settlement_client, proto};
+use kairn_gateway::{
+    Endorsement, GatewaySetup, Misbehavior,
+    link::{
+        FeedCommand, Subscription,
+        proto::{Bundle, FeedRequest, LinkRequest, link_request::Body, relay_client::RelayClient},
+    },
+    run_gateway,
+};
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use kairn_replica::testing::{derive_key, describe_replica};
+use tokio::{sync::watch, time::Instant};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tonic::{Code, Status};
+
+use crate::fixture::*;
+
+const BUYER: &str = "AAAADEFF";
+const SIGNER: Principal = Principal::Member(MemberId(0));
+
+struct GatewayFixture {
+    network: Fixture,
+    info: GatewayInfo,
+    misbehavior: watch::Sender<Misbehavior>,
+    _process: AbortOnDropHandle<()>,
+}
+
+impl GatewayFixture {
+    async fn start() -> Self {
+        let (mut network, key) = (Fixture::start().await, derive_key("gateway"));
+        let (id, address) = (GatewayId(1), "gateway:7600".to_owned());
+        let cluster = &mut network.cluster;
+        let mut setup = GatewaySetup::new(
+            cluster.config.clone(),
+            key.clone(),
+            cluster.create_environment(&MemoryFileSystem::new(0)),
+            cluster.create_connector("gateway", &key),
+            cluster.network.listen(&address),
+        );
+        let misbehavior = watch::Sender::default();
+        setup.misbehavior = misbehavior.subscribe();
+        let process = tokio::spawn(run_gateway(setup, CancellationToken::new()));
+        let info = GatewayInfo { id, key: key.public_key(), address, is_draining: false };
+        network.operator.execute(&Command::SetGateway(info.clone())).await.unwrap();
+        sleep_ms(500).await;
+        Self { network, info, misbehavior, _process: AbortOnDropHandle::new(process) }
+    }
+
+    fn get_network_id(&self) -> NetworkId {
+        self.network.operator.network_id()
+    }
+
+    fn create_channel(&self, caller: &str, address: &str, server_key: PublicKey) -> Channel {
+        let connector = self.network.cluster.create_connector(caller, &derive_key(caller));
+        connector.create_channel(address, server_key)
+    }
+
+    /// Returns the keyring of `key_name` with the first `replica_count` replicas.
+    fn create_keyring(&self, key_name: &str, replica_count: usize) -> Arc<MemberKeyring> {
+        let replicas = &self.network.cluster.config.replicas[..replica_count];
+        Arc::new(MemberKeyring::new(self.get_network_id(), derive_key(key_name), replicas))
+    }
+
+    fn sign_purchase(&self, key_name: &str, sequence: u64) -> SignedCommand {
+        let command = build_purchases(&[format!("T{sequence}")]);
+        SignedCommand::sign(
+            self.get_network_id(),
+            SIGNER,
+            sequence,
+            &command,
+            &derive_key(key_name),
+        )
+    }
+
+    /// Submits `command` at the gateway, with the tags of `caller` for `tag_count` replicas.
+    async fn submit_command(
+        &self,
+        caller: &str,
+        command: &SignedCommand,
+        tag_count: usize,
+    ) -> Result<Outcome, Status> {
+        let id = CommandId::new(command, self.get_network_id());
+        let request = proto::SubmitRequest {
+            commands: vec![encode(command).into()],
+            authenticators: vec![self.create_keyring(caller, tag_count).create_authenticator(&id)],
+        };
+        let channel = self.create_channel(caller, &self.info.address, self.info.key);
+        let response = create_settlement_client(channel).submit(stream::iter([request])).await?;
+        let mut responses = response.into_inner();
+        loop {
+            if let Some(reply) = responses.message().await?.unwrap().replies.pop() {
+                return self.create_keyring(caller, 5).open_reply(id, reply);
+            }
+        }
+    }
+
+    async fn submit_purchase(&self, sequence: u64) -> Result<Outcome, Status> {
+        self.submit_command(BUYER, &self.sign_purchase(BUYER, sequence), 5).await
+    }
+
+    fn create_relay_client(&self, caller: &str, replica: ReplicaId) -> RelayClient<Channel> {
+        let replica = describe_replica(replica);
+        RelayClient::new(self.create_channel(caller, &replica.address, replica.key))
+    }
+
+    /// Acts as a gateway that says it has verified `command` under the key of `verified_key_name`.
+    /// The tags are those of `tag_key_name` for `tag_count` replicas.
+    async fn send_bundle(
+        &self,
+        command: SignedCommand,
+        verified_key_name: &str,
+        (tag_key_name, tag_count): (&str, usize),
+    ) {
+        let id = CommandId::new(&command, self.get_network_id());
+        let endorsement = Endorsement {
+            gateway: self.info.id,
+            member_key: derive_key(verified_key_name).public_key(),
+            authenticator: self.create_keyring(tag_key_name, tag_count).create_authenticator(&id),
+        };
+        let [commands, endorsements] =
+            [encode(&vec![command]), encode(&vec![Some(endorsement)])].map(Bytes::from);
+        let body = Some(Body::Proposal(Bundle { commands, endorsements, id: 0 }));
+        let mut client = self.create_relay_client("gateway", self.network.find_leader().await);
+        let _call = client.link(stream::iter([LinkRequest { body }])).await.unwrap();
+        sleep_ms(500).await;
+    }
+
+    /// Checks that every replica has settled `trade_count` trades before this call's own, also after
+    /// it has replayed its log.
+    async fn check_trade_count(&mut self, trade_count: u64) {
+        let batch_id = self.network.purchase("last").await.batch_id();
+        for id in (1..=5).map(ReplicaId) {
+            if id.0 % 2 == 1 {
+                self.network.cluster.kill_replica(id);
+                self.network.cluster.start_replica(id);
+            }
+            self.network.check_settled(id, batch_id, trade_count + 1).await;
+        }
+    }
+}
+
+fn assert_applied(result: Result<Outcome, Status>) {
+    assert!(matches!(result, Ok(Outcome::Applied(Receipt::Trades(_)))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn carries_commands_and_the_exact_stream_through_the_loss_of_each_replica() {
+    let mut fixture = GatewayFixture::start().await;
+    let (info, stream_id) = (fixture.info.clone(), SIGNER.stream_id());
+    let (request, mut opener) =
+        fixture.create_keyring(BUYER, 5).create_subscription(info.key, stream_id, 0, [1; 32]);
+    let mut client =
+        create_settlement_client(fixture.create_channel(BUYER, &info.address, info.key));
+    let mut pages = client.subscribe(request).await.unwrap().into_inner();
+    for id in (1..=5).map(ReplicaId) {
+        fixture.network.cluster.kill_replica(id);
+        let start = Instant::now();
+        assert_applied(fixture.submit_purchase(100 + id.0).await);
+        assert!(start.elapsed() < Duration::from_millis(200), "{:?}", start.elapsed());
+        fixture.network.cluster.start_replica(id);
+        fixture.network.wait_for_status(id, |status| status.is_serving).await;
+        sleep_ms(4_000).await;
+    }
+    fixture.check_trade_count(5).await;
+
+    let end = fixture.network.operator.get_identity().await.unwrap().log_index;
+    let (mut relayed, mut cursor, mut sources) = (Vec::new(), 0, Vec::new());
+    while cursor < end {
+        let (source, page) = opener.open_page(pages.message().await.unwrap().unwrap()).unwrap();
+        relayed.extend(page.frames);
+        sources.push(source);
+        cursor = page.through_index;
+    }
+    let (mut direct, mut events) = (Vec::new(), fixture.network.auditor.subscribe(stream_id, 0));
+    while events.cursor() < cursor {
+        direct.extend(events.next_page().await.unwrap().frames);
+    }
+    assert!(!relayed.is_empty() && direct.starts_with(&relayed));
+    assert!(sources.iter().any(|source| *source != sources[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lying_gateway_forges_no_command_and_no_outcome() {
+    let mut fixture = GatewayFixture::start().await;
+    fixture.misbehavior.send_replace(Misbehavior::Lie);
+    let mut detected_count = 0;
+    for sequence in 100..200 {
+        match fixture.submit_purchase(sequence).await {
+            Err(status) if status.code() == Code::DataLoss => detected_count += 1,
+            result => assert_applied(result),
+        }
+    }
+    assert!((10..60).contains(&detected_count), "{detected_count}");
+    fixture.check_trade_count(100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_signature_is_rejected_whichever_replicas_have_a_valid_tag() {
+    let mut fixture = GatewayFixture::start().await;
+    for tag_count in 1..=5 {
+        let command = fixture.sign_purchase("another key", 100);
+        let outcome = fixture.submit_command(BUYER, &command, tag_count).await.unwrap();
+        assert_eq!(outcome, Outcome::Rejected(Rejection::InvalidSignature));
+    }
+    for tag_count in 0..5 {
+        let command = fixture.sign_purchase(BUYER, 100 + tag_count as u64);
+        assert_applied(fixture.submit_command(BUYER, &command, tag_count).await);
+    }
+    fixture.check_trade_count(5).await;
+}
+
+/// Two parties are faulty here. It shows that tags replace verification, so the other tests can fail.
+#[tokio::test(start_paused = true)]
+async fn member_and_gateway_together_can_apply_that_members_command_without_a_signature() {
+    let mut fixture = GatewayFixture::start().await;
+    fixture.send_bundle(fixture.sign_purchase("another key", 100), BUYER, (BUYER, 5)).await;
+    fixture.check_trade_count(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn endorsement_under_a_replaced_key_counts_on_no_replica() {
+    let mut fixture = GatewayFixture::start().await;
+    let new_key = derive_key("new key").public_key();
+    fixture.network.members[0].execute(&Command::RotateKey { new_key }).await.unwrap();
+    fixture.network.members[0] = create_client(&mut fixture.network.cluster, "new key");
+    // An honest gateway that has not learned of the rotation verifies under the old key.
+    for tags in [(BUYER, 5), (BUYER, 2), ("new key", 5), ("new key", 2)] {
+        fixture.send_bundle(fixture.sign_purchase(BUYER, 100), BUYER, tags).await;
+    }
+    assert_eq!(fixture.submit_purchase(100).await.unwrap_err().code(), Code::Unauthenticated);
+    let command = fixture.sign_purchase("new key", 101);
+    assert_applied(fixture.submit_command("new key", &command, 5).await);
+    fixture.check_trade_count(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_gets_no_page_without_a_grant_of_the_streams_member() {
+    let fixture = GatewayFixture::start().await;
+    let (own_key, other_key) = (fixture.info.key, derive_key("another gateway").public_key());
+    let mut client = fixture.create_relay_client("gateway", fixture.network.find_follower().await);
+    for (grantee, member, is_served) in
+        [(own_key, 0, true), (other_key, 0, false), (own_key, 1, false)]
+    {
+        let key = derive_key(BUYER);
+        let subscription = Box::new(Subscription {
+            member_key: key.public_key(),
+            grant: kairn_api::SubscriptionGrant::sign(
+                fixture.get_network_id(),
+                grantee,
+                [0; 32],
+                &key,
+            ),
+            stream: MemberId(member).into(),
+            after_index: 0,
+        });
+        let command = encode(&FeedCommand::Open { subscription, byte_limit: 1 }).into();
+        let requests = stream::iter([FeedRequest { subscription: 0, command }]);
+        let response = client.feed(requests.chain(stream::pending())).await.unwrap();
+        let page = response.into_inner().message().await.unwrap().unwrap();
+        assert_eq!((page.error.is_none(), !page.sealed_frames.is_empty()), (is_served, is_served));
+    }
+    let mut member = fixture.create_relay_client(BUYER, ReplicaId(1));
+    assert_eq!(member.feed(stream::empty()).await.unwrap_err().code(), Code::Unauthenticated);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_key_writes_nothing_reads_no_account_and_stops_working_once_removed() {
+    let mut fixture = GatewayFixture::start().await;
+    // A snapshot and a restart keep the gateway in the directory.
+    sleep_ms(5_000).await;
+    fixture.check_trade_count(0).await;
+    sleep_ms(2_000).await;
+    let client = create_client(&mut fixture.network.cluster, "gateway");
+    let answer = client.with_replica(ReplicaId(1)).query(&Query::Gateways).await.unwrap();
+    let Answer::Gateways(gateways) = answer else { panic!("unexpected {answer:?}") };
+    assert_eq!(gateways[0].info, fixture.info);
+    assert!(gateways[0].status.as_ref().unwrap().is_serving);
+    let rotation = Command::RotateKey { new_key: derive_key("new key").public_key() };
+    assert!(client.execute(&rotation).await.unwrap_err().to_string().contains("may not send"));
+    assert!(
+        client.get_account(MemberId(0)).await.unwrap_err().to_string().contains("its own data")
+    );
+
+    let (operator, info) = (&fixture.network.operator, fixture.info.clone());
+    let other_key = derive_key("new key").public_key();
+    for conflict in
+        [GatewayInfo { id: GatewayId(2), ..info.clone() }, GatewayInfo { key: other_key, ..info }]
+    {
+        let error = operator.execute(&Command::SetGateway(conflict)).await.unwrap_err();
+        assert!(error.to_string().contains("already registered"), "{error}");
+    }
+    assert_applied(fixture.submit_purchase(100).await);
+    operator.execute(&Command::RemoveGateway { gateway: GatewayId(1) }).await.unwrap();
+    sleep_ms(50).await;
+    assert_eq!(fixture.submit_purchase(101).await.unwrap_err().code(), Code::Unavailable);
+}
