@@ -1,4 +1,4 @@
-# Example Prometheus alerts. They expect the jobs `kairn-replica` and `kairn-member`, and one network.
+# Example Prometheus alerts. They expect the jobs `kairn-replica`, `kairn-gateway` and `kairn-member`, and one network.
 # The thresholds suit the default batch interval of 10 s. docs/monitoring.md describes the metrics.
 groups:
   - name: kairn-replicas
@@ -87,6 +87,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a damaged snapshot, and too few others serve to rebuild it. Do not restart it."
 
+  - name: kairn-gateways
+    rules:
+      - alert: KairnGatewayNotServing
+        expr: up{job="kairn-gateway"} == 0 or kairn_gateway_serving == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or does not serve."
+      - alert: KairnGatewayBusy
+        expr: rate(kairn_gateway_cpu_seconds_total[5m]) > 0.7
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 70% of a core. Add gateways."
   - name: kairn-settlement
     rules:
       - alert: KairnOutage

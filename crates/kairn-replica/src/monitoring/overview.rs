@@ -7,7 +7,9 @@ use axum::{
     extract::{Path, State},
     http::StatusCode,
 };
-use kairn_protocol::{BatchId, BatchView, Exclusion, HistoryCopies, Problem, ReplicaId};
+use kairn_protocol::{
+    BatchId, BatchView, Exclusion, GatewayView, HistoryCopies, Problem, ReplicaId,
+};
 use serde::Serialize;
 
 use super::{
@@ -32,6 +34,7 @@ pub(super) struct Overview {
     batch_interval_ms: u64,
     funding_timeout_ms: u64,
     replicas: Vec<ReplicaHealth>,
+    gateways: Vec<GatewayView>,
     history_copies: Option<HistoryCopies>,
     samples: Vec<Sample>,
     /// The settled batches, oldest first.
@@ -101,6 +104,7 @@ pub(super) async fn get_overview(
         funding_timeout_ms: directory.parameters().funding_timeout_ms,
         history_copies: count_history_copies(&replicas),
         replicas,
+        gateways: node.relay.list_gateways(),
         samples: console.samples.lock().recent.iter().copied().collect(),
         batches: node.batches.select_newest(LISTED_BATCH_COUNT, |batch| {
             summarise_batch(batch, console.start_time_ms)

@@ -86,6 +86,17 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
             format!("Replica {id} gets no answer from replica {}.", silent_ids.join(", "));
         problems.push(Problem::new_warning("replica_unreachable", message));
     }
+    let failed_gateways = node.relay.list_gateways().into_iter().filter(|gateway| {
+        !gateway.info.is_draining && gateway.status.as_ref().is_none_or(|it| !it.is_serving)
+    });
+    let failed_ids: Vec<_> = failed_gateways.map(|it| it.info.id.to_string()).collect();
+    if !failed_ids.is_empty() {
+        let message = format!(
+            "Not serving, or not connected to replica {id}: gateway {}.",
+            failed_ids.join(", ")
+        );
+        problems.push(Problem::new_warning("gateway_unreachable", message));
+    }
     problems
 }
 

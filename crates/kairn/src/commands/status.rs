@@ -8,12 +8,13 @@ use anyhow::bail;
 use futures::future::join_all;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query, ReplicaId,
-    ReplicaInfo, ReplicaStatus, StorageStatus,
+    Answer, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query,
+    ReplicaId, ReplicaInfo, ReplicaStatus, StorageStatus,
 };
 use serde::Serialize;
 
 use self::format::{format_batches, format_status};
+use super::operator::gateways::list_gateways;
 use crate::{
     output::{Output, format_list},
     session::SessionArgs,
@@ -40,6 +41,7 @@ pub struct NetworkStatus {
     /// Outages first.
     problems: Vec<Problem>,
     pub replicas: Vec<ReplicaEntry>,
+    gateways: Vec<GatewayView>,
 }
 
 #[derive(Serialize)]
@@ -93,8 +95,8 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         Ok(_) | Err(ClientError::Unavailable { .. }) => {}
         Err(error) => return Err(error.into()),
     }
-    let replicas =
-        join_all(client.list_replicas().into_iter().map(|it| query_replica(client, it))).await;
+    let replicas = join_all(client.list_replicas().into_iter().map(|it| query_replica(client, it)));
+    let (replicas, gateways) = tokio::join!(replicas, list_gateways(client));
     let is_available = replicas.iter().filter(|it| it.is_caught_up()).count() > replicas.len() / 2;
     // A replica that missed a restore can have the highest index, but not the highest term.
     let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
@@ -108,6 +110,7 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         history_copies: HistoryCopies::from_statuses(&storage),
         problems: merge_problems(&replicas, is_available, view),
         replicas,
+        gateways,
     })
 }
 

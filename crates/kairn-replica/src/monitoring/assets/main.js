@@ -202,6 +202,26 @@ function showReplicas({ replicas, replica_id }) {
   setContent("replicas", createTable(columns, replicas));
 }
 
+function describeGatewayHealth({ info, status }) {
+  if (!status) return createBadge("unreachable", "bad");
+  if (!status.is_serving) return createBadge("not serving", "warning");
+  return info.is_draining ? createBadge("draining", "neutral") : createBadge("serving", "good");
+}
+
+function showGateways({ gateways }) {
+  const columns = [
+    ["Gateway", ({ info }) => info.id],
+    ["Health", describeGatewayHealth],
+    ["Address", ({ info }) => info.address],
+    ["Version", ({ status }) => status?.version ?? format.ABSENT],
+    ["Submit streams", ({ status }) => format.formatInteger(status?.submit_stream_count)],
+    ["Subscriptions", ({ status }) => format.formatInteger(status?.subscription_count)],
+    ["Commands answered", ({ status }) => format.formatInteger(status?.reply_count)],
+  ];
+  const note = createNote("None is admitted, so members connect to the replicas.");
+  setContent("gateways", gateways.length > 0 ? createTable(columns, gateways) : note);
+}
+
 async function refreshPage() {
   const overview = await fetchJson("v1/overview");
   const { status } = overview.replicas.find(({ id }) => id === overview.replica_id);
@@ -209,6 +229,7 @@ async function refreshPage() {
   showPipeline(overview, status);
   showCharts(overview);
   showReplicas(overview);
+  showGateways(overview);
   await showCascade(overview);
   return { problems: overview.problems, isLive: overview.is_serving };
 }

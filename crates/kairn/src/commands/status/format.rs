@@ -1,6 +1,6 @@
 //! The text that `kairn status` prints.
 
-use kairn_protocol::{HistoryCopies, ReplicaStatus};
+use kairn_protocol::{GatewayStatus, GatewayView, HistoryCopies, ReplicaStatus};
 
 use super::{NetworkStatus, ReplicaEntry};
 use crate::output::{
@@ -12,8 +12,31 @@ pub(super) fn format_status(network: &NetworkStatus) -> String {
     let lines =
         network.problems.iter().map(|it| format_problem(it.is_outage, it.since_ms, &it.message));
     let header: String = lines.chain(network.problems.first().map(|_| "\n".to_owned())).collect();
-    [header + &format_summary(network), format_replicas(&network.replicas), problems.join("\n")]
-        .join("\n")
+    let tables = format_replicas(&network.replicas) + &format_gateways(&network.gateways);
+    [header + &format_summary(network), tables, problems.join("\n")].join("\n")
+}
+
+fn format_gateways(gateways: &[GatewayView]) -> String {
+    let rows = gateways.iter().map(|GatewayView { info, status }| {
+        let format_cell =
+            |get_text: fn(&GatewayStatus) -> String| format_optional(status.as_ref().map(get_text));
+        let state = match status {
+            None => "unreachable",
+            Some(status) if !status.is_serving => "not serving",
+            Some(_) if info.is_draining => "draining",
+            Some(_) => "serving",
+        };
+        [
+            info.id.to_string(),
+            info.address.clone(),
+            state.to_owned(),
+            format_cell(|it| it.submit_stream_count.to_string()),
+            format_cell(|it| it.subscription_count.to_string()),
+            format_cell(|it| it.version.escape_default().to_string()),
+        ]
+    });
+    let headers = [">gateway", "address", "state", ">submit streams", ">subscriptions", "version"];
+    if gateways.is_empty() { String::new() } else { format!("\n{}", format_table(headers, rows)) }
 }
 
 pub(super) fn format_batches(copies: HistoryCopies) -> String {
