@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientError, EventStream, Submission, query::poll_replica_set, replica_set::ReplicaSet,
+    ClientError, EventStream, ServerId, Submission, SubmitDelay, server_set::ServerSet,
     submit::SubmitterHandle,
 };
 
@@ -31,16 +31,14 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    pub network_id: NetworkId,
     pub currency: String,
     pub key: SecretKey,
-    pub environment: Environment,
-    pub replicas: Arc<ReplicaSet>,
+    pub servers: Arc<ServerSet>,
     pub principal: OnceLock<Principal>,
     /// The next sequence of [`Client::execute`], once the ledger has been asked.
     pub next_sequence: tokio::sync::Mutex<Option<u64>>,
-    submitter: OnceLock<SubmitterHandle>,
-    _replica_set_poller: AbortOnDropHandle<()>,
+    pub submitter: OnceLock<SubmitterHandle>,
+    _topology_poller: AbortOnDropHandle<()>,
 }
 
 impl Client {
@@ -52,20 +50,16 @@ impl Client {
         environment: Environment,
         connector: Arc<dyn Connector>,
     ) -> Self {
-        let replicas =
-            ReplicaSet::new(&network.replicas, key.public_key(), environment.clone(), connector);
-        let replicas = Arc::new(replicas);
-        let poller = tokio::spawn(poll_replica_set(replicas.clone(), environment.clone()));
+        let servers = Arc::new(ServerSet::new(network, &key, environment, connector));
+        let poller = tokio::spawn(servers.clone().poll_topology());
         let shared = Shared {
-            network_id: network.compute_network_id(),
             currency: network.genesis.currency.clone(),
             key,
-            environment,
-            replicas,
+            servers,
             principal: OnceLock::new(),
             next_sequence: Default::default(),
             submitter: OnceLock::new(),
-            _replica_set_poller: AbortOnDropHandle::new(poller),
+            _topology_poller: AbortOnDropHandle::new(poller),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, target: None }
     }
@@ -107,7 +101,7 @@ impl Client {
     }
 
     pub fn network_id(&self) -> NetworkId {
-        self.shared.network_id
+        self.shared.servers.network_id
     }
 
     pub fn key(&self) -> &SecretKey {
@@ -116,19 +110,19 @@ impl Client {
 
     /// Returns the replicas of the network file, as amended by the latest directory query.
     pub fn list_replicas(&self) -> Vec<ReplicaInfo> {
-        self.shared.replicas.list_replicas()
+        self.shared.servers.list_replicas()
     }
 
     /// Avoids `replica` for a minute, unless all others fail. For a replica that served wrong data.
     pub fn ban_replica(&self, replica: ReplicaId) {
-        self.shared.replicas.ban_replica(replica);
+        self.shared.servers.ban_replica(replica);
     }
 
     /// Queues `command` at once, and sends it until it is applied or rejected. At the timeout the
     /// result is [`ClientError::OutcomeUnknown`].
     ///
-    /// Commands are sent in order of sequence, but one that is refused is overtaken. A sequence is
-    /// held back while one that is `SEQUENCE_WINDOW` below it has no outcome.
+    /// Commands are sent in order of sequence, but a trade group or a refused command may be overtaken.
+    /// A sequence is held back while one that is `SEQUENCE_WINDOW` below it has no outcome.
     pub fn submit(&self, command: SignedCommand) -> Submission {
         self.get_submitter().submit_command(command, Instant::now().checked_add(self.timeout))
     }
@@ -143,9 +137,19 @@ impl Client {
         self.get_submitter();
     }
 
-    /// Returns the replica that a command would go to now, or `None` without a `Submit` stream.
+    /// Returns the server that a command would go to now, or `None` without an open `Submit` stream.
+    pub fn get_submit_server(&self) -> Option<ServerId> {
+        Some(self.shared.submitter.get()?.find_open_server(|_| true)?.id)
+    }
+
+    /// Like [`Self::get_submit_server`], but `None` for a gateway.
     pub fn get_submit_replica(&self) -> Option<ReplicaId> {
-        self.shared.submitter.get()?.get_active_replica()
+        self.get_submit_server()?.to_replica()
+    }
+
+    /// Returns why the unanswered commands wait, unless they only wait for their turn.
+    pub fn get_submit_delay(&self) -> Option<SubmitDelay> {
+        self.shared.submitter.get()?.get_delay()
     }
 
     /// Follows `stream` from the first event after the log index `after_index`.
@@ -154,6 +158,6 @@ impl Client {
     }
 
     fn get_submitter(&self) -> &SubmitterHandle {
-        self.shared.submitter.get_or_init(|| SubmitterHandle::spawn(self.shared.replicas.clone()))
+        self.shared.submitter.get_or_init(|| SubmitterHandle::spawn(self.shared.servers.clone()))
     }
 }

@@ -1,29 +1,35 @@
-//! An event stream that resumes from its cursor on any replica.
+//! An event stream that resumes from its cursor on any replica or gateway.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, stream::BoxStream};
-use kairn_api::proto::{self, SubscribeRequest};
+use futures::{StreamExt, TryFutureExt, future::OptionFuture, stream::BoxStream};
+use kairn_api::{
+    PageOpener,
+    proto::{self, SubscribeRequest},
+};
 use kairn_protocol::{LogIndex, ReplicaId, StreamId};
-use tokio::time::Instant;
-use tonic::Status;
+use tokio::time::{Instant, sleep};
+use tonic::{Code, Status};
 
 use crate::{
     Client, ClientError,
-    replica::{Penalty, Replica},
-    replica_set::convert_status,
+    server::{Preference, Server, add_jitter},
+    server_set::convert_status,
 };
 
-/// A replica sends a page every second.
+/// A server sends a page every second.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The silence timeout doubles up to this factor, so that a large page can cross a slow link.
 const MAX_TIMEOUT_FACTOR: u32 = 16;
+const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(500);
+/// The time for which a stream that left a gateway stays with a replica, which covers a batch's funding.
+const FALLBACK_DURATION: Duration = Duration::from_secs(6);
 
 /// The events after the previous cursor, up to and including the log index `through_index`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EventPage {
-    /// The replica that served the page.
+    /// The replica that served the page, or that authenticated it for a gateway.
     pub replica: ReplicaId,
     pub through_index: LogIndex,
     /// Input for [`kairn_protocol::decode_events`]. It may be empty.
@@ -34,26 +40,47 @@ pub struct EventPage {
 ///
 /// It reads only while [`Self::next_page`] is awaited, so a slow caller slows only its own stream.
 pub struct EventStream {
-    client: Client,
+    pub(crate) client: Client,
     stream: StreamId,
     cursor: LogIndex,
     subscription: Option<Subscription>,
     timeout_factor: u32,
     excluded: Option<ReplicaId>,
+    is_gateway_allowed: bool,
+    /// Until when the stream uses no gateway.
+    fallback_end: Option<Instant>,
+    /// The replica of the last page.
+    pub(crate) last_replica: Option<ReplicaId>,
 }
 
 struct Subscription {
-    replica: Arc<Replica>,
-    /// The replica's penalty when it was chosen. If that rises, the choice is made again.
-    penalty: Penalty,
+    server: Arc<Server>,
+    /// The server's preference when it was chosen. If that worsens, the choice is made again.
+    preference: Preference,
     pages: BoxStream<'static, Result<proto::EventPage, Status>>,
+    source: PageSource,
     /// Kept across cancelled calls, so that a caller's `select!` does not hide silence.
     deadline: Option<Instant>,
 }
 
+enum PageSource {
+    Replica(ReplicaId),
+    Gateway(PageOpener),
+}
+
 impl EventStream {
     pub(crate) fn new(client: Client, stream: StreamId, cursor: LogIndex) -> Self {
-        Self { client, stream, cursor, subscription: None, timeout_factor: 1, excluded: None }
+        Self {
+            client,
+            stream,
+            cursor,
+            subscription: None,
+            timeout_factor: 1,
+            excluded: None,
+            is_gateway_allowed: false,
+            fallback_end: None,
+            last_replica: None,
+        }
     }
 
     /// Returns a stream that never reads from `replica`.
@@ -61,9 +88,29 @@ impl EventStream {
         Self { excluded: Some(replica), subscription: None, ..self }
     }
 
+    /// Sets whether the stream may use the gateways of [`Client::enable_gateways`]. They are for a
+    /// member that has caught up; old history comes from a replica.
+    pub fn allow_gateways(&mut self, is_allowed: bool) {
+        self.is_gateway_allowed = is_allowed && self.excluded.or(self.client.target).is_none();
+    }
+
     /// Returns the log index through which pages have been delivered.
     pub fn cursor(&self) -> LogIndex {
         self.cursor
+    }
+
+    /// Leaves the present server, which lags, and continues at `replica`.
+    pub fn move_to_replica(&mut self, replica: ReplicaId) {
+        let servers = &self.client.shared.servers;
+        let Ok(replica) = servers.get_replica(replica) else { return };
+        match &self.subscription {
+            Some(open) if open.server.id == replica.id => return,
+            Some(open) => open.server.record_lag(),
+            None => {}
+        }
+        self.fallback_end =
+            Some(Instant::now() + add_jitter(FALLBACK_DURATION, &servers.environment));
+        self.subscription = Some(self.open_subscription(replica, None));
     }
 
     /// Waits for the next page that advances the cursor. Cancel-safe.
@@ -72,79 +119,121 @@ impl EventStream {
     /// [`Client::with_replica`] fails, and may then be called again.
     pub async fn next_page(&mut self) -> Result<EventPage, ClientError> {
         loop {
-            let subscription = match &mut self.subscription {
-                Some(open) if open.replica.get_penalty() <= open.penalty => open,
-                _ => {
-                    let subscription = self.open_subscription().await?;
-                    self.subscription.insert(subscription)
-                }
-            };
-            let result = subscription.receive_page(SILENCE_TIMEOUT * self.timeout_factor).await;
-            let replica = subscription.replica.clone();
-            match result.and_then(|page| self.check_page(page)) {
-                Ok(proto::EventPage { through_index, frames, .. }) => {
-                    replica.record_success();
-                    if through_index > self.cursor {
-                        (self.cursor, self.timeout_factor) = (through_index, 1);
-                        return Ok(EventPage { replica: replica.info.id, through_index, frames });
+            let timeout = SILENCE_TIMEOUT * self.timeout_factor;
+            let subscription = self.get_subscription().await?;
+            let result = subscription.receive_page(timeout).await;
+            let server = subscription.server.clone();
+            match result.and_then(|page| self.check_page(&server, page)) {
+                Ok(page) => {
+                    server.record_success();
+                    self.last_replica = Some(page.replica);
+                    if page.through_index > self.cursor {
+                        (self.cursor, self.timeout_factor) = (page.through_index, 1);
+                        return Ok(page);
                     }
                 }
                 Err(status) => {
                     self.subscription = None;
-                    if status.code() == tonic::Code::DeadlineExceeded {
+                    if status.code() == Code::DeadlineExceeded {
                         self.timeout_factor = (self.timeout_factor * 2).min(MAX_TIMEOUT_FACTOR);
+                        if server.id.is_gateway() {
+                            server.record_lag();
+                        }
                     }
-                    self.client.shared.replicas.record_failure(&replica, &status)?;
                     if self.client.target.is_some() {
-                        return Err(convert_status(&replica, &status));
+                        return Err(convert_status(&server, &status));
                     }
+                    self.client.shared.servers.record_failure(&server, &status)?;
                 }
             }
         }
     }
 
-    fn open_subscription(&self) -> impl Future<Output = Result<Subscription, ClientError>> + use<> {
-        let replicas = self.client.shared.replicas.clone();
-        let (target, excluded) = (self.client.target, self.excluded);
-        let request = SubscribeRequest {
-            stream: self.stream.0,
-            after_index: self.cursor,
-            ..Default::default()
-        };
-        async move {
-            let replica = match target {
-                Some(id) => replicas.get_replica(id)?,
-                None => replicas.wait_for_replica(excluded).await,
-            };
-            let mut client = replicas.create_bulk_client(&replica);
-            let call = async move { client.subscribe(request).await };
-            let pages = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
-            Ok(Subscription { penalty: replica.get_penalty(), replica, pages, deadline: None })
-        }
+    /// Returns the best gateway that responds to the client's commands, if the stream may use one.
+    fn find_gateway(&self) -> Option<Arc<Server>> {
+        let is_allowed = self.is_gateway_allowed && self.fallback_end < Some(Instant::now());
+        let submitter = self.client.shared.submitter.get().filter(|_| is_allowed)?;
+        submitter.find_open_server(|server| server.get_preference().is_usable_gateway())
     }
 
-    /// A replica that lags may send heartbeats behind the cursor, but no events.
-    fn check_page(&self, page: proto::EventPage) -> Result<proto::EventPage, Status> {
+    /// Returns the open subscription, unless there is a better server for it.
+    async fn get_subscription(&mut self) -> Result<&mut Subscription, ClientError> {
+        let (servers, gateway) = (self.client.shared.servers.clone(), self.find_gateway());
+        let is_best = |open: &Subscription| match &gateway {
+            Some(gateway) => gateway.id == open.server.id,
+            None if open.server.id.is_gateway() => false,
+            None => open.server.get_preference().ignore_failure() <= open.preference,
+        };
+        if let Some(open) = self.subscription.take().filter(is_best) {
+            return Ok(self.subscription.insert(open));
+        }
+        let server = match (gateway, self.client.target) {
+            (Some(gateway), _) => gateway,
+            (None, Some(id)) => servers.get_replica(id)?,
+            (None, None) => servers.wait_for_replica(self.excluded).await,
+        };
+        let delay = servers.draw_fallback_delay(&server, MAX_FALLBACK_DELAY);
+        let opened = self.open_subscription(server, delay.filter(|_| self.is_gateway_allowed));
+        Ok(self.subscription.insert(opened))
+    }
+
+    fn open_subscription(&self, server: Arc<Server>, delay: Option<Duration>) -> Subscription {
+        let (servers, stream, after_index) = (&self.client.shared.servers, self.stream, self.cursor);
+        let (request, source) = match server.id.to_replica() {
+            Some(id) => {
+                let request = SubscribeRequest { stream: stream.0, after_index, ..<_>::default() };
+                (request, PageSource::Replica(id))
+            }
+            None => {
+                let nonce = servers.environment.generate_seed();
+                let (request, opener) =
+                    servers.keyring.create_subscription(server.key, stream, after_index, nonce);
+                (request, PageSource::Gateway(opener))
+            }
+        };
+        let mut client = servers.create_bulk_client(&server);
+        let call = async move {
+            OptionFuture::from(delay.map(sleep)).await;
+            client.subscribe(request).await
+        };
+        let pages = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
+        let preference = server.get_preference().ignore_failure();
+        Subscription { server, preference, pages, source, deadline: None }
+    }
+
+    fn check_page(&self, server: &Server, page: EventPage) -> Result<EventPage, Status> {
+        // A replica that lags may send heartbeats behind the cursor, but no events.
         if page.through_index <= self.cursor && !page.frames.is_empty() {
             let (index, cursor) = (page.through_index, self.cursor);
             return Err(Status::internal(format!("events through {index} after cursor {cursor}")));
+        }
+        let is_banned = |replica: Arc<Server>| replica.get_preference().is_banned;
+        if server.id.is_gateway()
+            && self.client.shared.servers.get_replica(page.replica).is_ok_and(is_banned)
+        {
+            return Err(Status::data_loss(format!("a page of the banned replica {}", page.replica)));
         }
         Ok(page)
     }
 }
 
 impl Subscription {
-    async fn receive_page(&mut self, timeout: Duration) -> Result<proto::EventPage, Status> {
+    async fn receive_page(&mut self, timeout: Duration) -> Result<EventPage, Status> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
         let page = tokio::select! {
             biased;
             page = self.pages.next() => page,
-            () = self.replica.abandoned.notified() => None,
+            () = self.server.abandoned.notified() => None,
             () = tokio::time::sleep_until(deadline) => {
                 return Err(Status::deadline_exceeded("no heartbeat"));
             }
         };
         self.deadline = None;
-        page.ok_or_else(|| Status::unavailable("the stream ended"))?
+        let page = page.ok_or_else(|| Status::unavailable("the stream ended"))??;
+        let (replica, page) = match &mut self.source {
+            PageSource::Replica(replica) => (*replica, page),
+            PageSource::Gateway(opener) => opener.open_page(page)?,
+        };
+        Ok(EventPage { replica, through_index: page.through_index, frames: page.frames })
     }
 }

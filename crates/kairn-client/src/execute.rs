@@ -77,6 +77,6 @@ impl Client {
     /// Two processes that signed equal commands with the same next sequence would produce equal
     /// bytes, and both be told that the one deposit was theirs. A random gap separates them.
     fn draw_sequence_gap(&self) -> u64 {
-        self.shared.environment.generate_u64() % (limits::MAX_SEQUENCE_GAP / 2)
+        self.shared.servers.environment.generate_u64() % (limits::MAX_SEQUENCE_GAP / 2)
     }
 }

@@ -1,6 +1,6 @@
 //! The Rust client of a Kairn network.
 //!
-//! A [`Client`] hides which replica it talks to. Reads are repeated at another replica, commands are
+//! A [`Client`] hides which replica or gateway it talks to. Reads are repeated at another replica, commands are
 //! resent with the same signed bytes, which apply at most once, and event streams resume from their
 //! cursor, which is valid on every replica.
 //!
@@ -29,13 +29,16 @@ mod directory;
 mod error;
 mod event_stream;
 mod execute;
+mod overdue_call;
 mod query;
-mod replica;
-mod replica_set;
+mod server;
+mod server_set;
 mod submit;
+mod topology;
 
 pub use client::Client;
 pub use directory::{Directory, DirectoryCache};
 pub use error::ClientError;
 pub use event_stream::{EventPage, EventStream};
-pub use submit::Submission;
+pub use server::ServerId;
+pub use submit::{Submission, SubmitDelay};

@@ -6,7 +6,6 @@ use kairn_api::{
     create_settlement_client,
     proto::{QueryRequest, ReadHistoryRequest},
 };
-use kairn_platform::Environment;
 use kairn_protocol::{
     AccountView, Answer, BatchId, BatchView, Digest, DirectoryView, Identity, MemberId,
     NetworkView, NodeView, Principal, Query, ReplicaStatus, RequestView, StatementView, StreamId,
@@ -18,15 +17,14 @@ use tonic::{Code, Status};
 use crate::{
     Client, ClientError,
     error::convert_decode_error,
-    replica::{Replica, add_jitter},
-    replica_set::{ReplicaSet, SettlementClient, convert_status},
+    server::Server,
+    server_set::{ServerSet, SettlementClient, convert_status},
 };
 
 /// Each attempt that times out adds this to the next one's timeout, so a slow answer still arrives.
 const ATTEMPT_TIMEOUT_STEP: Duration = Duration::from_secs(1);
 /// The longest time without data while history is read.
 const HISTORY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const REPLICA_POLL_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Sends a [`Query`], and returns the contents of the [`Answer`] variant of the same name.
 macro_rules! send_typed_query {
@@ -116,9 +114,9 @@ impl Client {
 
     /// The timeout ends the retries, but not an answer that is arriving.
     pub async fn query(&self, query: &Query) -> Result<Answer, ClientError> {
-        let replicas = &*self.shared.replicas;
+        let servers = &*self.shared.servers;
         self.retry_read(|replica, attempt_timeout| async move {
-            send_query(replicas, &replica, query, attempt_timeout).await
+            send_query(servers, &replica, query, attempt_timeout).await
         })
         .await
     }
@@ -131,9 +129,9 @@ impl Client {
         &self,
         batch_id: BatchId,
     ) -> Result<Option<BTreeMap<StreamId, Vec<u8>>>, ClientError> {
-        let replicas = &*self.shared.replicas;
+        let servers = &*self.shared.servers;
         self.retry_read(|replica, _| async move {
-            match read_history_chunk(replicas, &replica, batch_id).await {
+            match read_history_chunk(servers, &replica, batch_id).await {
                 Err(status) if status.code() == Code::NotFound => Ok(None),
                 result => result.map(Some),
             }
@@ -144,11 +142,11 @@ impl Client {
     /// Calls `attempt` with a replica and a timeout until it succeeds or the deadline passes.
     async fn retry_read<T, F: Future<Output = Result<T, Status>>>(
         &self,
-        attempt: impl Fn(Arc<Replica>, Duration) -> F,
+        attempt: impl Fn(Arc<Server>, Duration) -> F,
     ) -> Result<T, ClientError> {
-        let replicas = &self.shared.replicas;
+        let servers = &self.shared.servers;
         if let Some(id) = self.target {
-            let replica = replicas.get_replica(id)?;
+            let replica = servers.get_replica(id)?;
             let result = attempt(replica.clone(), self.timeout).await;
             return result.map_err(|status| convert_status(&replica, &status));
         }
@@ -158,7 +156,7 @@ impl Client {
         let mut attempt_timeout = ATTEMPT_TIMEOUT_STEP;
         let mut cause = "every replica failed recently".to_owned();
         while !get_remaining().is_zero()
-            && let Ok(replica) = timeout(get_remaining(), replicas.wait_for_replica(None)).await
+            && let Ok(replica) = timeout(get_remaining(), servers.wait_for_replica(None)).await
         {
             match attempt(replica.clone(), attempt_timeout.min(get_remaining())).await {
                 Ok(value) => {
@@ -166,7 +164,7 @@ impl Client {
                     return Ok(value);
                 }
                 Err(status) => {
-                    replicas.record_failure(&replica, &status)?;
+                    servers.record_failure(&replica, &status)?;
                     cause = replica.describe_failure(&status);
                     if status.code() == Code::DeadlineExceeded {
                         attempt_timeout += ATTEMPT_TIMEOUT_STEP;
@@ -179,28 +177,26 @@ impl Client {
     }
 }
 
-async fn send_query(
-    replicas: &ReplicaSet,
-    replica: &Replica,
+pub(crate) async fn send_query(
+    servers: &ServerSet,
+    replica: &Server,
     query: &Query,
     attempt_timeout: Duration,
 ) -> Result<Answer, Status> {
     let request = QueryRequest { query: encode(query).into() };
     let call = |mut client: SettlementClient| async move { client.query(request).await };
-    let response = call_replica(replicas, replica, attempt_timeout, call).await?;
+    let response = call_replica(servers, replica, attempt_timeout, call).await?;
     let answer = decode(&response.get_ref().answer).map_err(convert_decode_error)?;
-    if let Answer::Directory(view) = &answer {
-        replicas.update_replicas(&view.replicas);
-    }
+    servers.observe_answer(&answer);
     Ok(answer)
 }
 
 async fn read_history_chunk(
-    replicas: &ReplicaSet,
-    replica: &Replica,
+    servers: &ServerSet,
+    replica: &Server,
     batch_id: BatchId,
 ) -> Result<BTreeMap<StreamId, Vec<u8>>, Status> {
-    call_replica(replicas, replica, HISTORY_IDLE_TIMEOUT, |mut client| async move {
+    call_replica(servers, replica, HISTORY_IDLE_TIMEOUT, |mut client| async move {
         let request = ReadHistoryRequest { batch_id: batch_id.0 };
         let mut pages = client.read_history(request).await?.into_inner();
         let mut streams = BTreeMap::<StreamId, Vec<u8>>::new();
@@ -214,12 +210,12 @@ async fn read_history_chunk(
 
 /// Runs `call` on the shared connection, until no response data has arrived for `idle_timeout`.
 async fn call_replica<T, F: Future<Output = Result<T, Status>>>(
-    replicas: &ReplicaSet,
-    replica: &Replica,
+    servers: &ServerSet,
+    replica: &Server,
     idle_timeout: Duration,
     call: impl FnOnce(SettlementClient) -> F,
 ) -> Result<T, Status> {
-    let channel = replicas.get_shared_channel(replica);
+    let channel = servers.get_command_channel(replica);
     let start_call = |channel| call(create_settlement_client(channel));
     channel.call_with_idle_timeout(idle_timeout, start_call).await.unwrap_or_else(|| {
         replica.discard_connection();
@@ -230,19 +226,3 @@ async fn call_replica<T, F: Future<Output = Result<T, Status>>>(
     })
 }
 
-/// Keeps `replicas` current, so that a client outlives the replicas of its network file.
-pub(crate) async fn poll_replica_set(replicas: Arc<ReplicaSet>, environment: Environment) {
-    let query = Query::Directory { first_member: u32::MAX, first_instrument: u32::MAX };
-    let mut interval = ATTEMPT_TIMEOUT_STEP;
-    loop {
-        tokio::time::sleep(add_jitter(interval, &environment)).await;
-        let replica = replicas.wait_for_replica(None).await;
-        interval = match send_query(&replicas, &replica, &query, REPLICA_POLL_INTERVAL / 10).await {
-            Ok(_) => REPLICA_POLL_INTERVAL,
-            Err(_) => {
-                replicas.record_unavailable(&replica);
-                (interval * 2).min(REPLICA_POLL_INTERVAL)
-            }
-        };
-    }
-}

@@ -4,17 +4,23 @@
 //! checkpoint                       the verified books
 //! statements/2027-01-08/opening    balances and backlog before the date's first batch
 //! statements/2027-01-08/000…042    the certified statement of batch 42, with its movements
+//! statements/2027-01-08/…043-…050  those of several batches that were stored together
 //! ```
 //!
 //! All of them can be rebuilt from the member's stream, and rewriting one changes nothing.
+
+mod backfill;
+mod statements;
+mod writer;
 
 use std::path::PathBuf;
 
 use kairn_protocol::{BatchId, Digest, TradeDate};
 
+pub(crate) use self::{backfill::Backfill, statements::StatementCache, writer::ArchiveWriter};
 use crate::{
     MemberError,
-    books::{Checkpoint, DayOpening, StatementRecord},
+    books::{Checkpoint, DayOpening},
     disk::{Disk, ValueFile},
 };
 
@@ -30,10 +36,6 @@ fn get_day_directory(date: TradeDate) -> PathBuf {
 
 fn get_opening_file(date: TradeDate) -> ValueFile {
     ValueFile::new(get_day_directory(date).join("opening"), b"KAIRNMDO")
-}
-
-fn get_statement_file(date: TradeDate, batch_id: BatchId) -> ValueFile {
-    ValueFile::new(get_day_directory(date).join(format!("{:020}", batch_id.0)), b"KAIRNMST")
 }
 
 /// The newest certificate that the member holds.
@@ -78,9 +80,13 @@ impl Disk {
 
     /// Returns the size of the file.
     pub fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<u64, MemberError> {
-        let file = get_checkpoint_file();
-        self.write(&file, checkpoint)?;
-        Ok(self.environment.file_system.open_file(&self.resolve(file.path))?.get_length()?)
+        self.write(&get_checkpoint_file(), checkpoint)?;
+        self.get_checkpoint_size()
+    }
+
+    fn get_checkpoint_size(&self) -> Result<u64, MemberError> {
+        let path = self.resolve(get_checkpoint_file().path);
+        Ok(self.environment.file_system.open_file(&path)?.get_length()?)
     }
 
     pub fn write_opening(&self, opening: &DayOpening) -> Result<(), MemberError> {
@@ -89,23 +95,8 @@ impl Disk {
         self.write(&get_opening_file(opening.date), opening)
     }
 
-    pub fn write_statement(&self, record: &StatementRecord) -> Result<(), MemberError> {
-        let directory = self.resolve(get_day_directory(record.date));
-        self.environment.file_system.create_directory(&directory)?;
-        let batch_id = record.certified.certificate.result.batch_id;
-        self.write(&get_statement_file(record.date, batch_id), record)
-    }
-
     pub fn read_opening(&self, date: TradeDate) -> Result<Option<DayOpening>, MemberError> {
         self.read(&get_opening_file(date))
-    }
-
-    pub fn read_statement(
-        &self,
-        date: TradeDate,
-        batch_id: BatchId,
-    ) -> Result<Option<StatementRecord>, MemberError> {
-        self.read(&get_statement_file(date, batch_id))
     }
 
     /// Returns the dates that have statements, in ascending order.
@@ -113,12 +104,5 @@ impl Disk {
         let names =
             self.environment.file_system.list_directory(&self.resolve(STATEMENTS_DIRECTORY))?;
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
-    }
-
-    /// Returns the batches of `date`, which [`Self::list_dates`] lists, in ascending order.
-    pub fn list_batches(&self, date: TradeDate) -> Result<Vec<BatchId>, MemberError> {
-        let names =
-            self.environment.file_system.list_directory(&self.resolve(get_day_directory(date)))?;
-        Ok(names.iter().filter_map(|name| name.parse().ok().map(BatchId)).collect())
     }
 }

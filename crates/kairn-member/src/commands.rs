@@ -1,6 +1,6 @@
 //! Sends commands through the outbox, and resolves idempotency keys.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use kairn_client::ClientError;
 use kairn_protocol::{Command, LogIndex, Outcome, RULES_4, Receipt, Rejection, RequestKey};
@@ -11,7 +11,7 @@ use crate::{
     context::{Context, Progress},
     continuity::{retry_query, wait_for_identity},
     early_rules,
-    outbox::{CommandRequest, Message},
+    outbox::{CommandRequest, OutboxState},
 };
 
 /// The stream shows a command sooner, unless its replica lags or omits the command.
@@ -73,7 +73,9 @@ impl Context {
 
     /// Sends `request` ahead of all queued trades, and waits for its final outcome.
     pub async fn send_request(&self, request: CommandRequest) -> Result<Receipt, MemberError> {
-        self.ask_sender(|reply| Message::Command(Box::new(request), reply)).await?
+        let (reply, receiver) = oneshot::channel();
+        self.outbox.update(|outbox| outbox.push_request(request, reply));
+        receiver.await.map_err(|_| MemberError::Stopped)?
     }
 
     pub async fn send_back_office_request(
@@ -115,8 +117,7 @@ impl Context {
 
     /// Waits until the books show every command, other than a trade group, that has an outcome now.
     pub async fn wait_for_books(&self) -> Result<(), MemberError> {
-        let (barrier, passed) = oneshot::channel();
-        self.send_message(Message::BooksBarrier(Arc::new(barrier)))?;
+        let passed = self.outbox.update(OutboxState::create_books_barrier);
         if tokio::time::timeout(STREAM_TIMEOUT, passed).await.is_err() {
             self.wait_for_log_end().await?;
         }

@@ -1,22 +1,19 @@
 //! What the tasks of one member node share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::Arc;
 
 use kairn_client::Client;
 use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, RwLock, mpsc, oneshot, watch};
+use tokio::sync::{Notify, RwLock, watch};
 
 use crate::{
-    Books, MemberError, Observer,
+    Books, Observer,
     archive::HeldCertificate,
     disk::Disk,
     funding::FundingSwitch,
     metrics::Metrics,
-    outbox::{Message, OutboxLog},
+    outbox::Outbox,
     role::{NodeRole, SharedRole},
 };
 
@@ -68,12 +65,12 @@ pub(crate) struct Context {
     pub member: MemberId,
     pub client: Client,
     pub disk: Arc<Disk>,
-    pub outbox: Arc<OutboxLog>,
+    pub outbox: Arc<Outbox>,
     pub observer: Option<Arc<dyn Observer>>,
     pub metrics: Metrics,
     pub books: Arc<RwLock<Books>>,
     pub progress: watch::Sender<Progress>,
-    /// The last batch whose statement is on disk.
+    /// The batch up to which every statement is on disk.
     pub archived_batch: watch::Sender<BatchId>,
     /// The newest answer of [`crate::continuity::check_continuity`].
     pub identity: Mutex<Identity>,
@@ -87,46 +84,9 @@ pub(crate) struct Context {
     pub back_office_lock: Arc<RwLock<()>>,
     /// Serialises the requests with an idempotency key before rules 4.
     pub fence_lock: tokio::sync::Mutex<()>,
-    /// Above every sequence that this process has signed.
-    pub next_sequence: AtomicU64,
-    pub messages: mpsc::UnboundedSender<Message>,
-    /// The highest sequence that the network has confirmed.
-    pub applied_sequence: AtomicU64,
 }
 
 impl Context {
-    pub fn note_applied_sequence(&self, sequence: u64) {
-        self.applied_sequence.fetch_max(sequence, Ordering::Relaxed);
-    }
-
-    pub fn send_message(&self, message: Message) -> Result<(), MemberError> {
-        self.messages.send(message).map_err(|_| MemberError::Stopped)
-    }
-
-    /// Sends the message that `create_message` returns, and waits for the reply.
-    pub async fn ask_sender<T>(
-        &self,
-        create_message: impl FnOnce(oneshot::Sender<T>) -> Message,
-    ) -> Result<T, MemberError> {
-        let (reply, receiver) = oneshot::channel();
-        self.send_message(create_message(reply))?;
-        receiver.await.map_err(|_| MemberError::Stopped)
-    }
-
-    /// Makes the effects of all earlier messages on the outbox durable. It fails if this node will not
-    /// send the outbox.
-    pub async fn flush_outbox(&self) -> Result<(), MemberError> {
-        self.store_outbox().await?;
-        self.role.check_active()
-    }
-
-    /// Like [`Self::flush_outbox`], in any role. Returns an end index of the outbox that is durable.
-    pub async fn store_outbox(&self) -> Result<u64, MemberError> {
-        self.ask_sender(Message::Barrier).await?;
-        let end_index = self.outbox.get_end_index();
-        self.outbox.flush().await.map(|()| end_index)
-    }
-
     pub fn is_funding_enabled(&self) -> bool {
         let progress = *self.progress.borrow();
         self.funding_switch.is_enabled(&progress)

@@ -1,6 +1,6 @@
 //! Checks that the cluster still has the history that the member holds, and finds past signers.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
@@ -15,7 +15,8 @@ use crate::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Longer than the default interval between batches.
+const CHECK_INTERVAL: Duration = Duration::from_secs(12);
 
 /// Retries for as long as the cluster is unavailable.
 pub(crate) async fn retry_query<T, F: Future<Output = Result<T, ClientError>>>(
@@ -84,7 +85,7 @@ async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certifica
 
 pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberError> {
     let progress = *context.progress.borrow();
-    let applied_sequence = context.applied_sequence.load(Ordering::Relaxed);
+    let applied_sequence = context.outbox.read(|outbox| outbox.applied_sequence());
     let identity = wait_for_identity(&context.client).await?;
     check_identity(&identity, &progress, applied_sequence)?;
     let epoch = progress.history_epoch.max(context.start_epoch);
@@ -118,11 +119,14 @@ pub(crate) async fn find_current_index(context: &Context) -> Result<(), MemberEr
 }
 
 /// A cluster that was restored from a backup may send nothing at all for the member's cursor, so
-/// the stream alone cannot reveal it.
+/// the stream alone cannot reveal it. While certificates extend the books, no replica is asked.
 pub(crate) async fn monitor_continuity(context: &Context) -> Result<(), MemberError> {
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        check_continuity(context).await?;
+        let held_batch = context.progress.borrow().held.batch_id;
+        let extended = context.wait_for_progress(|progress| progress.settled_batch > held_batch);
+        if tokio::time::timeout(CHECK_INTERVAL, extended).await.is_err() {
+            check_continuity(context).await?;
+        }
     }
 }
 

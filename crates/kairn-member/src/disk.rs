@@ -10,7 +10,7 @@ use kairn_storage::{Format, read_value, write_value};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::MemberError;
+use crate::{MemberError, archive::StatementCache};
 
 /// A file that holds one value, with its path relative to the data directory.
 pub(crate) struct ValueFile {
@@ -31,6 +31,7 @@ impl ValueFile {
 
 pub(crate) struct Disk {
     pub environment: Environment,
+    pub statement_cache: StatementCache,
     directory: PathBuf,
     /// Each job holds the read lock, so that none outlives the directory lock.
     directory_lock: RwLock<Option<Box<dyn Send + Sync>>>,
@@ -46,7 +47,8 @@ impl Disk {
             environment.file_system.create_directory(&directory)?;
             let directory_lock =
                 RwLock::new(Some(environment.file_system.lock_directory(&directory)?));
-            Ok(Arc::new(Self { environment, directory, directory_lock }))
+            let statement_cache = StatementCache::default();
+Ok(Arc::new(Self { environment, statement_cache, directory, directory_lock }))
         };
         runner.run_blocking(open).await
     }

@@ -17,6 +17,8 @@ pub enum MemberError {
     IdempotencyKeyReused,
     #[error("the member node has stopped; the outcome of a waiting request is unknown")]
     Stopped,
+    #[error("the outbox is full, and took nothing of this request: repeat it later")]
+    OutboxFull,
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(

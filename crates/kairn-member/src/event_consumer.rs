@@ -2,38 +2,27 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::Fuse};
 use kairn_client::EventPage;
 use kairn_protocol::{BatchId, CertificateError, Genesis, Identity, LogIndex, ReplicaId};
-use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Books, BooksError, MemberError, Rollback,
-    books::{BooksUpdate, Checkpoint, DayOpening, StatementRecord},
+    archive::ArchiveWriter,
+    books::{BooksUpdate, Checkpoint, StatementRecord},
     context::{Context, Progress},
     continuity::{find_current_index, find_signer_change},
-    outbox::Message,
     rebuild::Rebuilder,
 };
 
 /// A page up to this size that holds no statement takes less time than a change of thread.
 const INLINE_PAGE_BYTES: usize = 16 << 10;
-/// The most batches between checkpoints, for large books with a quiet stream.
-const MAX_CHECKPOINT_BATCHES: usize = 360;
 const REREAD_DELAY: Duration = Duration::from_millis(50);
-
-/// The batches that one page settled, for the disk.
-pub(crate) struct ArchiveJob {
-    days: Vec<DayOpening>,
-    statements: Vec<StatementRecord>,
-    checkpoint: Checkpoint,
-    /// The size of the pages since the previous job.
-    stream_bytes: u64,
-}
 
 pub(crate) async fn consume_events(
     context: &Arc<Context>,
     genesis: &Genesis,
-    archive_jobs: mpsc::Sender<ArchiveJob>,
+    archive: &ArchiveWriter,
 ) -> Result<(), MemberError> {
     let subscribe = || {
         let cursor = context.progress.borrow().cursor;
@@ -43,16 +32,27 @@ pub(crate) async fn consume_events(
     let mut stream_bytes = 0;
     let mut failed_replicas = BTreeSet::<ReplicaId>::new();
     let mut rebuilder = Rebuilder::new(context, genesis);
+    let (mut overdue_call, mut watched_batch) = (std::pin::pin!(Fuse::terminated()), None);
     loop {
-        let page = stream.next_page().await?;
+        stream.allow_gateways(context.progress.borrow().is_current());
+        let page = tokio::select! {
+            biased;
+            page = stream.next_page() => page?,
+            replica = &mut overdue_call => {
+                tracing::info!(member = %context.member, %replica, "reading an overdue funding call");
+                context.metrics.overdue_calls.inc();
+                stream.move_to_replica(replica);
+                continue;
+            }
+        };
         let replica = page.replica;
         stream_bytes += page.frames.len() as u64;
-        let AppliedPage { result, update, progress, checkpoint } = apply_page(context, page).await;
+        let AppliedPage { result, update, progress, checkpoint, last_call } = apply_page(context, page).await;
         let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
             update;
         check_held_certificate(context, &statements)?;
         let Progress { cursor, settled_batch, .. } = progress;
-        context.send_message(Message::Stream { recorded, cursor })?;
+        context.outbox.update(|outbox| outbox.handle_stream(&recorded, cursor));
         let previous_batch = context.progress.send_replace(progress).settled_batch;
         assert!(
             previous_batch <= settled_batch,
@@ -64,19 +64,22 @@ pub(crate) async fn consume_events(
         if has_funding_changed {
             context.funding_changed.notify_one();
         }
+        if let Some((batch_id, close_time_ms)) = last_call.filter(|_| progress.is_current())
+            && watched_batch.replace(batch_id) != Some(batch_id)
+        {
+            overdue_call.set(stream.watch_next_call(batch_id, close_time_ms).fuse());
+        }
         if let Some(checkpoint) = checkpoint {
             failed_replicas.clear();
             rebuilder.forget_sources();
-            while let Some(sequence) = find_missing_group(context, settled_batch).await? {
+            while let Some(sequence) = context.outbox.update(|it| it.release_settled(settled_batch)) {
                 tracing::error!(member = %context.member, sequence, "the stream lacks a group");
                 if !rebuilder.rebuild_books().await? {
                     return Err(Rollback::Acknowledgement(sequence).into());
                 }
                 stream = subscribe();
             }
-            let stream_bytes = std::mem::take(&mut stream_bytes);
-            let job = ArchiveJob { days, statements, checkpoint, stream_bytes };
-            archive_jobs.send(job).await.map_err(|_| MemberError::Stopped)?;
+            archive.add_batches((days, statements), checkpoint, std::mem::take(&mut stream_bytes));
         }
         let Err(error) = result else { continue };
         let is_signer_change = match error {
@@ -109,17 +112,6 @@ pub(crate) async fn consume_events(
     }
 }
 
-/// Returns the sequence of a group that was acknowledged for `settled_batch` or an earlier batch,
-/// and that the stream has not shown.
-async fn find_missing_group(
-    context: &Context,
-    settled_batch: BatchId,
-) -> Result<Option<u64>, MemberError> {
-    let (reply, receiver) = oneshot::channel();
-    context.send_message(Message::Settled(settled_batch, reply))?;
-    receiver.await.map_err(|_| MemberError::Stopped)
-}
-
 struct AppliedPage {
     /// After an error the books are already rewound, so no other task sees a partly applied page.
     result: Result<(), BooksError>,
@@ -127,6 +119,8 @@ struct AppliedPage {
     progress: Progress,
     /// Present if the page settled a batch.
     checkpoint: Option<Checkpoint>,
+    /// The id and the close time of the newest frozen batch, if it is unsettled or the page settled it.
+    last_call: Option<(BatchId, u64)>,
 }
 
 async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
@@ -146,7 +140,10 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         }
         let checkpoint = (!update.statements.is_empty()).then(|| books.checkpoint().clone());
         let progress = Progress::new(&books, Some(previous.held), current_index);
-        AppliedPage { result, update, progress, checkpoint }
+        let settled = update.statements.last().map(|it| &it.certified.certificate.result);
+        let last_call = (books.list_calls().last().map(|it| (it.call.batch_id, it.call.close_time_ms)))
+            .or(settled.map(|it| (it.batch_id, it.close_time_ms)));
+        AppliedPage { result, update, progress, checkpoint, last_call }
     };
     if is_quick { apply() } else { context.disk.environment.run_blocking(apply).await }
 }
@@ -190,41 +187,4 @@ async fn learn_signers(context: &Context, first_batch: BatchId) -> bool {
         }
         has_changed = true;
     }
-}
-
-/// Stores every statement, and a checkpoint whenever the stream since the last one has outgrown
-/// it. That bounds a restart's reading by the size of the books, and the writing by that of the
-/// stream, however large the backlog is.
-pub(crate) async fn archive_batches(
-    context: &Context,
-    mut jobs: mpsc::Receiver<ArchiveJob>,
-) -> Result<(), MemberError> {
-    let (mut checkpoint_bytes, mut unsaved_bytes, mut unsaved_batches) = (0, 0, 0);
-    while let Some(ArchiveJob { days, statements, mut checkpoint, stream_bytes }) =
-        jobs.recv().await
-    {
-        let last_batch = statements.last().map(|it| it.certified.certificate.result.batch_id);
-        assert_eq!(
-            last_batch,
-            Some(checkpoint.settled_batch),
-            "a checkpoint follows its statement"
-        );
-        unsaved_batches += statements.len();
-        let stored = context.disk.run(move |disk| {
-            days.iter().try_for_each(|opening| disk.write_opening(opening))?;
-            statements.iter().try_for_each(|record| disk.write_statement(record))
-        });
-        stored.await?;
-        context.archived_batch.send_replace(checkpoint.settled_batch);
-        unsaved_bytes += stream_bytes;
-        if unsaved_bytes >= checkpoint_bytes || unsaved_batches >= MAX_CHECKPOINT_BATCHES {
-            // A restart does not read the stream before the checkpoint, so the outbox must already
-            // know the outcome of every command recorded there.
-            checkpoint.extension.outbox_end_index = context.store_outbox().await?;
-            checkpoint_bytes =
-                context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
-            (unsaved_bytes, unsaved_batches) = (0, 0);
-        }
-    }
-    Ok(())
 }

@@ -13,6 +13,7 @@ pub(crate) struct Metrics {
     pub rejected_trades: Counter,
     pub authorised_batches: Counter,
     pub refused_pages: Counter,
+    pub overdue_calls: Counter,
     pub queued_trades: Gauge,
     pub open_commands: Gauge,
 }
@@ -30,6 +31,7 @@ impl Metrics {
             ),
             ("authorised_batches", "Funding calls answered in time", &self.authorised_batches),
             ("refused_pages", "Pages of events that failed verification", &self.refused_pages),
+            ("overdue_calls", "Funding calls that another replica had first", &self.overdue_calls),
         ];
         for (name, help, counter) in counters {
             registry.register(name, help, counter.clone());

@@ -1,13 +1,6 @@
 //! Starts a member node's tasks, and is the handle on them.
 
-use std::{
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc};
 
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
@@ -18,32 +11,28 @@ use kairn_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch},
+    sync::{Notify, RwLock, mpsc, oneshot, watch},
     task::JoinSet,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Books, FundingPolicy, FundingRule, MAX_QUEUED_TRADES, MemberError, NewTrade, Observer,
+    Books, FundingPolicy, FundingRule, OutboxStatus, MemberError, NewTrade, Observer,
     Submission,
+    archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
         check_epoch, check_identity, monitor_continuity, wait_for_epochs, wait_for_identity,
     },
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
-    event_consumer::{archive_batches, consume_events},
+    event_consumer::consume_events,
     funding::{Funder, FundingSwitch},
     metrics::Metrics,
     migration::migrate_directory,
-    outbox::{Message, OutboxLog, QueuedTrades, Sender},
+    outbox::{Outbox, RecoveredOutbox, Signer, send_commands},
     role::{NodeRole, PromotionReply, RoleManager, report_rules},
 };
-
-/// The longest time for which a record that nobody waits for stays off the disk.
-const OUTBOX_FLUSH_DELAY: Duration = Duration::from_millis(250);
-/// The most pages of settled batches that wait for the disk before the stream pauses.
-const MAX_ARCHIVE_JOBS: usize = 8;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -74,8 +63,7 @@ pub struct MemberNode(Arc<Node>);
 
 struct Node {
     context: Arc<Context>,
-    queue_permits: Arc<Semaphore>,
-    promotions: mpsc::UnboundedSender<PromotionReply>,
+    promotions: mpsc::Sender<PromotionReply>,
     requires_own_record: bool,
     holds_conflicts: bool,
     stop_request: CancellationToken,
@@ -113,17 +101,18 @@ impl MemberNode {
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));
         };
+        client.enable_gateways().await;
         client.open_submit_streams();
         let network_id = client.network_id();
         disk.run(move |disk| claim_directory(disk, network_id, member)).await?;
-        let (outbox, mut recovered) = OutboxLog::open(&disk).await?;
+        let mut recovered = disk.run(RecoveredOutbox::read).await?;
         migrate_directory(&disk, &client, &mut recovered).await?;
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
         // The answers to the groups of an older outbox may be in the stream before the checkpoint.
         let checkpoint = checkpoint.filter(|checkpoint| {
-            checkpoint.extension.outbox_end_index <= outbox.get_end_index()
-                || !recovered.has_unanswered_groups()
+            checkpoint.extension.outbox_end_index <= recovered.get_end_index()
+                || !recovered.has_unanswered_trades()
         });
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
@@ -134,7 +123,8 @@ impl MemberNode {
         let checkpoint_epoch = checkpoint.history_epoch();
         let epochs = wait_for_epochs(&client).await?;
         let progress = Progress::new(&books, held, identity.log_index);
-        let (messages, message_receiver) = mpsc::unbounded_channel();
+        let signer = Signer { network_id, member, key: client.key().clone() };
+        let outbox = Outbox::new(disk.clone(), signer, recovered, identity.next_sequence, progress.settled_batch);
         let context = Arc::new(Context {
             member,
             client,
@@ -144,7 +134,7 @@ impl MemberNode {
             metrics: Metrics::default(),
             books: Arc::new(RwLock::new(books)),
             progress: watch::Sender::new(progress),
-            archived_batch: watch::Sender::new(progress.settled_batch),
+            archived_batch: watch::Sender::default(),
             identity: Mutex::new(identity),
             start_epoch: epochs[epochs.len() - 1].id,
             role: Default::default(),
@@ -152,34 +142,29 @@ impl MemberNode {
             funding_switch,
             back_office_lock: Arc::default(),
             fence_lock: Default::default(),
-            next_sequence: AtomicU64::new(identity.next_sequence),
-            messages,
-            applied_sequence: AtomicU64::new(0),
         });
-        let sender = Sender::new(context.clone(), recovered);
-        check_identity(&identity, &progress, context.applied_sequence.load(Ordering::Relaxed))?;
+        check_identity(&identity, &progress, context.outbox.read(|it| it.applied_sequence()))?;
         if let Some(epoch) = checkpoint_epoch {
             check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
         }
+        let backfill = Backfill::load(&context).await?;
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
 
         let requires_own_record = config.funding.requires_own_record;
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
         let mut tasks = JoinSet::new();
-        tasks.spawn(sender.run(message_receiver));
+        tasks.spawn(send_commands(context.clone()));
         tasks.spawn(funder.run());
-        let (promotions, promotion_receiver) = mpsc::unbounded_channel();
+        let (promotions, promotion_receiver) = mpsc::channel(1);
         tasks.spawn(role_manager.run(promotion_receiver));
         tasks.spawn(send_policy_commands(context.clone()));
-        tasks.spawn(maintain_books(context.clone(), config.network.genesis));
-        let queue_permits = Arc::new(Semaphore::new(MAX_QUEUED_TRADES));
+        tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
         let stop_request = CancellationToken::new();
         let (failure_sender, failure) = watch::channel(None);
         let supervisor = supervise_tasks(tasks, stop_request.clone(), failure_sender);
         let _supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor));
         Ok(Self(Arc::new(Node {
             context,
-            queue_permits,
             promotions,
             requires_own_record,
             holds_conflicts: options.holds_conflicts,
@@ -201,7 +186,7 @@ impl MemberNode {
         &self.0.context
     }
 
-    /// Queues `trades` behind all earlier ones. It waits only while [`MAX_QUEUED_TRADES`] are
+    /// Queues `trades` behind all earlier ones. It waits only while [`crate::MAX_QUEUED_TRADES`] are
     /// queued.
     pub async fn submit_trades(&self, trades: Vec<NewTrade>) -> Result<Submission, MemberError> {
         self.submit_trades_with_flag(trades, None).await
@@ -213,23 +198,19 @@ impl MemberNode {
         trades: Vec<NewTrade>,
         holds_conflicts: Option<bool>,
     ) -> Result<Submission, MemberError> {
-        self.0.context.role.check_active()?;
         let holds_conflicts = holds_conflicts.unwrap_or(self.0.holds_conflicts);
-        let permit_count = trades.len().min(MAX_QUEUED_TRADES) as u32;
-        let permit = self.0.queue_permits.clone().acquire_many_owned(permit_count).await;
-        let (queued, submission) = QueuedTrades::new(
-            trades,
-            holds_conflicts,
-            Some(permit.map_err(|_| MemberError::Stopped)?),
-        );
-        self.0.context.send_message(Message::Trades(queued))?;
-        Ok(submission)
+        self.0.context.outbox.submit_trades(&trades, holds_conflicts).await
+    }
+
+    /// Returns how many trades have no answer, and why they wait.
+    pub fn get_outbox_status(&self) -> OutboxStatus {
+        self.0.context.outbox.get_status(self.client())
     }
 
     /// Returns the trades in the outbox that have no answer. On a node that is not active, they are those
     /// that the back office must submit to the active one.
     pub async fn list_queued_trades(&self) -> Result<Vec<NewTrade>, MemberError> {
-        self.0.context.ask_sender(Message::ListQueuedTrades).await
+        Ok(self.0.context.outbox.iter_trades().collect())
     }
 
     pub fn role(&self) -> NodeRole {
@@ -245,7 +226,7 @@ impl MemberNode {
     /// can apply afterwards.
     pub async fn promote(&self) -> Result<NodeEpoch, MemberError> {
         let (reply, receiver) = oneshot::channel();
-        self.0.promotions.send(reply).map_err(|_| MemberError::Stopped)?;
+        self.0.promotions.send(reply).await.map_err(|_| MemberError::Stopped)?;
         receiver.await.map_err(|_| MemberError::Stopped)?
     }
 
@@ -322,7 +303,7 @@ impl MemberNode {
         self.0.stop_request.cancel();
         self.wait_for_failure().await;
         match self.0.context.outbox.flush().await {
-            Ok(()) | Err(MemberError::Stopped) => {}
+            Ok(_) | Err(MemberError::Stopped) => {}
             Err(error) => tracing::error!(%error, "cannot store the outbox"),
         }
         self.0.context.disk.close().await;
@@ -343,13 +324,14 @@ fn claim_directory(
     }
 }
 
-async fn maintain_books(context: Arc<Context>, genesis: Genesis) -> Result<(), MemberError> {
-    let (job_sender, job_receiver) = mpsc::channel(MAX_ARCHIVE_JOBS);
+async fn maintain_books(context: Arc<Context>, genesis: Genesis, backfill: Backfill) -> Result<(), MemberError> {
+    let archive = ArchiveWriter::default();
     let result = tokio::try_join!(
-        consume_events(&context, &genesis, job_sender),
-        archive_batches(&context, job_receiver),
+        consume_events(&context, &genesis, &archive),
+        archive.store_batches(&context, &backfill),
+        backfill.fill_gaps(&context, &genesis),
         monitor_continuity(&context),
-        flush_outbox_periodically(&context),
+        context.outbox.flush_periodically(&context.metrics),
     );
     result.map(drop)
 }
@@ -357,14 +339,6 @@ async fn maintain_books(context: Arc<Context>, genesis: Genesis) -> Result<(), M
 async fn send_policy_commands(context: Arc<Context>) -> Result<(), MemberError> {
     let settings = context.funding_switch.send_settings(&context);
     tokio::try_join!(settings, report_rules(&context), release_matched_holds(&context)).map(drop)
-}
-
-async fn flush_outbox_periodically(context: &Context) -> Result<(), MemberError> {
-    loop {
-        context.outbox.appended.notified().await;
-        tokio::time::sleep(OUTBOX_FLUSH_DELAY).await;
-        context.outbox.flush().await?;
-    }
 }
 
 /// Ends all `tasks` when one fails, and publishes the cause.

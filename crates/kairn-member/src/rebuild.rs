@@ -17,7 +17,6 @@ use crate::{
     books::BooksUpdate,
     context::{Context, Progress},
     continuity::{check_continuity, find_current_index},
-    outbox::Message,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -85,16 +84,16 @@ impl<'a> Rebuilder<'a> {
             }
             let (page, target) = (stream.next_page().await?, target.clone());
             let applied = context.disk.environment.run_blocking(move || {
-                let changes = &target.signers.changes;
-                let update = apply_through_batch(&mut books, &page, changes, target.settled_batch);
-                update.map(|update| (books, update))
+                let (changes, mut update) = (&target.signers.changes, BooksUpdate::default());
+                apply_through_batch(&mut books, &page, changes, target.settled_batch, &mut update)
+                    .map(|()| (books, update))
             });
             let Ok((advanced, BooksUpdate { recorded, .. })) = applied.await else {
                 return Ok(None);
             };
             books = advanced;
             // The outbox must not take the books for current until they are replaced.
-            context.send_message(Message::Stream { recorded, cursor: 0 })?;
+            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0));
         }
         books.rewind();
         Ok((books.checkpoint().settled_digest == target.settled_digest).then_some(books))
@@ -103,12 +102,13 @@ impl<'a> Rebuilder<'a> {
 
 /// Applies the events of `page` up to the statement of `last_batch`. `signer_changes` includes those
 /// from before the member's admission, which its stream lacks.
-fn apply_through_batch(
+pub(crate) fn apply_through_batch(
     books: &mut Books,
     page: &EventPage,
     signer_changes: &[Certificate],
     last_batch: BatchId,
-) -> Result<BooksUpdate, BooksError> {
+    update: &mut BooksUpdate,
+) -> Result<(), BooksError> {
     let (mut unread, mut through_index) = (&page.frames[..], page.through_index);
     while !unread.is_empty() {
         let frame: EventFrame = decode_next(&mut unread)?;
@@ -125,7 +125,6 @@ fn apply_through_batch(
             _ => {}
         }
     }
-    let mut update = BooksUpdate::default();
     let frames = &page.frames[..page.frames.len() - unread.len()];
-    books.apply_page(frames, through_index, None, &mut update).map(|()| update)
+    books.apply_page(frames, through_index, None, update)
 }

@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
     disk::ValueFile,
-    outbox::Message,
+    outbox::OutboxState,
 };
 
 /// The newest rules whose events the books can follow.
@@ -136,7 +136,7 @@ impl RoleManager {
 
     pub async fn run(
         mut self,
-        mut promotions: mpsc::UnboundedReceiver<PromotionReply>,
+        mut promotions: mpsc::Receiver<PromotionReply>,
     ) -> Result<(), MemberError> {
         loop {
             let promotion = tokio::select! {
@@ -212,7 +212,7 @@ impl RoleManager {
         let mut state = RoleState { role: NodeRole::Active, ..RoleState::default() };
         if view.is_some() {
             state.epoch = previous_epoch.next();
-            context.send_message(Message::Suspend)?;
+            context.outbox.update(OutboxState::suspend);
             if !self.claim_epoch(node, is_promoted, state.epoch).await? {
                 return Ok(false);
             }
@@ -223,7 +223,8 @@ impl RoleManager {
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
-        self.publish_state(state).map(|()| true)
+        self.publish_state(state);
+ Ok(true)
     }
 
     async fn claim_epoch(
@@ -248,7 +249,7 @@ impl RoleManager {
 
     async fn deactivate(&mut self, role: NodeRole, epoch: NodeEpoch) -> Result<(), MemberError> {
         let state = RoleState { role, epoch, claim_index: 0 };
-        self.publish_state(state)?;
+        self.publish_state(state);
         if let Err(error @ MemberError::Superseded { .. }) = state.check_active() {
             tracing::error!(member = %self.context.member, "{error}");
             self.store_role(StoredRole::Superseded).await?;
@@ -257,15 +258,14 @@ impl RoleManager {
         self.context.funding_switch.discard_local_stop(&self.context).await
     }
 
-    fn publish_state(&self, state: RoleState) -> Result<(), MemberError> {
-        self.context.send_message(Message::RoleChanged(state))?;
+    fn publish_state(&self, state: RoleState) {
+        self.context.outbox.update(|outbox| outbox.change_role(state));
         let previous = self.context.role.state.send_replace(state);
         assert!(
             previous.epoch <= state.epoch,
             "the node epoch went from {previous:?} to {state:?}"
         );
         self.context.funding_changed.notify_one();
-        Ok(())
     }
 }
 

@@ -1,15 +1,37 @@
-//! The commands that have no final outcome yet.
+//! The commands that have no final outcome yet, as a state machine without I/O.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use bytes::Bytes;
-use kairn_protocol::{Outcome, Refusal, limits::SEQUENCE_WINDOW};
+use kairn_api::{CommandId, MAX_REQUEST_BYTES};
+use kairn_protocol::{NetworkId, Outcome, Refusal, SignedCommand, limits::SEQUENCE_WINDOW};
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::ClientError;
+use crate::{ClientError, ServerId};
 
 const FIRST_REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_REFUSAL_BACKOFF: Duration = Duration::from_millis(800);
+/// How long the oldest command may lack an authentic reply. It covers a server that sends heartbeats
+/// but has lost the command. Later commands may wait any time for the leader's flow control.
+const MAX_UNANSWERED_TICKS: u32 = 100;
+/// A gateway must not withhold the answer to a funding call for the whole funding timeout.
+const MAX_UNANSWERED_GATEWAY_TICKS: u32 = 10;
+/// A request ends with the command that reaches this size.
+const REQUEST_BYTES: usize = MAX_REQUEST_BYTES / 64;
+/// Smaller groups stay with the first route.
+const MIN_STRIPED_BYTES: usize = 32 << 10;
+
+/// Why commands wait, other than for their turn.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitDelay {
+    #[error("the network refuses for now: {0}")]
+    Refused(Refusal),
+    #[error("the network is unavailable; the last error was from {0}")]
+    Unavailable(String),
+}
 
 pub(super) struct Waiter {
     pub sender: oneshot::Sender<Result<Outcome, ClientError>>,
@@ -23,94 +45,162 @@ impl Waiter {
     }
 }
 
-pub(super) struct NewCommand {
-    pub sequence: u64,
-    /// An encoded `SignedCommand`.
-    pub bytes: Bytes,
-    pub waiter: Waiter,
+pub(super) struct OutgoingCommand {
+    pub signed: SignedCommand,
+    /// Only a gateway needs it.
+    id: OnceLock<CommandId>,
 }
 
-#[derive(Clone, Copy)]
+impl OutgoingCommand {
+    pub fn get_id(&self, network_id: NetworkId) -> CommandId {
+        *self.id.get_or_init(|| CommandId::new(&self.signed, network_id))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum State {
     Unsent,
-    Sent { time: Instant },
+    Sent(ServerId),
     Refused { retry_time: Instant },
 }
 
 struct PendingCommand {
-    bytes: Bytes,
+    command: Arc<OutgoingCommand>,
+    is_trade_group: bool,
     waiters: Vec<Waiter>,
     state: State,
     /// The latest refusal, and the back-off that followed it.
     refusal: Option<(Refusal, Duration)>,
+    /// The server that owes an authentic reply, and the ticks for which this command was the oldest.
+    unanswered: Option<(ServerId, u32)>,
 }
 
 #[derive(Default)]
 pub(super) struct PendingCommands {
     commands: BTreeMap<u64, PendingCommand>,
-    /// No sequence below this is `Unsent`, which spares `take_sendable` a scan of the window.
-    first_unsent: u64,
+    /// The active server, then any others that share the large trade groups.
+    routes: Vec<ServerId>,
     last_failure: Option<String>,
 }
 
 impl PendingCommands {
-    pub fn insert_command(&mut self, NewCommand { sequence, bytes, waiter }: NewCommand) {
-        self.first_unsent = self.first_unsent.min(sequence);
-        let command = self.commands.entry(sequence).or_insert_with(|| PendingCommand {
-            bytes: bytes.clone(),
-            waiters: Vec::with_capacity(1),
-            state: State::Unsent,
-            refusal: None,
+    pub fn insert_command(&mut self, signed: SignedCommand, waiter: Waiter) {
+        let sequence = signed.sequence;
+        match self.commands.get_mut(&sequence) {
+            Some(pending) if pending.command.signed == signed => pending.waiters.push(waiter),
+            Some(_) => {
+                let cause = format!("another command with sequence {sequence} has no outcome yet");
+                waiter.send_result(Err(ClientError::InvalidRequest(cause)));
+            }
+            None => {
+                let pending = PendingCommand {
+                    is_trade_group: signed.is_trade_group(),
+                    command: Arc::new(OutgoingCommand { signed, id: OnceLock::new() }),
+                    waiters: vec![waiter],
+                    state: State::Unsent,
+                    refusal: None,
+                    unanswered: None,
+                };
+                self.commands.insert(sequence, pending);
+            }
+        }
+    }
+
+    pub fn get_command(&self, sequence: u64) -> Option<Arc<OutgoingCommand>> {
+        self.commands.get(&sequence).map(|pending| pending.command.clone())
+    }
+
+    /// Sends again whatever waits at a server that is not among `routes`.
+    pub fn set_routes(&mut self, routes: Vec<ServerId>) {
+        for server in std::mem::replace(&mut self.routes, routes) {
+            if !self.routes.contains(&server) {
+                self.resend_commands(server);
+            }
+        }
+    }
+
+    pub fn record_failure(&mut self, server: ServerId, cause: String) {
+        if self.routes.is_empty() || self.routes.contains(&server) {
+            self.last_failure = Some(cause);
+        }
+        self.routes.retain(|route| *route != server);
+        self.resend_commands(server);
+    }
+
+    fn resend_commands(&mut self, server: ServerId) {
+        for pending in self.commands.values_mut() {
+            pending.unanswered.take_if(|(id, _)| *id == server);
+            if pending.state == State::Sent(server) {
+                pending.state = State::Unsent;
+            }
+        }
+    }
+
+    /// Returns the unsent commands within the sequence window, each with its server.
+    fn iter_sendable(&self) -> impl Iterator<Item = (ServerId, &PendingCommand)> {
+        let lowest = self.commands.keys().next().copied().unwrap_or(0);
+        let window = self.commands.range(..=lowest.saturating_add(SEQUENCE_WINDOW as u64 - 1));
+        window.filter(|(_, it)| it.state == State::Unsent).filter_map(|(sequence, it)| {
+            let is_striped =
+                it.is_trade_group && it.command.signed.payload.len() >= MIN_STRIPED_BYTES;
+            let stripe = if is_striped { *sequence as usize } else { 0 };
+            Some((self.routes[stripe.checked_rem(self.routes.len())?], it))
+        })
+    }
+
+    pub fn is_waiting_at(&self, server: ServerId) -> bool {
+        self.commands.values().any(|pending| pending.state == State::Sent(server))
+    }
+
+    pub fn has_sendable(&self, server: ServerId) -> bool {
+        self.routes.contains(&server) && self.iter_sendable().any(|(route, _)| route == server)
+    }
+
+    /// Returns the commands of the next request to `server`, and marks them as sent. Trade groups go
+    /// last.
+    pub fn take_request(&mut self, server: ServerId) -> Vec<Arc<OutgoingCommand>> {
+        let sendable = self.iter_sendable().filter(|(route, _)| *route == server);
+        let mut sendable: Vec<_> = sendable.map(|(_, pending)| pending).collect();
+        sendable.sort_by_key(|pending| pending.is_trade_group);
+        let mut byte_count = 0;
+        let request = sendable.iter().map(|pending| pending.command.clone()).take_while(|it| {
+            let has_room = byte_count < REQUEST_BYTES;
+            byte_count += it.signed.payload.len();
+            has_room
         });
-        if command.bytes == bytes {
-            command.waiters.push(waiter);
-        } else {
-            let cause = format!("another command with sequence {sequence} has no outcome yet");
-            waiter.send_result(Err(ClientError::InvalidRequest(cause)));
+        let request: Vec<_> = request.collect();
+        for command in &request {
+            let pending = self.commands.get_mut(&command.signed.sequence).expect("it is pending");
+            pending.state = State::Sent(server);
+            pending.unanswered.take_if(|(id, _)| *id != server);
+            pending.unanswered.get_or_insert((server, 0));
         }
+        request
     }
 
-    /// Returns the unsent commands within the sequence window, and marks them as sent.
-    pub fn take_sendable(&mut self) -> Vec<Bytes> {
-        let Some((lowest, _)) = self.commands.first_key_value() else { return Vec::new() };
-        let last_allowed = lowest.saturating_add(SEQUENCE_WINDOW as u64 - 1);
-        let mut sendable = Vec::new();
-        let candidates = self.commands.range_mut(self.first_unsent..);
-        for (sequence, command) in candidates.take_while(|(it, _)| **it <= last_allowed) {
-            if matches!(command.state, State::Unsent) {
-                command.state = State::Sent { time: Instant::now() };
-                sendable.push(command.bytes.clone());
-            }
-            self.first_unsent = sequence.saturating_add(1);
-        }
-        sendable
+    /// `is_authentic` is false for a gateway's own refusal.
+    pub fn record_refusal(
+        &mut self,
+        (server, sequence): (ServerId, u64),
+        refusal: Refusal,
+        is_authentic: bool,
+        now: Instant,
+    ) {
+        let pending = self.commands.get_mut(&sequence);
+        let Some(pending) = pending.filter(|it| it.state == State::Sent(server)) else { return };
+        let backoff = pending.refusal.map_or(FIRST_REFUSAL_BACKOFF, |(_, last)| last * 2);
+        let backoff = backoff.min(MAX_REFUSAL_BACKOFF);
+        pending.refusal = Some((refusal, backoff));
+        pending.state = State::Refused { retry_time: now + backoff };
+        pending.unanswered.take_if(|_| is_authentic);
     }
 
-    pub fn record_outcome(&mut self, sequence: u64, outcome: Outcome) {
-        if let Outcome::Refused(refusal) = outcome {
-            if let Some(command) = self.commands.get_mut(&sequence) {
-                let backoff = command.refusal.map_or(FIRST_REFUSAL_BACKOFF, |(_, last)| last * 2);
-                let backoff = backoff.min(MAX_REFUSAL_BACKOFF);
-                command.refusal = Some((refusal, backoff));
-                command.state = State::Refused { retry_time: Instant::now() + backoff };
-            }
-        } else if let Some(command) = self.commands.remove(&sequence) {
-            self.last_failure = None;
-            let outcomes = std::iter::repeat_n(outcome, command.waiters.len());
-            for (waiter, outcome) in command.waiters.into_iter().zip(outcomes) {
-                waiter.send_result(Ok(outcome));
-            }
-        }
-    }
-
-    /// Marks every sent command as unsent, because another stream became active.
-    pub fn resend_all(&mut self, failure: Option<String>) {
-        self.last_failure = failure.or(self.last_failure.take());
-        self.first_unsent = 0;
-        for command in self.commands.values_mut() {
-            if matches!(command.state, State::Sent { .. }) {
-                command.state = State::Unsent;
-            }
+    pub fn record_final_outcome(&mut self, sequence: u64, outcome: Outcome) {
+        let Some(pending) = self.commands.remove(&sequence) else { return };
+        self.last_failure = None;
+        let outcomes = std::iter::repeat_n(outcome, pending.waiters.len());
+        for (waiter, outcome) in pending.waiters.into_iter().zip(outcomes) {
+            waiter.send_result(Ok(outcome));
         }
     }
 
@@ -119,46 +209,41 @@ impl PendingCommands {
         commands.flat_map(|it| it.waiters).for_each(|it| it.send_result(Err(error.clone())));
     }
 
-    /// Returns the sequence, the bytes and the send time of each command that awaits a reply, in
-    /// order of sequence.
-    pub fn iter_sent(&self) -> impl Iterator<Item = (u64, &Bytes, Instant)> {
-        self.commands.iter().filter_map(|(sequence, command)| match command.state {
-            State::Sent { time } => Some((*sequence, &command.bytes, time)),
-            _ => None,
-        })
-    }
-
-    pub fn get_send_time(&self, sequence: u64) -> Option<Instant> {
-        match self.commands.get(&sequence)?.state {
-            State::Sent { time } => Some(time),
-            _ => None,
-        }
-    }
-
-    pub fn find_oldest_send_time(&self) -> Option<Instant> {
-        self.iter_sent().map(|(.., time)| time).min()
+    pub fn get_delay(&self) -> Option<SubmitDelay> {
+        let refusal = self.commands.values().find_map(|pending| pending.refusal);
+        let refusal = refusal.map(|(refusal, _)| SubmitDelay::Refused(refusal));
+        refusal.or_else(|| self.last_failure.clone().map(SubmitDelay::Unavailable))
     }
 
     /// Ends the back-offs and the deadlines that are due, and forgets commands that nobody awaits.
-    pub fn handle_tick(&mut self) {
-        let now = Instant::now();
-        self.commands.retain(|&sequence, command| {
-            if matches!(command.state, State::Refused { retry_time } if retry_time <= now) {
-                command.state = State::Unsent;
-                self.first_unsent = self.first_unsent.min(sequence);
+    /// Returns a server whose reply is overdue.
+    pub fn handle_tick(&mut self, now: Instant) -> Option<ServerId> {
+        self.commands.retain(|&sequence, pending| {
+            if matches!(pending.state, State::Refused { retry_time } if retry_time <= now) {
+                pending.state = State::Unsent;
             }
             let is_expired = |waiter: &mut Waiter| {
                 waiter.sender.is_closed() || waiter.deadline.is_some_and(|time| time <= now)
             };
-            for waiter in command.waiters.extract_if(.., is_expired) {
-                let cause = match (command.refusal, &self.last_failure) {
+            for waiter in pending.waiters.extract_if(.., is_expired) {
+                let cause = match (pending.refusal, &self.last_failure) {
                     (Some((refusal, _)), _) => format!("timeout; the last refusal was: {refusal}"),
                     (None, Some(failure)) => format!("timeout; the last error was from {failure}"),
                     (None, None) => "timeout".to_owned(),
                 };
                 waiter.send_result(Err(ClientError::OutcomeUnknown { sequence, cause }));
             }
-            !command.waiters.is_empty()
+            !pending.waiters.is_empty()
         });
+        self.count_unanswered_tick(false).or(self.count_unanswered_tick(true))
+    }
+
+    fn count_unanswered_tick(&mut self, is_trade_group: bool) -> Option<ServerId> {
+        let mut of_kind = self.commands.values_mut().filter(|it| it.is_trade_group == is_trade_group);
+        let (server, tick_count) = of_kind.find_map(|pending| pending.unanswered.as_mut())?;
+        let is_urgent = !is_trade_group && server.is_gateway();
+        let max_ticks = if is_urgent { MAX_UNANSWERED_GATEWAY_TICKS } else { MAX_UNANSWERED_TICKS };
+        *tick_count += 1;
+        (*tick_count >= max_ticks).then_some(*server)
     }
 }

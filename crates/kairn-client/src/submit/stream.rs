@@ -1,32 +1,39 @@
 //! One `Submit` call, and the detection of its silence.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
-use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, stream::BoxStream};
+use futures::{Stream, StreamExt, TryFutureExt, stream::BoxStream};
 use kairn_api::{
-    MAX_REQUEST_BYTES,
+    create_settlement_client,
     proto::{SubmitRequest, SubmitResponse},
 };
-use tokio::{sync::mpsc, time::Instant};
-use tokio_stream::wrappers::UnboundedReceiverStream;
+use kairn_protocol::encode;
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
 use tonic::Status;
 
-use crate::{replica::Replica, replica_set::ReplicaSet};
+use super::SharedState;
+use crate::{
+    server::{Server, ServerId},
+    server_set::ServerSet,
+};
 
-/// While commands wait, a replica responds every two ticks. Five ticks are 400 to 500 ms.
+/// While commands wait, a server responds every two ticks. Five ticks are 400 to 500 ms.
 const MAX_SILENT_TICKS_WAITING: u32 = 5;
-/// An idle replica responds every second. This also bounds the opening of a stream.
+/// An idle server responds every second. This also bounds the opening of a stream.
 const MAX_SILENT_TICKS_IDLE: u32 = 25;
-/// Covers a replica that sends heartbeats but has lost a command.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(100);
 
 /// The most by which repeated silences lengthen the timeout, and how long each factor lasts.
 const MAX_SILENCE_FACTOR: u32 = 4;
 const SILENCE_MEMORY: Duration = Duration::from_secs(20);
 
-/// The recent silences of a client's streams. Two may be a failed minority. More mean an overload,
-/// and leaving a replica then only adds handshakes and repeated commands.
+/// The recent silences of a client's streams. Two may be a failed minority. More mean a slow link,
+/// and leaving a server then only adds handshakes and repeated commands.
 #[derive(Default)]
 pub(super) struct Silences(Option<(u32, Instant)>);
 
@@ -41,95 +48,116 @@ impl Silences {
 }
 
 pub(super) struct SubmitStream {
-    pub replica: Arc<Replica>,
-    requests: mpsc::UnboundedSender<SubmitRequest>,
+    pub server: Arc<Server>,
+    /// The `is_busy` of the last response.
+    pub is_busy: bool,
+    servers: Arc<ServerSet>,
     responses: BoxStream<'static, Result<SubmitResponse, Status>>,
+    /// Dropping it ends the requests.
+    _request_guard: oneshot::Sender<()>,
     start_time: Instant,
-    is_open: bool,
-    /// Whether commands were sent since the last response.
-    is_response_due: bool,
+    /// The `topology_hash` of the last response, if there was one.
+    topology_hash: Option<u64>,
     silent_ticks: u32,
     /// The part of `silent_ticks` in which commands waited.
     waiting_ticks: u32,
 }
 
 impl SubmitStream {
-    pub fn open(replicas: &ReplicaSet, replica: Arc<Replica>) -> Self {
-        let (requests, receiver) = mpsc::unbounded_channel();
-        let mut client = replicas.get_shared_client(&replica);
-        let call = async move { client.submit(UnboundedReceiverStream::new(receiver)).await };
-        let responses = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
+    pub fn open(
+        servers: &Arc<ServerSet>,
+        server: Arc<Server>,
+        state: &Arc<Mutex<SharedState>>,
+    ) -> Self {
+        let (_request_guard, closed) = oneshot::channel();
+        let requests = create_requests(servers.clone(), server.id, Arc::downgrade(state));
+        let requests = requests.take_until(closed);
+        let delay = servers.draw_fallback_delay(&server, MAX_FALLBACK_DELAY);
+        let mut client = create_settlement_client(servers.get_command_channel(&server));
+        let call = async move {
+            futures::future::OptionFuture::from(delay.map(tokio::time::sleep)).await;
+            client.submit(requests).await
+        };
         Self {
-            replica,
-            requests,
-            responses,
+            server,
+            is_busy: false,
+            servers: servers.clone(),
+            responses: call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed(),
+            _request_guard,
             start_time: Instant::now(),
-            is_open: false,
-            is_response_due: false,
+            topology_hash: None,
             silent_ticks: 0,
             waiting_ticks: 0,
         }
     }
 
-    /// Returns whether the replica has responded.
+    /// Returns whether the server has responded.
     pub fn is_open(&self) -> bool {
-        self.is_open
+        self.topology_hash.is_some()
     }
 
     pub fn is_older_than(&self, age: Duration) -> bool {
         self.start_time.elapsed() > age
     }
 
-    pub fn send_commands(&mut self, commands: Vec<Bytes>) {
-        self.is_response_due |= !commands.is_empty();
+    pub fn poll_response(&mut self, context: &mut Context) -> Poll<Result<SubmitResponse, Status>> {
+        let response = ready!(self.responses.poll_next_unpin(context));
+        let response = response.ok_or_else(|| Status::unavailable("the stream ended"))??;
+        match self.topology_hash.replace(response.topology_hash) {
+            None if self.server.id.is_gateway() => {
+                self.server.record_opening_time(self.start_time.elapsed());
+            }
+            Some(previous) if previous != response.topology_hash => {
+                self.servers.topology.refresh_requested.notify_one();
+            }
+            // Only a later heartbeat ends the back-off, since a server may open every stream and
+            // then refuse its first command.
+            Some(_) if response.replies.is_empty() => self.server.record_success(),
+            _ => {}
+        }
+        self.is_busy = response.is_busy;
+        self.server.set_busy(response.is_busy);
+        (self.silent_ticks, self.waiting_ticks) = (0, 0);
+        Poll::Ready(Ok(response))
+    }
+
+    /// Counts one tick. `is_waiting` is whether a command awaits a reply on this stream.
+    pub fn check_liveness(&mut self, is_waiting: bool, silences: &mut Silences) -> Result<(), Status> {
+        self.silent_ticks += 1;
+        self.waiting_ticks += u32::from(is_waiting);
+        if self.silent_ticks < MAX_SILENT_TICKS_IDLE
+            && self.waiting_ticks < silences.get_max_waiting_ticks()
+        {
+            return Ok(());
+        }
+        // Further attempts at one dead machine say nothing about the link.
+        if self.is_open() {
+            silences.0 = Some((silences.count_recent() + 1, Instant::now()));
+        }
+        self.server.discard_connection();
+        self.server.abandoned.notify_waiters();
+        Err(Status::deadline_exceeded("no heartbeat"))
+    }
+}
+
+/// Returns the requests to `server`. The connection pulls each one when it has room, so nothing is
+/// queued in between, and a funding answer overtakes the trade groups that are not sent yet.
+fn create_requests(
+    servers: Arc<ServerSet>,
+    server: ServerId,
+    state: Weak<Mutex<SharedState>>,
+) -> impl Stream<Item = SubmitRequest> + use<> {
+    futures::stream::poll_fn(move |context| {
+        let Some(state) = state.upgrade() else { return Poll::Ready(None) };
+        let commands = ready!(state.lock().poll_request(server, context));
         let mut request = SubmitRequest::default();
-        let mut byte_count = 0;
-        let mut commands = commands.into_iter().peekable();
-        while let Some(command) = commands.next() {
-            byte_count += command.len();
-            request.commands.push(command);
-            if byte_count >= MAX_REQUEST_BYTES / 8 || commands.peek().is_none() {
-                // If the call has ended, `receive_response` reports why.
-                let _ = self.requests.send(std::mem::take(&mut request));
-                byte_count = 0;
+        for command in commands {
+            request.commands.push(encode(&command.signed).into());
+            if server.is_gateway() {
+                let id = command.get_id(servers.network_id);
+                request.authenticators.push(servers.keyring.create_authenticator(&id));
             }
         }
-    }
-
-    /// Cancel-safe.
-    pub async fn receive_response(&mut self) -> Result<SubmitResponse, Status> {
-        let response = self.responses.next().await;
-        let response = response.ok_or_else(|| Status::unavailable("the stream ended"))??;
-        // Only a later heartbeat ends the back-off, since a replica may open every stream and then
-        // refuse its first command.
-        if self.is_open && response.replies.is_empty() {
-            self.replica.record_success();
-        }
-        self.replica.set_busy(response.is_busy);
-        self.is_response_due = false;
-        (self.is_open, self.silent_ticks, self.waiting_ticks) = (true, 0, 0);
-        Ok(response)
-    }
-
-    /// Counts one tick. `oldest_send_time` is that of the commands that wait on this stream.
-    pub fn check_liveness(
-        &mut self,
-        oldest_send_time: Option<Instant>,
-        silences: &mut Silences,
-    ) -> Result<(), Status> {
-        self.silent_ticks += 1;
-        self.waiting_ticks += u32::from(self.is_response_due || oldest_send_time.is_some());
-        if self.silent_ticks >= MAX_SILENT_TICKS_IDLE
-            || self.waiting_ticks >= silences.get_max_waiting_ticks()
-        {
-            silences.0 = Some((silences.count_recent() + 1, Instant::now()));
-            self.replica.discard_connection();
-            self.replica.abandoned.notify_waiters();
-            Err(Status::deadline_exceeded("no heartbeat"))
-        } else if oldest_send_time.is_some_and(|time| time.elapsed() >= REPLY_TIMEOUT) {
-            Err(Status::deadline_exceeded(format!("no reply within {REPLY_TIMEOUT:?}")))
-        } else {
-            Ok(())
-        }
-    }
+        Poll::Ready(Some(request))
+    })
 }

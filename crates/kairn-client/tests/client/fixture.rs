@@ -100,3 +100,10 @@ pub fn sign_command(client: &Client, sequence: u64) -> SignedCommand {
     let signer = Principal::Operator;
     SignedCommand::sign(client.network_id(), signer, sequence, &Command::ReportReady, client.key())
 }
+
+/// Returns a trade group whose rows have `byte_count` bytes.
+pub fn sign_group(client: &Client, sequence: u64, byte_count: usize) -> SignedCommand {
+    let (id_prefix, rows) = (Default::default(), vec![0; byte_count].into());
+    let group = Command::SubmitTrades(TradeGroup { trade_date: TradeDate(1), id_prefix, rows });
+    SignedCommand::sign(client.network_id(), Principal::Operator, sequence, &group, client.key())
+}

@@ -2,7 +2,7 @@
 
 mod commands;
 mod events;
+mod failover;
 mod fixture;
-mod hedging;
 mod reads;
 mod scripted_replica;

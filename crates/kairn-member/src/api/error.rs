@@ -8,7 +8,7 @@ use axum::{
         FromRequest, FromRequestParts,
         rejection::{JsonRejection, QueryRejection},
     },
-    http::StatusCode,
+    http::{StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
 use kairn_client::ClientError;
@@ -88,6 +88,10 @@ impl ApiError {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
     }
 
+    pub fn outbox_full(message: impl Display) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "outbox_full", message)
+    }
+
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
@@ -105,7 +109,8 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let body =
             ErrorBody { code: self.code.to_owned(), message: self.message, resume: self.resume };
-        (self.status, Json(body)).into_response()
+        let is_throttled = self.status == StatusCode::TOO_MANY_REQUESTS;
+        (self.status, is_throttled.then_some([(RETRY_AFTER, "1")]), Json(body)).into_response()
     }
 }
 
@@ -122,6 +127,7 @@ impl From<MemberError> for ApiError {
             MemberError::RulesTooOld(_) => {
                 Self::new(StatusCode::CONFLICT, "rules_not_active", error)
             }
+            MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),
             _ => Self::internal(error),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State, response::Response};
 use kairn_protocol::TradeNumber;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -17,7 +17,7 @@ use super::{
     state::NETWORK_TIMEOUT,
     types::{Promotion, QueuedPage, TradeRequest, U64},
 };
-use crate::NewTrade;
+use crate::{NewTrade, outbox::compute_row_key};
 
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
@@ -55,13 +55,16 @@ pub(super) async fn list_queued(
 
 async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, ApiError> {
     let node = state.get_node()?;
-    let mut trades = node.list_queued_trades().await?;
-    // A back office that repeats an unanswered request queues its trades again.
-    let mut seen = FxHashMap::default();
-    trades.retain(|it| seen.insert((it.trade_date, it.trade_id), it.terms) != Some(it.terms));
-    drop(seen);
-    let page = QueuedPage { trades: Vec::new(), total_count: trades.len() as u64 };
-    trades.truncate(limit);
+    let outbox = node.context().outbox.clone();
+    let list_trades = move || {
+        // A back office that repeats an unanswered request queues its trades again.
+        let mut seen = FxHashSet::default();
+        let mut distinct = outbox.iter_trades().filter(|trade| seen.insert(compute_row_key(trade)));
+        let trades: Vec<_> = distinct.by_ref().take(limit).collect();
+        (trades.len() + distinct.count(), trades)
+    };
+    let (total_count, trades) = node.context().disk.environment.run_blocking(list_trades).await;
+    let page = QueuedPage { trades: Vec::new(), total_count: total_count as u64 };
     stream_named_items(state, node, page, trades, describe_queued).await
 }
 

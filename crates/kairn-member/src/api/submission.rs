@@ -25,13 +25,15 @@ use super::{
     trade_decoder::{TradeDecoder, check_submission_size},
     types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeRequest, TradeResult, U64},
 };
-use crate::{MemberNode, NewTrade, SubmissionProgress};
+use crate::{MemberError, MemberNode, NewTrade, SubmissionProgress};
 
 /// The bytes of the body that are decoded at a time.
 const DECODE_CHUNK_BYTES: usize = 256 << 10;
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
 const UNBUDGETED_BYTES: usize = 256 << 10;
+/// How long a request waits for room in a full outbox.
+const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
 /// The most bytes of an invalid trade id that its result repeats.
 const MAX_ECHOED_ID_BYTES: usize = 128;
 
@@ -68,9 +70,9 @@ pub(super) async fn submit_trades(
     let timeout = parameters
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
-    let progress = submit_with_timeout(&node, trades, parameters.holds_conflicts, timeout).await?;
+    let answers = submit_with_timeout(&node, trades, parameters.holds_conflicts, timeout).await?;
     let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
-    let chunks = chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &progress)));
+    let chunks = chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &answers)));
     Ok(stream_json(&SubmitResponse { results: Vec::new() }, stream::iter(chunks)))
 }
 
@@ -115,18 +117,30 @@ async fn submit_with_timeout(
     trades: Vec<NewTrade>,
     holds_conflicts: Option<bool>,
     timeout: Duration,
-) -> Result<SubmissionProgress, ApiError> {
+) -> Result<Answers, ApiError> {
     let deadline = tokio::time::Instant::now() + timeout;
-    let mut submission =
-        tokio::time::timeout_at(deadline, node.submit_trades_with_flag(trades, holds_conflicts))
-            .await
-            .map_err(|_| ApiError::unavailable("the outbox is full; no trade was taken"))??;
+    let describe_delay = || {
+        let delay = node.get_outbox_status().delay;
+        delay.map_or_else(|| "the network has not answered yet".to_owned(), |it| it.to_string())
+    };
+    let queued = node.submit_trades_with_flag(trades, holds_conflicts);
+    let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
+        let message = format!("{}; {}", MemberError::OutboxFull, describe_delay());
+        return Err(ApiError::outbox_full(message));
+    };
+    let mut submission = submission?;
     let answered = tokio::time::timeout_at(deadline, submission.wait_until_answered()).await;
-    let mut progress = submission.get_progress();
-    if !matches!(answered, Ok(Ok(()))) && node.context().flush_outbox().await.is_err() {
-        progress.signed_count = 0;
-    }
-    Ok(progress)
+    let context = node.context();
+    let is_queued = !matches!(answered, Ok(Ok(())))
+        && context.outbox.flush().await.is_ok()
+        && context.outbox.read(|outbox| outbox.check_active().is_ok());
+    Ok(Answers { progress: submission.into_progress(), queue_reason: is_queued.then(describe_delay) })
+}
+
+struct Answers {
+    progress: SubmissionProgress,
+    /// Set if the unanswered trades are on disk, and this node will send them.
+    queue_reason: Option<String>,
 }
 
 /// One trade of a request. The ranges are in [`Rows::text`].
@@ -179,7 +193,7 @@ impl Rows {
         trades.sort_by_key(|trade| trade.trade_date);
     }
 
-    fn describe_chunk(&self, start: usize, progress: &SubmissionProgress) -> Vec<TradeResult> {
+    fn describe_chunk(&self, start: usize, answers: &Answers) -> Vec<TradeResult> {
         let describe_row = |row: &Row| {
             let mut result = TradeResult {
                 trade_id: self.text[row.trade_id.clone()].to_owned(),
@@ -190,7 +204,7 @@ impl Rows {
                 is_counterparty_trade_held: false,
             };
             match row.trade_index.clone() {
-                Ok(trade_index) => fill_result(&mut result, progress, trade_index),
+                Ok(trade_index) => fill_result(&mut result, answers, trade_index),
                 Err(reason) => result.reason = Some(self.text[reason].to_owned()),
             }
             result
@@ -199,7 +213,8 @@ impl Rows {
     }
 }
 
-fn fill_result(result: &mut TradeResult, progress: &SubmissionProgress, trade_index: usize) {
+fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) {
+    let Answers { progress, queue_reason } = answers;
     let ack = progress.acks[trade_index];
     result.is_counterparty_trade_held =
         ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
@@ -207,7 +222,7 @@ fn fill_result(result: &mut TradeResult, progress: &SubmissionProgress, trade_in
         Some(TradeAck::Accepted(_)) => SubmissionStatus::Accepted,
         Some(TradeAck::Duplicate(_)) => SubmissionStatus::Duplicate,
         Some(TradeAck::Rejected(_)) => SubmissionStatus::Rejected,
-        None if trade_index < progress.signed_count && progress.rejection.is_none() => {
+        None if queue_reason.is_some() && progress.rejection.is_none() => {
             SubmissionStatus::Queued
         }
         None => SubmissionStatus::Unknown,
@@ -218,7 +233,7 @@ fn fill_result(result: &mut TradeResult, progress: &SubmissionProgress, trade_in
                 (Some(number.batch_id().0), Some(U64(number.0)));
         }
         Some(TradeAck::Rejected(rejection)) => result.reason = Some(rejection.to_string()),
-        None => result.reason = progress.rejection.as_ref().map(ToString::to_string),
+        None => result.reason = progress.rejection.as_ref().map(ToString::to_string).or(queue_reason.clone()),
     }
 }
 

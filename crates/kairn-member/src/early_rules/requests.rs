@@ -11,7 +11,7 @@ use crate::{
     MemberError,
     books::FinishedRequest,
     context::Context,
-    outbox::{CommandRequest, Message},
+    outbox::{CommandRequest, OutboxState},
 };
 
 /// Returns the result of `key` if the stream recorded it before rules 4.
@@ -55,7 +55,7 @@ async fn send_after_fence(
     command: &Command,
     key: RequestKey,
 ) -> Result<Receipt, MemberError> {
-    let sequence = context.ask_sender(Message::ReserveFence).await?;
+    let sequence = context.outbox.update(OutboxState::reserve_fence);
     let fence = CommandRequest::new(&Command::Fence, None)?.with_sequence(sequence);
     match context.send_request(fence).await {
         Err(MemberError::Rejected(Rejection::Invalid(_))) => Err(MemberError::RulesTooOld(2)),

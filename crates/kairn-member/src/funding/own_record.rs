@@ -11,7 +11,6 @@ use crate::{
     BookedTrade, Books, MemberError, NewTrade,
     context::Context,
     early_rules::hold_trades,
-    outbox::{Message, QueuedTrades},
 };
 
 /// Changes each trusted agreement to a matched one with the same limit.
@@ -72,7 +71,7 @@ pub(super) async fn repeat_own_records(
     let new_trades = trades.iter().filter(|trade| !resubmitted.contains(&trade.number));
     let to_record =
         |&BookedTrade { trade_date, trade_id, terms, .. }| NewTrade { trade_date, trade_id, terms };
-    let (queued, _) = QueuedTrades::new(new_trades.map(to_record).collect(), false, None);
-    context.send_message(Message::Trades(queued))?;
-    Ok(trades.iter().map(|trade| trade.number).collect())
+    // It fails only if the node is no longer active.
+    let submission = context.outbox.push_trades(&Vec::from_iter(new_trades.map(to_record)), false);
+    Ok(trades.iter().filter(|_| submission.is_ok()).map(|trade| trade.number).collect())
 }

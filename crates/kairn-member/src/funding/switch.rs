@@ -4,7 +4,7 @@
 //! node's next sequence at the time. The first setting that the stream records from that sequence on
 //! replaces it, so an old copy of its file has no effect.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use kairn_protocol::{Command, NodeEpoch};
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ impl FundingSwitch {
         is_enabled: bool,
     ) -> Result<(), MemberError> {
         context.role.check_active()?;
-        let next_sequence = context.next_sequence.load(Ordering::Relaxed);
+        let next_sequence = context.outbox.read(|outbox| outbox.next_sequence());
         let next_sequence = next_sequence.max(context.role.get_state().epoch.claim_sequence());
         self.request.send_modify(|request| {
             let limit = if is_enabled { request.stop_sequence } else { u64::MAX };

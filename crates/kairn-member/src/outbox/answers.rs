@@ -3,70 +3,50 @@
 //! That process may have grouped and signed them differently. Sending such a trade again could get it
 //! accepted after the back office was told of its rejection.
 
-use kairn_protocol::{
-    AssetId, Command, MemberId, Side, Signature, SignedCommand, TradeDate, TradeGroup, TradeId,
-    TradeTerms,
-};
+use kairn_protocol::{Command, SignedCommand, MemberId, Side, TradeDate, TradeGroup};
 use rustc_hash::FxHashMap;
 
-use super::{NewTrade, log::StoredCommand, window::OpenCommands};
+use super::{NewTrade, queue::unpack_trades};
 
-type RowKey = (TradeDate, TradeId, Side, MemberId, AssetId, u64, u64);
+/// One of the member's own trades in 16 bytes, with 80 bits of a hash for its id and other terms.
+type RowKey = (u64, u16, TradeDate, MemberId, Side);
 
-/// For each tracked trade, the highest sequence under which the stream records it, or 0.
 #[derive(Default)]
-pub(super) struct AnswerTracker(FxHashMap<RowKey, u64>);
+pub(super) struct AnswerTracker {
+    /// For each tracked trade, the highest sequence under which the stream records it, or 0.
+    sequences: FxHashMap<RowKey, u64>,
+    pub has_new_answers: bool,
+}
 
 impl AnswerTracker {
-    pub fn track_groups(&mut self, open: &OpenCommands) {
-        iter_open_trades(open).for_each(|trade| _ = self.0.entry(get_key(&trade)).or_default());
+    pub fn track_group(&mut self, group: &TradeGroup) {
+        for trade in unpack_trades(group) {
+            self.sequences.entry(compute_row_key(&trade)).or_default();
+        }
     }
 
     pub fn note_recorded(&mut self, command: &SignedCommand) {
-        if self.0.is_empty() {
-            return;
-        }
-        for trade in decode_trades(command) {
-            if let Some(sequence) = self.0.get_mut(&get_key(&trade)) {
-                *sequence = command.sequence.max(*sequence);
+        if !self.sequences.is_empty()
+            && let Ok(Command::SubmitTrades(group)) = command.decode_command()
+        {
+            for trade in unpack_trades(&group) {
+                if let Some(sequence) = self.sequences.get_mut(&compute_row_key(&trade)) {
+                    (*sequence, self.has_new_answers) = (command.sequence.max(*sequence), true);
+                }
             }
         }
     }
 
-    /// Removes from `group` the trades that were answered after it was first signed, which invalidates
-    /// its signature. If there were any, it returns the number that remain.
-    pub fn remove_answered(&self, group: &mut StoredCommand) -> Option<usize> {
-        let mut trades = decode_trades(&group.command);
-        let (trade_date, row_count) = (trades.first()?.trade_date, trades.len());
-        trades.retain(|trade| self.0.get(&get_key(trade)) < Some(&group.id));
-        if trades.len() == row_count {
-            return None;
-        }
-        let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-        let holds_conflicts = group.command.decode_parts().is_ok_and(|it| it.holds_conflicts);
-        group.command.payload = SignedCommand::encode_trade_payload(
-            TradeGroup::pack(trade_date, rows),
-            holds_conflicts,
-        );
-        group.command.signature = Signature([0; 64]);
-        Some(trades.len())
+    /// If any trade of `group` was answered from `first_sequence` on, returns the others.
+    pub fn filter_answered(&self, group: &TradeGroup, first_sequence: u64) -> Option<Vec<NewTrade>> {
+        let mut trades = unpack_trades(group);
+        let row_count = trades.len();
+        trades.retain(|trade| self.sequences.get(&compute_row_key(trade)) < Some(&first_sequence));
+        (trades.len() < row_count).then_some(trades)
     }
 }
 
-fn get_key(trade: &NewTrade) -> RowKey {
-    let TradeTerms { side, counterparty, instrument, quantity, amount } = trade.terms;
-    (trade.trade_date, trade.trade_id, side, counterparty, instrument, quantity, amount)
-}
-
-pub(super) fn iter_open_trades(open: &OpenCommands) -> impl Iterator<Item = NewTrade> {
-    open.values().flat_map(|open| decode_trades(&open.stored.command))
-}
-
-fn decode_trades(command: &SignedCommand) -> Vec<NewTrade> {
-    let Ok(Command::SubmitTrades(group)) = command.decode_command() else { return Vec::new() };
-    let trades = group.iter_rows().flatten().filter_map(|row| {
-        let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix)?;
-        Some(NewTrade { trade_date: group.trade_date, trade_id, terms: row.terms })
-    });
-    trades.collect()
+pub(crate) fn compute_row_key(trade: &NewTrade) -> RowKey {
+    let (key, terms) = (trade.trade_id.compute_key(), &trade.terms);
+    (key.hash_terms(terms), key.0 as u16, trade.trade_date, terms.counterparty, terms.side)
 }

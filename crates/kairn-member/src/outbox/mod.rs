@@ -1,5 +1,8 @@
 //! The outbox: signs commands, and sends them until each has a final outcome.
 //!
+//! [`OutboxState`] decides everything and does no I/O. The node's tasks call it under a mutex;
+//! [`send_commands`] and [`Outbox::flush`] carry out what it decided.
+//!
 //! It resends the same signed bytes, which apply at most once. It signs a command under a new sequence
 //! only once the old one is invalid *and* the member's stream, read up to a later log index, does not
 //! record it. It signs only in the node's own epoch.
@@ -13,16 +16,22 @@
 
 mod acknowledged;
 mod answers;
-mod attempt;
-mod log;
-mod message;
-mod pacing;
+mod command;
+mod handle;
 mod queue;
+mod record;
 mod sender;
+mod state;
+mod submission;
+mod takeover;
 mod window;
 
-pub(crate) use log::{OutboxLog, RecoveredOutbox};
-pub(crate) use message::{CommandRequest, Message};
-pub(crate) use queue::QueuedTrades;
-pub use queue::{MAX_QUEUED_TRADES, NewTrade, Submission, SubmissionProgress};
-pub(crate) use sender::Sender;
+pub(crate) use answers::compute_row_key;
+pub(crate) use command::{CommandRequest, Signer};
+pub(crate) use handle::Outbox;
+pub use handle::{Delay, OutboxStatus};
+pub use queue::MAX_QUEUED_TRADES;
+pub(crate) use record::RecoveredOutbox;
+pub(crate) use sender::send_commands;
+pub(crate) use state::OutboxState;
+pub use submission::{NewTrade, Submission, SubmissionProgress};

@@ -1,157 +1,188 @@
-//! Trades that wait to be signed, and the handles through which callers get their results.
+//! Trades that wait to be signed, in the packed form of their groups.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::VecDeque;
 
-use kairn_protocol::{
-    Rejection, TradeAck, TradeAcks, TradeDate, TradeGroup, TradeId, TradeTerms,
-    limits::MAX_GROUP_TRADES,
+use kairn_protocol::{TradeGroup, TradeId, limits::MAX_GROUP_TRADES};
+use tokio::time::Instant;
+
+use super::{
+    NewTrade,
+    record::{Record, RecordBuffer, StoredChunk},
+    submission::SubmissionPart,
 };
-use tokio::sync::{OwnedSemaphorePermit, watch};
 
-use crate::MemberError;
+/// The most unsigned trades in the outbox, beyond which [`crate::MemberNode::submit_trades`] waits.
+pub const MAX_QUEUED_TRADES: usize = 5_000_000;
 
-/// The number of unsigned trades at which [`crate::MemberNode::submit_trades`] starts to wait.
-pub const MAX_QUEUED_TRADES: usize = 1 << 20;
-
-/// A matched trade, from the side of the member that submits it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NewTrade {
-    pub trade_date: TradeDate,
-    pub trade_id: TradeId,
-    pub terms: TradeTerms,
+/// Consecutive trades that go into one group.
+pub(super) struct Chunk {
+    pub stored: StoredChunk,
+    /// `None` until the chunk is in the log.
+    pub record_index: Option<u64>,
+    /// Whether another process has been active since the trades were queued.
+    pub is_inherited: bool,
+    pub parts: Vec<SubmissionPart>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct SubmissionProgress {
-    /// One per trade; `None` until the network answers.
-    pub acks: Vec<Option<TradeAck>>,
-    /// The trades before this index are in the outbox.
-    pub signed_count: usize,
-    /// Set if the network rejected a whole group.
-    pub rejection: Option<Rejection>,
-    answered_count: usize,
-}
+impl Chunk {
+    pub fn new(trades: &[NewTrade], holds_conflicts: bool, parts: Vec<SubmissionPart>) -> Self {
+        let stored = StoredChunk {
+            id: 0,
+            first_sequence: 0,
+            holds_conflicts,
+            trade_count: trades.len(),
+            group: pack_trades(trades),
+        };
+        Self { stored, record_index: None, is_inherited: false, parts }
+    }
 
-/// The pending results of some trades. Dropping it does not withdraw them.
-pub struct Submission(watch::Receiver<SubmissionProgress>);
-
-impl Submission {
-    /// Returns one result per trade, in order.
-    pub async fn wait_for_acks(mut self) -> Result<Vec<TradeAck>, MemberError> {
-        self.wait_until_answered().await?;
-        let progress = self.0.borrow();
-        match &progress.rejection {
-            Some(rejection) => Err(rejection.clone().into()),
-            None => Ok(progress.acks.iter().flatten().copied().collect()),
+    pub fn store(&mut self, records: &mut RecordBuffer) {
+        if self.record_index.is_none() {
+            self.stored.id = records.end_index();
         }
-    }
-
-    /// Waits until the network has answered for every trade. It is cancel-safe.
-    pub async fn wait_until_answered(&mut self) -> Result<(), MemberError> {
-        let answered = self.0.wait_for(|progress| progress.answered_count == progress.acks.len());
-        answered.await.map(drop).map_err(|_| MemberError::Stopped)
-    }
-
-    pub fn get_progress(&self) -> SubmissionProgress {
-        self.0.borrow().clone()
+        self.record_index = Some(records.append(Record::Queued(self.stored.clone())));
     }
 }
 
-pub(crate) struct QueuedTrades {
+/// `trades` have one date, and there is at least one.
+pub(super) fn pack_trades(trades: &[NewTrade]) -> TradeGroup {
+    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
+    TradeGroup::pack(trades[0].trade_date, rows)
+}
+
+pub(super) fn unpack_trades(group: &TradeGroup) -> Vec<NewTrade> {
+    let trades = group.iter_rows().flatten().filter_map(|row| {
+        let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix)?;
+        Some(NewTrade { trade_date: group.trade_date, trade_id, terms: row.terms })
+    });
+    trades.collect()
+}
+
+/// The newest trades, which are not packed yet because more may join them.
+#[derive(Default)]
+struct OpenChunk {
     trades: Vec<NewTrade>,
     holds_conflicts: bool,
-    signed_count: usize,
-    progress: watch::Sender<SubmissionProgress>,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl QueuedTrades {
-    pub fn new(
-        trades: Vec<NewTrade>,
-        holds_conflicts: bool,
-        permit: Option<OwnedSemaphorePermit>,
-    ) -> (Self, Submission) {
-        let acks = vec![None; trades.len()];
-        let (progress, receiver) =
-            watch::channel(SubmissionProgress { acks, ..Default::default() });
-        (
-            Self { trades, holds_conflicts, signed_count: 0, progress, _permit: permit },
-            Submission(receiver),
-        )
-    }
-
-    fn get_unsigned(&self) -> &[NewTrade] {
-        &self.trades[self.signed_count..]
-    }
-}
-
-/// The submissions whose trades make up one group, in row order.
-#[derive(Default)]
-pub(super) struct GroupWaiters(Vec<(watch::Sender<SubmissionProgress>, Range<usize>)>);
-
-impl GroupWaiters {
-    pub fn complete(self, result: Result<&TradeAcks, Rejection>) {
-        let mut acks = result.iter().flat_map(|acks| acks.iter());
-        for (progress, range) in self.0 {
-            progress.send_if_modified(|progress| {
-                progress.answered_count += range.len();
-                progress.acks[range].fill_with(|| acks.next());
-                if let Err(rejection) = &result {
-                    progress.rejection = Some(rejection.clone());
-                }
-                progress.answered_count == progress.acks.len()
-            });
-        }
-    }
+    first_sequence: u64,
+    parts: Vec<SubmissionPart>,
 }
 
 #[derive(Default)]
 pub(super) struct TradeQueue {
-    submissions: VecDeque<QueuedTrades>,
+    chunks: VecDeque<Chunk>,
+    open: OpenChunk,
     trade_count: usize,
+    /// Since when the queue has not been empty.
+    start_time: Option<Instant>,
 }
 
 impl TradeQueue {
-    pub fn push(&mut self, submission: QueuedTrades) {
-        if !submission.trades.is_empty() {
-            self.trade_count += submission.trades.len();
-            self.submissions.push_back(submission);
-        }
-    }
-
     pub fn trade_count(&self) -> usize {
         self.trade_count
     }
 
-    /// Packs the longest run of the oldest trades that fits one group, and returns its conflict flag too.
-    pub fn take_group(&mut self) -> Option<(TradeGroup, bool, GroupWaiters)> {
-        let trade_date = self.submissions.front()?.get_unsigned()[0].trade_date;
-        let holds_conflicts = self.submissions[0].holds_conflicts;
-        let submissions =
-            self.submissions.iter().take_while(|it| it.holds_conflicts == holds_conflicts);
-        let trades = submissions.flat_map(QueuedTrades::get_unsigned);
-        let trades =
-            trades.take(MAX_GROUP_TRADES).take_while(|trade| trade.trade_date == trade_date);
-        let mut remaining_count = trades.clone().count();
-        let rows = trades.map(|trade| (trade.trade_id.as_bytes(), trade.terms));
-        let group = TradeGroup::pack(trade_date, rows);
-        self.trade_count -= remaining_count;
-        let mut waiters = GroupWaiters::default();
-        while remaining_count > 0 {
-            let submission = &mut self.submissions[0];
-            let start = submission.signed_count;
-            let end = submission.trades.len().min(start + remaining_count);
-            remaining_count -= end - start;
-            submission.signed_count = end;
-            submission.progress.send_if_modified(|progress| {
-                progress.signed_count = end;
-                false
-            });
-            waiters.0.push((submission.progress.clone(), start..end));
-            if submission.get_unsigned().is_empty() {
-                self.submissions.pop_front();
-            }
+    pub fn start_time(&self) -> Option<Instant> {
+        self.start_time.filter(|_| self.trade_count > 0)
+    }
+
+    pub fn chunks(&self) -> &VecDeque<Chunk> {
+        &self.chunks
+    }
+
+    fn count_new_trades(&mut self, trade_count: usize, now: Instant) {
+        self.start_time = self.start_time().or(Some(now));
+        self.trade_count += trade_count;
+    }
+
+    pub fn push_chunk(&mut self, chunk: Chunk, now: Instant) {
+        self.seal_open_chunk();
+        self.count_new_trades(chunk.stored.trade_count, now);
+        self.chunks.push_back(chunk);
+    }
+
+    /// `trades` have one date, and fit one group.
+    pub fn push_trades(
+        &mut self,
+        (trades, holds_conflicts, part): (&[NewTrade], bool, SubmissionPart),
+        next_sequence: u64,
+        now: Instant,
+    ) {
+        let open_kind = self.open.trades.first().map(|it| (it.trade_date, self.open.holds_conflicts));
+        if open_kind != Some((trades[0].trade_date, holds_conflicts))
+            || self.open.trades.len() + trades.len() > MAX_GROUP_TRADES
+        {
+            self.seal_open_chunk();
+            (self.open.holds_conflicts, self.open.first_sequence) = (holds_conflicts, next_sequence);
         }
-        Some((group, holds_conflicts, waiters))
+        self.count_new_trades(trades.len(), now);
+        self.open.trades.extend_from_slice(trades);
+        self.open.parts.push(part);
+    }
+
+    pub fn seal_open_chunk(&mut self) {
+        let OpenChunk { trades, holds_conflicts, first_sequence, parts } = &mut self.open;
+        if !trades.is_empty() {
+            let mut chunk = Chunk::new(trades, *holds_conflicts, std::mem::take(parts));
+            chunk.stored.first_sequence = *first_sequence;
+            self.chunks.push_back(chunk);
+            trades.clear();
+        }
+    }
+
+    /// Appends a record for each sealed chunk that has none. Those are the newest.
+    pub fn store_chunks(&mut self, records: &mut RecordBuffer) {
+        let stored_count = self.chunks.partition_point(|chunk| chunk.record_index.is_some());
+        self.chunks.range_mut(stored_count..).for_each(|chunk| chunk.store(records));
+    }
+
+    /// Calls `update` on each sealed chunk, and drops those that it leaves without trades.
+    pub fn update_chunks(&mut self, mut update: impl FnMut(&mut Chunk)) {
+        self.chunks.retain_mut(|chunk| {
+            self.trade_count -= chunk.stored.trade_count;
+            update(chunk);
+            self.trade_count += chunk.stored.trade_count;
+            chunk.stored.trade_count > 0
+        });
+    }
+
+    /// Returns how many of the oldest chunks, the open one included, fit one group, and their trades.
+    fn measure_next_group(&self) -> (usize, usize) {
+        let sealed = self.chunks.iter().map(|Chunk { stored, .. }| {
+            ((stored.group.trade_date, stored.holds_conflicts), stored.trade_count)
+        });
+        let OpenChunk { trades, holds_conflicts, .. } = &self.open;
+        let open = trades.first().map(|first| ((first.trade_date, *holds_conflicts), trades.len()));
+        let (mut group_kind, mut chunk_count, mut trade_count) = (None, 0, 0);
+        for (kind, count) in sealed.chain(open) {
+            if *group_kind.get_or_insert(kind) != kind || trade_count + count > MAX_GROUP_TRADES {
+                break;
+            }
+            (chunk_count, trade_count) = (chunk_count + 1, trade_count + count);
+        }
+        (chunk_count, trade_count)
+    }
+
+    /// Returns whether no further trade can join the next group.
+    pub fn is_next_group_complete(&self) -> bool {
+        let (_, trade_count) = self.measure_next_group();
+        trade_count < self.trade_count || trade_count == MAX_GROUP_TRADES
+    }
+
+    /// Merges the oldest chunks into one for a group. Also returns the id of the last stored one.
+    pub fn take_group(&mut self) -> (Chunk, Option<u64>) {
+        let (chunk_count, trade_count) = self.measure_next_group();
+        if chunk_count > self.chunks.len() {
+            self.seal_open_chunk();
+        }
+        self.trade_count -= trade_count;
+        let mut chunks: Vec<_> = self.chunks.drain(..chunk_count).collect();
+        let last_id = chunks.iter().rfind(|it| it.record_index.is_some()).map(|it| it.stored.id);
+        if chunk_count == 1 {
+            return (chunks.remove(0), last_id);
+        }
+        let trades: Vec<_> = chunks.iter().flat_map(|it| unpack_trades(&it.stored.group)).collect();
+        let holds_conflicts = chunks[0].stored.holds_conflicts;
+        let parts = chunks.into_iter().flat_map(|chunk| chunk.parts).collect();
+        (Chunk::new(&trades, holds_conflicts, parts), last_id)
     }
 }

@@ -1,13 +1,24 @@
-//! Assigns sequence numbers, and decides which commands the ledger's sequence window has room for.
+//! Assigns sequence numbers, and decides which commands the windows have room for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use kairn_protocol::limits::SEQUENCE_WINDOW;
+use tokio::time::Instant;
 
-use super::attempt::{Attempt, OpenCommand};
+use super::command::{Attempt, Effect, OpenCommand};
 
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
+/// No group is signed while this many trades lack an answer. It allows 600,000 trades a second at a
+/// round trip of 100 ms.
+const MAX_TRADES_IN_FLIGHT: usize = 1 << 16;
+/// A group costs the network as much as about 50 trades. With this many unanswered groups that had
+/// room for more, the next one keeps growing, so slower answers mean fewer and larger groups.
+const MAX_PARTIAL_GROUPS: usize = 3;
+/// How long a trade waits for others to join its group.
+const GROUP_INTERVAL: Duration = Duration::from_millis(15);
+/// The first trade after this long without a group is sent at once.
+const IDLE_TIME: Duration = Duration::from_secs(1);
 
 /// The commands without an outcome, by sequence.
 pub(super) type OpenCommands = BTreeMap<u64, OpenCommand>;
@@ -55,29 +66,44 @@ impl Sequences {
     }
 }
 
-/// A command that awaits the stream gets a new sequence before it is sent, so it does not count.
-pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences) -> bool {
-    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt, Attempt::AwaitingStream(_)));
+/// A command that awaits the stream gets a new sequence before it is sent, so its present one does not
+/// count.
+pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences, is_partial: bool) -> bool {
+    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt(), Attempt::AwaitingStream(_)));
+    let own_groups = open.values().filter(|open| !open.is_inherited);
     oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
+        && own_groups.clone().map(|open| open.trade_count).sum::<usize>() < MAX_TRADES_IN_FLIGHT
+        && !(is_partial && own_groups.filter(|it| it.is_partial).count() >= MAX_PARTIAL_GROUPS)
+}
+
+/// Returns when a group that has room for further trades is due, if its first came at `start_time`.
+pub(super) fn get_partial_group_deadline(start_time: Instant, last_group_time: Option<Instant>) -> Instant {
+    match last_group_time {
+        Some(time) if start_time < time + IDLE_TIME => start_time + GROUP_INTERVAL,
+        _ => start_time,
+    }
 }
 
 /// Stops sending the groups that would hold back `sequence`. The client does not send past the window
 /// of its oldest unanswered command, and a group can be refused for as long as the member does not fund.
-pub(super) fn displace_groups(open: &mut OpenCommands, sequence: u64) {
+pub(super) fn displace_groups(open: &mut OpenCommands, sequence: u64, effects: &mut Vec<Effect>) {
     for (_, older) in open.range_mut(..=sequence.saturating_sub(SEQUENCE_WINDOW as u64)) {
-        if older.stored.command.is_trade_group() && matches!(older.attempt, Attempt::Sending(_)) {
-            older.attempt = Attempt::Displaced;
+        if older.stored.command.is_trade_group() && older.attempt() == Attempt::Sending {
+            older.set_attempt(Attempt::Displaced, effects);
         }
     }
 }
 
-/// Returns the displaced and recovered commands whose sending would not hold back a later one.
-pub(super) fn list_resumable(open: &mut OpenCommands) -> impl Iterator<Item = &mut OpenCommand> {
+/// Sends the displaced groups that would no longer hold back a later command.
+pub(super) fn resume_groups(open: &mut OpenCommands, effects: &mut Vec<Effect>) {
     let newest_command = open.iter().rev().find(|(_, open)| {
-        !open.stored.command.is_trade_group() && matches!(open.attempt, Attempt::Sending(_))
+        !open.stored.command.is_trade_group() && open.attempt() == Attempt::Sending
     });
     let first_sequence = newest_command
         .map_or(0, |(sequence, _)| (sequence + 1).saturating_sub(SEQUENCE_WINDOW as u64));
-    let candidates = open.range_mut(first_sequence..).map(|(_, open)| open);
-    candidates.filter(|open| matches!(open.attempt, Attempt::Displaced))
+    for (_, group) in open.range_mut(first_sequence..) {
+        if group.attempt() == Attempt::Displaced {
+            group.set_attempt(Attempt::Sending, effects);
+        }
+    }
 }

@@ -1,0 +1,55 @@
+//! Detects that the server of a member's stream withholds or delays a funding call.
+
+use std::time::Duration;
+
+use kairn_protocol::{BatchId, ReplicaId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::EventStream;
+
+/// The time after a batch's close at which a replica is first asked for it. The interval then doubles.
+const FIRST_CHECK_DELAY: Duration = Duration::from_millis(200);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest time that a call may take to arrive once a replica has it.
+const MAX_DELIVERY_TIME: Duration = Duration::from_millis(500);
+/// The answer waits for the replica's netting.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl EventStream {
+    /// Returns a future that completes if another replica has the funding call after that of `batch_id`,
+    /// which closed at `close_time_ms`, and the stream has had the time to deliver it. The caller drops
+    /// the future when that call arrives, or else passes its result to [`Self::move_to_replica`].
+    pub fn watch_next_call(
+        &self,
+        batch_id: BatchId,
+        close_time_ms: u64,
+    ) -> impl Future<Output = ReplicaId> + Send + use<> {
+        let (client, source) = (self.client.clone(), self.last_replica);
+        async move {
+            let servers = &client.shared.servers;
+            // The bounds keep a wrong clock from postponing the check.
+            let elapsed_ms = servers.environment.get_time_ms().saturating_sub(close_time_ms);
+            let remaining_ms = servers.topology.batch_interval_ms().saturating_sub(elapsed_ms);
+            let mut delay = FIRST_CHECK_DELAY;
+            let due_time = Instant::now() + Duration::from_millis(remaining_ms);
+            sleep_until(due_time + delay).await;
+            loop {
+                let replicas = servers.rank_replicas().into_iter();
+                let mut replicas = replicas.filter_map(|it| Some((it.id.to_replica()?, it)));
+                if let Some((id, replica)) = replicas.find(|(id, _)| Some(*id) != source) {
+                    let client = client.with_replica(id).with_timeout(QUERY_TIMEOUT);
+                    match client.get_batch(batch_id.next()).await {
+                        Ok(Some(_)) => {
+                            sleep(due_time.elapsed().min(MAX_DELIVERY_TIME)).await;
+                            return id;
+                        }
+                        Ok(None) => {}
+                        Err(_) => servers.record_unavailable(&replica),
+                    }
+                }
+                sleep(delay).await;
+                delay = (delay * 2).min(MAX_CHECK_INTERVAL);
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The task that reads the responses of the `Submit` streams, and opens and closes them.
+
+use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
+
+use kairn_api::proto::Reply;
+use kairn_protocol::{Outcome, Refusal, decode};
+use parking_lot::Mutex;
+use tokio::time::{Instant, MissedTickBehavior};
+use tonic::Status;
+
+use super::{
+    SharedState,
+    selection::select_servers,
+    stream::{Silences, SubmitStream},
+};
+use crate::{
+    error::convert_decode_error,
+    server::{Server, ServerId},
+    server_set::ServerSet,
+};
+
+/// The resolution of deadlines, of retries after a refusal, and of failure detection.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// While one stream is open, others open after this many ticks on average, so that the clients of a
+/// lost server do not all start a handshake while they fail over.
+const MEAN_OPENING_TICKS: u64 = 8;
+const MIN_STREAM_LIFETIME: Duration = Duration::from_secs(10);
+/// `SharedState::recent_bytes` covers about this many ticks.
+const RATE_TICKS: usize = 20;
+/// About 200,000 trades a second. A gateway sends each trade to every replica, so one core of it
+/// carries little more.
+const MIN_STRIPED_BYTES_PER_TICK: usize = 600_000;
+
+pub(super) struct Submitter {
+    servers: Arc<ServerSet>,
+    state: Arc<Mutex<SharedState>>,
+    /// At most one for each server id.
+    streams: Vec<SubmitStream>,
+    silences: Silences,
+    /// Whether large trade groups are spread over several gateways, and may overtake each other.
+    is_striping: bool,
+}
+
+impl Submitter {
+    pub fn new(servers: Arc<ServerSet>, state: Arc<Mutex<SharedState>>) -> Self {
+        let (streams, silences) = Default::default();
+        Self { servers, state, streams, silences, is_striping: false }
+    }
+
+    pub async fn run(mut self) {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        // Silence is counted in ticks, so a stall of this process is not blamed on the server.
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let response = poll_fn(|context| {
+                for (index, stream) in self.streams.iter_mut().enumerate() {
+                    let previous_state = (stream.is_open(), stream.is_busy);
+                    if let Poll::Ready(result) = stream.poll_response(context) {
+                        let has_changed = previous_state != (stream.is_open(), stream.is_busy);
+                        return Poll::Ready((index, has_changed, result));
+                    }
+                }
+                Poll::Pending
+            });
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(),
+                (index, has_changed, result) = response => {
+                    let server = self.streams[index].server.id;
+                    let result = result.and_then(|it| self.handle_replies(server, it.replies));
+                    if let Err(status) = &result {
+                        self.close_stream(index, status);
+                    }
+                    if has_changed || result.is_err() {
+                        self.arrange_streams(false);
+                    }
+                }
+            }
+            self.state.lock().wake_connections();
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let mut state = self.state.lock();
+        let overdue_server = state.pending.handle_tick(Instant::now());
+        let bytes_per_tick = state.recent_bytes / RATE_TICKS;
+        state.recent_bytes -= bytes_per_tick;
+        drop(state);
+        self.is_striping = bytes_per_tick >= MIN_STRIPED_BYTES_PER_TICK;
+        for index in (0..self.streams.len()).rev() {
+            let stream = &mut self.streams[index];
+            let is_waiting = self.state.lock().pending.is_waiting_at(stream.server.id);
+            if overdue_server == Some(stream.server.id) {
+                stream.server.record_lag();
+                self.close_stream(index, &Status::deadline_exceeded("no reply to a command"));
+            } else if let Err(status) = stream.check_liveness(is_waiting, &mut self.silences) {
+                self.close_stream(index, &status);
+            }
+        }
+        let random = self.servers.environment.generate_u64();
+        self.arrange_streams(random.is_multiple_of(MEAN_OPENING_TICKS));
+    }
+
+    /// Returns an error if the server should be left.
+    fn handle_replies(&self, server: ServerId, replies: Vec<Reply>) -> Result<(), Status> {
+        let mut result = Ok(());
+        for reply in replies {
+            let (sequence, is_authentic) =
+                (reply.sequence, !server.is_gateway() || reply.seal.is_some());
+            let outcome = if server.is_gateway() {
+                let Some(command) = self.state.lock().pending.get_command(sequence) else {
+                    continue;
+                };
+                self.servers.keyring.open_reply(command.get_id(self.servers.network_id), reply)?
+            } else {
+                decode(&reply.outcome).map_err(convert_decode_error)?
+            };
+            let pending = &mut self.state.lock().pending;
+            let Outcome::Refused(refusal) = outcome else {
+                pending.record_final_outcome(sequence, outcome);
+                continue;
+            };
+            pending.record_refusal((server, sequence), refusal, is_authentic, Instant::now());
+            if matches!(refusal, Refusal::NoMajority | Refusal::DiskFull) {
+                result = Err(Status::unavailable(refusal.to_string()));
+            }
+        }
+        result
+    }
+
+    fn close_stream(&mut self, index: usize, status: &Status) {
+        let server = self.streams.remove(index).server.clone();
+        let result = self.servers.record_failure(&server, status);
+        let pending = &mut self.state.lock().pending;
+        pending.record_failure(server.id, server.describe_failure(status));
+        if let Err(error) = result {
+            self.servers.record_unavailable(&server);
+            pending.fail_all(&error);
+        }
+    }
+
+    /// Makes the best open stream the active one. With `is_selection_due`, or if none is open, it first
+    /// opens and closes streams.
+    fn arrange_streams(&mut self, is_selection_due: bool) {
+        if is_selection_due || !self.streams.iter().any(SubmitStream::is_open) {
+            self.replace_streams();
+        }
+        let open_streams = self.streams.iter().filter(|stream| stream.is_open());
+        let mut servers: Vec<_> = open_streams.map(|stream| stream.server.clone()).collect();
+        let get_preference = |server: &Arc<Server>| server.get_preference().ignore_failure();
+        servers.sort_by_cached_key(get_preference);
+        let routes = servers.iter().enumerate().take_while(|(index, server)| {
+            *index == 0 || (self.is_striping && get_preference(server).is_usable_gateway())
+        });
+        let mut state = self.state.lock();
+        state.pending.set_routes(routes.map(|(_, server)| server.id).collect());
+        state.open_servers = servers;
+    }
+
+    /// Opens streams to the best servers, and closes the others once those are open.
+    fn replace_streams(&mut self) {
+        let is_open = |server: &Arc<Server>| {
+            self.streams.iter().any(|it| it.is_open() && it.server.id == server.id)
+        };
+        let selected = select_servers(self.servers.list_servers(), is_open, self.is_striping);
+        if !selected.is_empty() && selected.iter().all(is_open) {
+            return self.streams.retain(|stream| {
+                selected.iter().any(|server| server.id == stream.server.id)
+                    || !stream.is_older_than(MIN_STREAM_LIFETIME)
+            });
+        }
+        let is_falling_back =
+            self.servers.has_gateways() && !self.streams.iter().any(SubmitStream::is_open);
+        for server in selected {
+            // The members of lost gateways start with one stream to a replica, and open a standby later.
+            let is_redundant = |stream: &SubmitStream| {
+                let are_replicas = !stream.server.id.is_gateway() && !server.id.is_gateway();
+                stream.server.id == server.id
+                    || (is_falling_back && are_replicas && !stream.is_older_than(TICK_INTERVAL * 5))
+            };
+            if !self.streams.iter().any(is_redundant) {
+                self.streams.push(SubmitStream::open(&self.servers, server, &self.state));
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The statement files. Batches that are stored together share one file, and so one sync.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use kairn_protocol::{BatchId, TradeDate};
+
+use super::get_day_directory;
+use crate::{
+    MemberError,
+    books::{DayOpening, StatementRecord},
+    disk::{Disk, ValueFile},
+};
+
+const MAX_FILE_BYTES: usize = 8 << 20;
+
+/// The statements of the file that was read last, so that reading a date reads each file once.
+pub(crate) type StatementCache = parking_lot::Mutex<Vec<StatementRecord>>;
+
+/// A file of one batch holds its record, and any other a list of records.
+fn get_statement_file(date: TradeDate, batches: &RangeInclusive<u64>) -> ValueFile {
+    let (directory, first, last) = (get_day_directory(date), batches.start(), batches.end());
+    match first == last {
+        true => ValueFile::new(directory.join(format!("{first:020}")), b"KAIRNMST"),
+        false => ValueFile::new(directory.join(format!("{first:020}-{last:020}")), b"KAIRNMSL"),
+    }
+}
+
+impl Disk {
+    /// `statements` are those of consecutive batches.
+    pub fn write_batches(&self, days: &[DayOpening], statements: &[StatementRecord]) -> Result<(), MemberError> {
+        days.iter().try_for_each(|opening| self.write_opening(opening))?;
+        let mut file_bytes = 0;
+        let mut files = statements.chunk_by(|left, right| {
+            file_bytes += left.estimate_size();
+            let is_same_file = left.date == right.date && file_bytes < MAX_FILE_BYTES;
+            file_bytes *= usize::from(is_same_file);
+            is_same_file
+        });
+        files.try_for_each(|records| self.write_statement_file(records))
+    }
+
+    fn write_statement_file(&self, records: &[StatementRecord]) -> Result<(), MemberError> {
+        let (date, file_system) = (records[0].date, &self.environment.file_system);
+        file_system.create_directory(&self.resolve(get_day_directory(date)))?;
+        let batches = records[0].batch_id().0..=records[records.len() - 1].batch_id().0;
+        if let [record] = records {
+            return self.write(&get_statement_file(date, &batches), record);
+        }
+        self.write(&get_statement_file(date, &batches), &records)?;
+        // A restart stores the batches after its checkpoint again.
+        let _guard = self.statement_cache.lock();
+        for other in self.list_statement_files(date)? {
+            if other != batches && batches.contains(other.start()) && batches.contains(other.end()) {
+                file_system.remove_file(&self.resolve(get_statement_file(date, &other).path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the statement from any intact file that holds it.
+    pub fn read_statement(
+        &self,
+        date: TradeDate,
+        batch_id: BatchId,
+    ) -> Result<Option<StatementRecord>, MemberError> {
+        let mut result = self.read(&get_statement_file(date, &(batch_id.0..=batch_id.0)));
+        if matches!(result, Ok(Some(_))) {
+            return result;
+        }
+        let find_record = |records: &[StatementRecord]| {
+            records.iter().find(|it| (it.date, it.batch_id()) == (date, batch_id)).cloned()
+        };
+        let mut cache = self.statement_cache.lock();
+        if let Some(record) = find_record(&cache) {
+            return Ok(Some(record));
+        }
+        let files = self.list_statement_files(date)?.into_iter();
+        for batches in files.filter(|it| it.start() < it.end() && it.contains(&batch_id.0)) {
+            match self.read(&get_statement_file(date, &batches)) {
+                Ok(records) => {
+                    *cache = records.unwrap_or_default();
+                    return Ok(find_record(&cache));
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    fn list_statement_files(&self, date: TradeDate) -> Result<Vec<RangeInclusive<u64>>, MemberError> {
+        let names =
+            self.environment.file_system.list_directory(&self.resolve(get_day_directory(date)))?;
+        let ranges = names.iter().filter_map(|name| {
+            let (first, last) = name.split_once('-').unwrap_or((name, name));
+            Some(first.parse().ok()?..=last.parse().ok()?)
+        });
+        Ok(ranges.collect())
+    }
+
+    /// Returns the batches of `date`, which [`Self::list_dates`] lists, in ascending order.
+    pub fn list_batches(&self, date: TradeDate) -> Result<Vec<BatchId>, MemberError> {
+        let batches: BTreeSet<_> = self.list_statement_files(date)?.into_iter().flatten().collect();
+        Ok(batches.into_iter().map(BatchId).collect())
+    }
+}

@@ -1,0 +1,126 @@
+//! One command without an outcome.
+
+use bytes::Bytes;
+use kairn_protocol::{
+    Command, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection, RequestKey, SecretKey,
+    SignedCommand, TradeGroup, limits::MAX_COMMAND_BYTES,
+};
+use tokio::sync::{OwnedRwLockReadGuard, oneshot};
+
+use super::{record::StoredCommand, submission::SubmissionPart};
+use crate::MemberError;
+
+pub(super) type CommandReply = oneshot::Sender<Result<Receipt, MemberError>>;
+
+pub(crate) struct Signer {
+    pub network_id: NetworkId,
+    pub member: MemberId,
+    pub key: SecretKey,
+}
+
+impl Signer {
+    pub(super) fn sign_payload(&self, sequence: u64, payload: Bytes) -> SignedCommand {
+        let signer = Principal::Member(self.member);
+        SignedCommand::sign_payload(self.network_id, signer, sequence, payload, &self.key)
+    }
+}
+
+pub(crate) struct CommandRequest {
+    /// See [`SignedCommand::payload`].
+    pub payload: Bytes,
+    /// Requests with equal keys share one command while it has no outcome.
+    pub key: Option<RequestKey>,
+    /// A sequence from [`super::OutboxState::reserve_fence`]. The command is then never signed with
+    /// another.
+    pub sequence: Option<u64>,
+    /// Held until the command has an outcome, also if its caller stops waiting.
+    pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
+}
+
+impl CommandRequest {
+    pub fn new(command: &Command, key: Option<RequestKey>) -> Result<Self, Rejection> {
+        let payload = SignedCommand::encode_payload(command, key);
+        if payload.len() > MAX_COMMAND_BYTES {
+            return Err(Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")));
+        }
+        Ok(Self { payload, key, sequence: None, back_office_guard: None })
+    }
+
+    pub fn with_sequence(self, sequence: u64) -> Self {
+        Self { sequence: Some(sequence), key: None, ..self }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Attempt {
+    Sending,
+    /// Not being sent, so that a funding command can pass the end of the sequence window.
+    Displaced,
+    /// The sequence is invalid. Once the books have read this log index without finding the
+    /// command, it is known not to have applied.
+    AwaitingStream(LogIndex),
+    /// Not being sent, because the node has no valid epoch.
+    Suspended,
+}
+
+/// What the state machine asks [`super::send_commands`] to do.
+pub(super) enum Effect {
+    Send(SignedCommand),
+    /// Stops the client's resending of this sequence.
+    Cancel(u64),
+    /// Tells the callers that wait for the command.
+    Complete(Box<OpenCommand>, Result<Receipt, Rejection>),
+}
+
+pub(super) struct OpenCommand {
+    pub stored: StoredCommand,
+    /// `None` for a command other than a trade group of the queue.
+    pub record_index: Option<u64>,
+    attempt: Attempt,
+    /// Whether the command must not be signed under another sequence.
+    pub has_fixed_sequence: bool,
+    /// Whether another process has been active since this group was stored.
+    pub is_inherited: bool,
+    /// Whether this group had room for further trades.
+    pub is_partial: bool,
+    pub trade_count: usize,
+    pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
+    pub parts: Vec<SubmissionPart>,
+    pub replies: Vec<CommandReply>,
+}
+
+impl OpenCommand {
+    pub fn new(stored: StoredCommand) -> Self {
+        Self {
+            stored,
+            record_index: None,
+            attempt: Attempt::Suspended,
+            has_fixed_sequence: false,
+            is_inherited: false,
+            is_partial: false,
+            trade_count: 0,
+            back_office_guard: None,
+            parts: Vec::new(),
+            replies: Vec::new(),
+        }
+    }
+
+    pub fn attempt(&self) -> Attempt {
+        self.attempt
+    }
+
+    pub fn set_attempt(&mut self, attempt: Attempt, effects: &mut Vec<Effect>) {
+        match (std::mem::replace(&mut self.attempt, attempt), attempt) {
+            (_, Attempt::Sending) => effects.push(Effect::Send(self.stored.command.clone())),
+            (Attempt::Sending, _) => effects.push(Effect::Cancel(self.stored.command.sequence)),
+            _ => {}
+        }
+    }
+
+    pub fn decode_group(&self) -> Option<TradeGroup> {
+        match self.stored.command.decode_command() {
+            Ok(Command::SubmitTrades(group)) => Some(group),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The member's sequence numbers and its unfinished commands, as a state machine without I/O.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use kairn_protocol::{
+    BatchId, Identity, LogIndex, NodeEpoch, Outcome, RecordedCommand, Rejection, SignedCommand,
+    limits::MAX_SEQUENCE_GAP,
+};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    CommandRequest, Signer,
+    acknowledged::{AcknowledgedGroups, get_accepted_batch},
+    answers::AnswerTracker,
+    command::{Attempt, CommandReply, Effect, OpenCommand},
+    queue::TradeQueue,
+    record::{Record, RecordBuffer, StoredCommand},
+    window::{
+        OpenCommands, Sequences, displace_groups, get_partial_group_deadline, has_room_for_group,
+        resume_groups,
+    },
+};
+use crate::{MemberError, books::to_final_result, role::RoleState};
+
+/// A client sends at most one window past its oldest unanswered command, so no process comes near
+/// this distance from its highest applied sequence.
+const MAX_UNAPPLIED_SEQUENCES: u64 = 1 << 12;
+/// With this many commands without an outcome, the back office's next one is refused.
+const MAX_OPEN_COMMANDS: usize = 4096;
+
+pub(crate) struct OutboxState {
+    signer: Signer,
+    pub(super) role: RoleState,
+    pub(super) is_stopped: bool,
+    /// Whether the node is not active, or its epoch is about to change.
+    pub(super) is_suspended: bool,
+    /// Set from an activation until the books reach its `claim_index`.
+    pub(super) is_taking_over: bool,
+    pub(super) queue: TradeQueue,
+    last_group_time: Option<Instant>,
+    pub(super) sequences: Sequences,
+    pub(super) applied_sequence: u64,
+    pub(super) cursor: LogIndex,
+    pub(super) open: OpenCommands,
+    pub(super) acknowledged: AcknowledgedGroups,
+    pub(super) answers: AnswerTracker,
+    /// The answered commands, other than trade groups, that the stream has not shown yet.
+    pub(super) unbooked: BTreeMap<u64, Vec<Arc<oneshot::Sender<()>>>>,
+    /// The output for the disk.
+    pub(super) records: RecordBuffer,
+    /// The output for the network and the callers.
+    pub(super) effects: Vec<Effect>,
+}
+
+impl OutboxState {
+    pub(super) fn new(signer: Signer, next_sequence: u64, records: RecordBuffer) -> Self {
+        Self {
+            signer,
+            role: RoleState::default(),
+            is_stopped: false,
+            is_suspended: true,
+            is_taking_over: false,
+            queue: TradeQueue::default(),
+            last_group_time: None,
+            sequences: Sequences::new(next_sequence),
+            applied_sequence: 0,
+            cursor: 0,
+            open: OpenCommands::new(),
+            acknowledged: AcknowledgedGroups::default(),
+            answers: AnswerTracker::default(),
+            unbooked: BTreeMap::new(),
+            records,
+            effects: Vec::new(),
+        }
+    }
+
+    /// Returns a sequence above every one that this process has signed.
+    pub fn next_sequence(&self) -> u64 {
+        self.sequences.peek_next()
+    }
+
+    /// Returns the highest sequence that the network has confirmed.
+    pub fn applied_sequence(&self) -> u64 {
+        self.applied_sequence
+    }
+
+    pub fn check_active(&self) -> Result<(), MemberError> {
+        if self.is_stopped { Err(MemberError::Stopped) } else { self.role.check_active() }
+    }
+
+    /// Returns the number of trades without an answer.
+    pub(super) fn count_trades(&self) -> usize {
+        self.queue.trade_count() + self.open.values().map(|open| open.trade_count).sum::<usize>()
+    }
+
+    pub(super) fn store_queue(&mut self) {
+        self.queue.seal_open_chunk();
+        self.queue.store_chunks(&mut self.records);
+    }
+
+    /// Returns the first of two sequences above all that an earlier process can have sent.
+    pub fn reserve_fence(&mut self) -> u64 {
+        let sequence = self.sequences.peek_next() + MAX_UNAPPLIED_SEQUENCES;
+        self.sequences.skip_to(sequence + 2);
+        sequence
+    }
+
+    /// Returns a receiver that closes once the books hold every command, other than a trade group, that
+    /// has an outcome now.
+    pub fn create_books_barrier(&mut self) -> oneshot::Receiver<()> {
+        let (barrier, passed) = oneshot::channel();
+        let barrier = Arc::new(barrier);
+        self.unbooked.values_mut().for_each(|barriers| barriers.push(barrier.clone()));
+        passed
+    }
+
+    /// Continues from `next_sequence`, unless it is of another node's epoch.
+    pub(super) fn skip_sequences(&mut self, next_sequence: u64) {
+        if NodeEpoch::from_sequence(next_sequence) == self.role.epoch {
+            self.sequences.skip_to(next_sequence);
+        }
+    }
+
+    /// Returns when the next group is due, if there is one and the windows have room.
+    pub(super) fn get_group_deadline(&self) -> Option<Instant> {
+        let start_time = self.queue.start_time()?;
+        let is_inherited = self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited);
+        let is_partial = !self.queue.is_next_group_complete();
+        let has_room = has_room_for_group(&self.open, &self.sequences, is_partial);
+        (has_room && !self.is_suspended && !is_inherited).then(|| match is_partial {
+            true => get_partial_group_deadline(start_time, self.last_group_time),
+            false => start_time,
+        })
+    }
+
+    /// Signs and sends the groups that are due.
+    pub(super) fn send_groups(&mut self, now: Instant) {
+        resume_groups(&mut self.open, &mut self.effects);
+        while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
+            let is_partial = !self.queue.is_next_group_complete();
+            let (chunk, last_chunk_id) = self.queue.take_group();
+            let holds_conflicts = chunk.stored.holds_conflicts && self.role.has_rules_4();
+            let payload = SignedCommand::encode_trade_payload(chunk.stored.group, holds_conflicts);
+            let mut open = self.create_command(payload, None);
+            (open.parts, open.trade_count) = (chunk.parts, chunk.stored.trade_count);
+            open.is_partial = is_partial;
+            open.record_index = Some(self.records.append(match last_chunk_id {
+                Some(last_chunk_id) => Record::Dequeued { group: open.stored.clone(), last_chunk_id },
+                None => Record::Signed(open.stored.clone()),
+            }));
+            self.send_command(open);
+            self.last_group_time = Some(now);
+        }
+    }
+
+    /// Signs and sends `request` at once, whatever trades wait.
+    pub fn push_request(&mut self, request: CommandRequest, reply: CommandReply) {
+        if let Err(error) = self.check_active() {
+            return drop(reply.send(Err(error)));
+        }
+        let CommandRequest { payload, key, sequence, back_office_guard } = request;
+        if sequence.is_some_and(|sequence| NodeEpoch::from_sequence(sequence) != self.role.epoch) {
+            return self.reject_sequence(vec![reply]);
+        }
+        let has_key = |open: &&mut OpenCommand| key.is_some() && open.stored.request_key == key;
+        if let Some(open) = self.open.values_mut().find(has_key) {
+            open.replies.retain(|reply| !reply.is_closed());
+            return open.replies.push(reply);
+        }
+        if back_office_guard.is_some() && self.open.len() >= MAX_OPEN_COMMANDS {
+            return drop(reply.send(Err(MemberError::OutboxFull)));
+        }
+        let mut open = self.create_command(payload, sequence);
+        (open.stored.request_key, open.replies) = (key, vec![reply]);
+        (open.has_fixed_sequence, open.back_office_guard) = (sequence.is_some(), back_office_guard);
+        self.send_command(open);
+    }
+
+    fn reject_sequence(&self, replies: Vec<CommandReply>) {
+        let rejection =
+            Rejection::SequenceOutsideWindow { next_sequence: self.sequences.peek_next() };
+        replies.into_iter().for_each(|reply| drop(reply.send(Err(rejection.clone().into()))));
+    }
+
+    fn sign_payload(&mut self, payload: Bytes, sequence: Option<u64>) -> SignedCommand {
+        let mut sequence = sequence.unwrap_or_else(|| self.sequences.take_next());
+        while self.open.contains_key(&sequence) {
+            sequence = self.sequences.take_next();
+        }
+        let is_allowed = self.role.check_active().is_ok()
+            && NodeEpoch::from_sequence(sequence) == self.role.epoch;
+        assert!(is_allowed, "signing sequence {sequence} as {:?}", self.role);
+        self.signer.sign_payload(sequence, payload)
+    }
+
+    fn create_command(&mut self, payload: Bytes, sequence: Option<u64>) -> OpenCommand {
+        let command = self.sign_payload(payload, sequence);
+        OpenCommand::new(StoredCommand { id: command.sequence, request_key: None, command })
+    }
+
+    fn send_command(&mut self, mut open: OpenCommand) {
+        let sequence = open.stored.command.sequence;
+        if !self.is_suspended {
+            displace_groups(&mut self.open, sequence, &mut self.effects);
+            open.set_attempt(Attempt::Sending, &mut self.effects);
+        }
+        self.open.insert(sequence, open);
+    }
+
+    /// Takes the ledger's rejection of `sequence` itself, and the `identity` from after it.
+    pub(super) fn handle_invalid_sequence(&mut self, sequence: u64, identity: &Identity) {
+        self.skip_sequences(identity.next_sequence);
+        let open = self.open.get_mut(&sequence).filter(|it| it.attempt() == Attempt::Sending);
+        if let Some(open) = open {
+            open.set_attempt(Attempt::AwaitingStream(identity.log_index), &mut self.effects);
+        }
+        self.sign_rejected_again();
+    }
+
+    /// Takes the member's commands in the stream, which the books have read up to `cursor`.
+    pub fn handle_stream(&mut self, recorded: &[RecordedCommand], cursor: LogIndex) {
+        recorded.iter().for_each(|recorded| self.handle_recorded(recorded));
+        self.cursor = cursor;
+        self.sign_rejected_again();
+    }
+
+    fn handle_recorded(&mut self, recorded: &RecordedCommand) {
+        let RecordedCommand { command, outcome, .. } = recorded;
+        let SignedCommand { sequence, signature, .. } = *command;
+        self.unbooked.remove(&sequence);
+        self.sequences.note_recorded(sequence);
+        // The ledger orders a member's instructions by sequence, also those of other programs.
+        if sequence < self.sequences.peek_next() + MAX_SEQUENCE_GAP {
+            self.skip_sequences(sequence + 1);
+        }
+        if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
+            self.complete_command(sequence, outcome, true);
+        }
+        self.acknowledged.note_recorded(sequence, outcome);
+        if sequence == self.role.epoch.next().claim_sequence() {
+            // The stream can show another node's answers before this one learns of its new role.
+            self.track_trades();
+        }
+        self.answers.note_recorded(command);
+    }
+
+    pub(super) fn sign_rejected_again(&mut self) {
+        self.finish_takeover();
+        let is_unapplied = |sequence: &u64, open: &mut OpenCommand| match open.attempt() {
+            Attempt::AwaitingStream(log_index) => log_index <= self.cursor,
+            // The ledger would reject this sequence, and while other commands keep overlapping
+            // the group is never resumed to learn that.
+            Attempt::Displaced => self.sequences.is_below_window(*sequence),
+            Attempt::Sending | Attempt::Suspended => false,
+        };
+        let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
+        for (_, mut open) in unapplied {
+            let is_durable = open.record_index.is_some();
+            // A caller that gave up may have sent another instruction, which this one would overtake.
+            let is_abandoned = !is_durable && open.replies.iter().all(CommandReply::is_closed);
+            if open.has_fixed_sequence || is_abandoned {
+                self.reject_sequence(open.replies);
+                continue;
+            }
+            open.stored.command = self.sign_payload(open.stored.command.payload.clone(), None);
+            open.record_index =
+                is_durable.then(|| self.records.append(Record::Signed(open.stored.clone())));
+            self.send_command(open);
+        }
+    }
+
+    pub(super) fn complete_command(&mut self, sequence: u64, outcome: &Outcome, is_in_stream: bool) {
+        let Some(result) = to_final_result(outcome) else { return };
+        let Some(mut open) = self.open.remove(&sequence) else { return };
+        open.set_attempt(Attempt::Suspended, &mut self.effects);
+        let batch_id = get_accepted_batch(outcome);
+        if open.record_index.is_some() {
+            self.records.append(Record::Completed { id: open.stored.id, batch_id, request: None });
+        } else if !is_in_stream {
+            self.unbooked.insert(sequence, Vec::new());
+        }
+        self.applied_sequence = self.applied_sequence.max(sequence);
+        if let Some(batch_id) = batch_id {
+            let outcome = Some(outcome.clone());
+            self.acknowledged.insert_group(sequence, batch_id, open.record_index, outcome);
+        }
+        self.effects.push(Effect::Complete(Box::new(open), result));
+    }
+
+    /// Takes the last batch that the books have verified. Returns the sequence of a group that was
+    /// acknowledged for it or an earlier one, and that the stream has not shown.
+    pub fn release_settled(&mut self, settled_batch: BatchId) -> Option<u64> {
+        let missing_sequence = self.acknowledged.release_settled(settled_batch);
+        let open = self.open.values().filter_map(|open| open.record_index);
+        let queued = self.queue.chunks().iter().filter_map(|chunk| chunk.record_index);
+        self.records.purge(open.chain(queued).chain(self.acknowledged.list_record_indexes()).min());
+        missing_sequence
+    }
+}

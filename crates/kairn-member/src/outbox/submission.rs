@@ -1,0 +1,103 @@
+//! The handles through which callers get the results of their trades.
+
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+};
+
+use kairn_protocol::{Rejection, TradeAck, TradeAcks, TradeDate, TradeId, TradeTerms};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::MemberError;
+
+/// A matched trade, from the side of the member that submits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewTrade {
+    pub trade_date: TradeDate,
+    pub trade_id: TradeId,
+    pub terms: TradeTerms,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct SubmissionProgress {
+    /// One per trade; `None` until the network answers.
+    pub acks: Vec<Option<TradeAck>>,
+    /// Set if the network rejected a whole group.
+    pub rejection: Option<Rejection>,
+    answered_count: usize,
+}
+
+/// The pending results of some trades. Dropping it frees the results, and does not withdraw the trades.
+pub struct Submission {
+    progress: Arc<Mutex<SubmissionProgress>>,
+    /// Closed when the last [`SubmissionPart`] is dropped.
+    parts: watch::Receiver<()>,
+}
+
+/// The trades of one submission that are in one group.
+#[derive(Clone)]
+pub(super) struct SubmissionPart {
+    progress: Weak<Mutex<SubmissionProgress>>,
+    indexes: Range<usize>,
+    _guard: watch::Sender<()>,
+}
+
+impl Submission {
+    pub(super) fn new(trade_count: usize) -> (Self, SubmissionPart) {
+        let progress = SubmissionProgress { acks: vec![None; trade_count], ..Default::default() };
+        let (progress, (_guard, parts)) = (Arc::new(Mutex::new(progress)), watch::channel(()));
+        let whole =
+            SubmissionPart { progress: Arc::downgrade(&progress), indexes: 0..trade_count, _guard };
+        (Self { progress, parts }, whole)
+    }
+
+    /// Returns one result per trade, in order.
+    pub async fn wait_for_acks(mut self) -> Result<Vec<TradeAck>, MemberError> {
+        self.wait_until_answered().await?;
+        let progress = std::mem::take(&mut *self.progress.lock());
+        match progress.rejection {
+            Some(rejection) => Err(rejection.into()),
+            None => Ok(progress.acks.into_iter().map_while(|ack| ack).collect()),
+        }
+    }
+
+    /// Waits until the network has answered for every trade. It is cancel-safe.
+    pub async fn wait_until_answered(&mut self) -> Result<(), MemberError> {
+        let _ = self.parts.changed().await;
+        let progress = self.progress.lock();
+        (progress.answered_count == progress.acks.len()).then_some(()).ok_or(MemberError::Stopped)
+    }
+
+    pub fn into_progress(self) -> SubmissionProgress {
+        Arc::try_unwrap(self.progress).map_or_else(|shared| shared.lock().clone(), Mutex::into_inner)
+    }
+}
+
+impl SubmissionPart {
+    /// Removes the first `trade_count` trades, and returns them as a part.
+    pub fn split_front(&mut self, trade_count: usize) -> Self {
+        let indexes = self.indexes.start..self.indexes.start + trade_count;
+        self.indexes.start = indexes.end;
+        Self { indexes, ..self.clone() }
+    }
+}
+
+/// Hands the `result` of a group to its `parts`, which are in row order.
+pub(super) fn complete_parts(parts: Vec<SubmissionPart>, result: Result<&TradeAcks, &Rejection>) {
+    let mut acks = result.iter().flat_map(|acks| acks.iter());
+    for part in parts {
+        let part_acks = acks.by_ref().take(part.indexes.len());
+        let Some(progress) = part.progress.upgrade() else {
+            part_acks.for_each(drop);
+            continue;
+        };
+        let mut progress = progress.lock();
+        progress.answered_count += part.indexes.len();
+        let slots = progress.acks[part.indexes.clone()].iter_mut();
+        slots.zip(part_acks).for_each(|(slot, ack)| *slot = Some(ack));
+        if let Err(rejection) = result {
+            progress.rejection = Some(rejection.clone());
+        }
+    }
+}

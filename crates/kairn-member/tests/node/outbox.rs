@@ -1,0 +1,87 @@
+//! The windows of the outbox, and the trades that wait behind them.
+
+use std::time::Duration;
+
+use kairn_client::SubmitDelay;
+use kairn_member::{Delay, MemberNode, OutboxStatus};
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+/// Submits trades one at a time, further apart than groups are.
+async fn submit_slowly(node: &MemberNode, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        node.submit_trades(create_trades(BUYER, index..index + 1)).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep(BATCH_INTERVAL).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsigned_trades_survive_a_power_loss_and_leave_in_few_groups() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.set_isolated(BUYER, true);
+    submit_slowly(&buyer, 0..100).await;
+    buyer.submit_trades(create_trades(BUYER, 100..80_000)).await.unwrap();
+    sleep(BATCH_INTERVAL).await;
+    let status = buyer.get_outbox_status();
+    assert!(matches!(status.delay, Some(Delay::Network(SubmitDelay::Unavailable(_)))), "{status:?}");
+    assert_eq!(status.trade_count, 80_000);
+    fixture.cut_power(buyer);
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    assert!(buyer.list_queued_trades().await.unwrap() == create_trades(BUYER, 0..80_000));
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 800_000, 0).await;
+    let next_sequence = buyer.client().get_identity().await.unwrap().next_sequence;
+    assert!(next_sequence - buyer.node_epoch().claim_sequence() < 35);
+    fixture.cut_power(buyer);
+    assert_eq!(fixture.start_node(BUYER).await.get_outbox_status().trade_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_sends_no_unsigned_trade_that_was_since_rejected() {
+    let mut fixture = Fixture::start(2, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let operator = fixture.connect("operator");
+    let create_suspension = |is_suspended| Command::SetSuspended { member: BUYER, is_suspended };
+    operator.execute(&create_suspension(true)).await.unwrap();
+    // A rejection from before a trade was queued is no answer to it.
+    submit_trades(&buyer, 19..20).await;
+    fixture.set_isolated(BUYER, true);
+    submit_slowly(&buyer, 0..20).await;
+    fixture.cut_power(buyer);
+    let old_disk = std::mem::replace(&mut fixture.disks[0], MemoryFileSystem::new(9));
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    let rejection = TradeAck::Rejected(TradeRejection::MemberSuspended);
+    assert_eq!(submit_trades(&buyer, 6..17).await, [rejection; 11]);
+    operator.execute(&create_suspension(false)).await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = old_disk;
+    let buyer = fixture.start_node(BUYER).await;
+    buyer.promote().await.unwrap();
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 90, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_trades_wait_with_the_reason_and_delay_no_funding_answer() {
+    let parameters = Parameters { max_batch_trades: 4096, ..create_parameters() };
+    let mut fixture = Fixture::start(3, parameters).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let submission = buyer.submit_trades(create_trades(BUYER, 0..80_000)).await.unwrap();
+    sleep(BATCH_INTERVAL).await;
+    let delay = Some(Delay::Network(SubmitDelay::Refused(Refusal::BatchFull)));
+    assert_eq!(buyer.get_outbox_status(), OutboxStatus { trade_count: 80_000 - 4096, delay });
+    await_bounded(buyer.wait_for_batch(BatchId(1))).await.unwrap();
+    let holdings = buyer.read_books(|books| books.compute_holdings()).await;
+    assert_eq!(OPENING_BALANCE - holdings[0].balance, 40_960);
+    assert_eq!(await_bounded(submission.wait_for_acks()).await.unwrap().len(), 80_000);
+    wait_for_batches(&buyer, 2).await;
+    assert_buyer_books(&buyer, 800_000, 0).await;
+}
