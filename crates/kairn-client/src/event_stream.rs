@@ -178,7 +178,8 @@ impl EventStream {
     }
 
     fn open_subscription(&self, server: Arc<Server>, delay: Option<Duration>) -> Subscription {
-        let (servers, stream, after_index) = (&self.client.shared.servers, self.stream, self.cursor);
+        let (servers, stream, after_index) =
+            (&self.client.shared.servers, self.stream, self.cursor);
         let (request, source) = match server.id.to_replica() {
             Some(id) => {
                 let request = SubscribeRequest { stream: stream.0, after_index, ..<_>::default() };
@@ -211,7 +212,10 @@ impl EventStream {
         if server.id.is_gateway()
             && self.client.shared.servers.get_replica(page.replica).is_ok_and(is_banned)
         {
-            return Err(Status::data_loss(format!("a page of the banned replica {}", page.replica)));
+            return Err(Status::data_loss(format!(
+                "a page of the banned replica {}",
+                page.replica
+            )));
         }
         Ok(page)
     }

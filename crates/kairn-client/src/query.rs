@@ -225,4 +225,3 @@ async fn call_replica<T, F: Future<Output = Result<T, Status>>>(
         )))
     })
 }
-

@@ -200,7 +200,11 @@ impl Server {
         let lifetime = if is_replica { OBSERVATION_LIFETIME } else { GATEWAY_FAILURE_LIFETIME };
         Preference {
             is_banned: is_current(state.banned_until),
-            failure_time: state.failure.as_ref().map(|it| it.time).filter(|it| now < *it + lifetime),
+            failure_time: state
+                .failure
+                .as_ref()
+                .map(|it| it.time)
+                .filter(|it| now < *it + lifetime),
             is_busy: is_current(state.busy_until),
             is_lagging: is_current(state.lag.map(|(end, _)| end)),
             is_replica,

@@ -48,7 +48,7 @@ impl Disk {
             let directory_lock =
                 RwLock::new(Some(environment.file_system.lock_directory(&directory)?));
             let statement_cache = StatementCache::default();
-Ok(Arc::new(Self { environment, statement_cache, directory, directory_lock }))
+            Ok(Arc::new(Self { environment, statement_cache, directory, directory_lock }))
         };
         runner.run_blocking(open).await
     }

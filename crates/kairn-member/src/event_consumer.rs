@@ -47,7 +47,8 @@ pub(crate) async fn consume_events(
         };
         let replica = page.replica;
         stream_bytes += page.frames.len() as u64;
-        let AppliedPage { result, update, progress, checkpoint, last_call } = apply_page(context, page).await;
+        let AppliedPage { result, update, progress, checkpoint, last_call } =
+            apply_page(context, page).await;
         let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
             update;
         check_held_certificate(context, &statements)?;
@@ -72,7 +73,8 @@ pub(crate) async fn consume_events(
         if let Some(checkpoint) = checkpoint {
             failed_replicas.clear();
             rebuilder.forget_sources();
-            while let Some(sequence) = context.outbox.update(|it| it.release_settled(settled_batch)) {
+            while let Some(sequence) = context.outbox.update(|it| it.release_settled(settled_batch))
+            {
                 tracing::error!(member = %context.member, sequence, "the stream lacks a group");
                 if !rebuilder.rebuild_books().await? {
                     return Err(Rollback::Acknowledgement(sequence).into());
@@ -141,8 +143,9 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let checkpoint = (!update.statements.is_empty()).then(|| books.checkpoint().clone());
         let progress = Progress::new(&books, Some(previous.held), current_index);
         let settled = update.statements.last().map(|it| &it.certified.certificate.result);
-        let last_call = (books.list_calls().last().map(|it| (it.call.batch_id, it.call.close_time_ms)))
-            .or(settled.map(|it| (it.batch_id, it.close_time_ms)));
+        let last_call =
+            (books.list_calls().last().map(|it| (it.call.batch_id, it.call.close_time_ms)))
+                .or(settled.map(|it| (it.batch_id, it.close_time_ms)));
         AppliedPage { result, update, progress, checkpoint, last_call }
     };
     if is_quick { apply() } else { context.disk.environment.run_blocking(apply).await }

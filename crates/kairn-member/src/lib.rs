@@ -46,7 +46,9 @@ pub use funding::{FundingDecision, FundingPolicy, FundingRule};
 pub use kairn_http::TlsConfig;
 pub use node::{MemberNode, NodeConfig, NodeOptions};
 pub use observer::Observer;
-pub use outbox::{Delay, MAX_QUEUED_TRADES, NewTrade, OutboxStatus, Submission, SubmissionProgress};
+pub use outbox::{
+    Delay, MAX_QUEUED_TRADES, NewTrade, OutboxStatus, Submission, SubmissionProgress,
+};
 pub use process::{run_member, run_process};
 pub use role::NodeRole;
 pub use statement::{VerificationError, VerificationReport, format_csv, verify_daily_statement};

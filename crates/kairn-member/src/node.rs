@@ -17,8 +17,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    Books, FundingPolicy, FundingRule, OutboxStatus, MemberError, NewTrade, Observer,
-    Submission,
+    Books, FundingPolicy, FundingRule, MemberError, NewTrade, Observer, OutboxStatus, Submission,
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
@@ -124,7 +123,13 @@ impl MemberNode {
         let epochs = wait_for_epochs(&client).await?;
         let progress = Progress::new(&books, held, identity.log_index);
         let signer = Signer { network_id, member, key: client.key().clone() };
-        let outbox = Outbox::new(disk.clone(), signer, recovered, identity.next_sequence, progress.settled_batch);
+        let outbox = Outbox::new(
+            disk.clone(),
+            signer,
+            recovered,
+            identity.next_sequence,
+            progress.settled_batch,
+        );
         let context = Arc::new(Context {
             member,
             client,
@@ -324,7 +329,11 @@ fn claim_directory(
     }
 }
 
-async fn maintain_books(context: Arc<Context>, genesis: Genesis, backfill: Backfill) -> Result<(), MemberError> {
+async fn maintain_books(
+    context: Arc<Context>,
+    genesis: Genesis,
+    backfill: Backfill,
+) -> Result<(), MemberError> {
     let archive = ArchiveWriter::default();
     let result = tokio::try_join!(
         consume_events(&context, &genesis, &archive),

@@ -224,7 +224,7 @@ impl RoleManager {
         }
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
         self.publish_state(state);
- Ok(true)
+        Ok(true)
     }
 
     async fn claim_epoch(

@@ -239,7 +239,8 @@ impl PendingCommands {
     }
 
     fn count_unanswered_tick(&mut self, is_trade_group: bool) -> Option<ServerId> {
-        let mut of_kind = self.commands.values_mut().filter(|it| it.is_trade_group == is_trade_group);
+        let mut of_kind =
+            self.commands.values_mut().filter(|it| it.is_trade_group == is_trade_group);
         let (server, tick_count) = of_kind.find_map(|pending| pending.unanswered.as_mut())?;
         let is_urgent = !is_trade_group && server.is_gateway();
         let max_ticks = if is_urgent { MAX_UNANSWERED_GATEWAY_TICKS } else { MAX_UNANSWERED_TICKS };

@@ -122,7 +122,11 @@ impl SubmitStream {
     }
 
     /// Counts one tick. `is_waiting` is whether a command awaits a reply on this stream.
-    pub fn check_liveness(&mut self, is_waiting: bool, silences: &mut Silences) -> Result<(), Status> {
+    pub fn check_liveness(
+        &mut self,
+        is_waiting: bool,
+        silences: &mut Silences,
+    ) -> Result<(), Status> {
         self.silent_ticks += 1;
         self.waiting_ticks += u32::from(is_waiting);
         if self.silent_ticks < MAX_SILENT_TICKS_IDLE

@@ -1,12 +1,12 @@
 //! A typed client of the back-office API.
 
 use std::{
+    collections::VecDeque,
     error::Error,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     time::Duration,
 };
 
-use bytes::Bytes;
 use kairn_api::load_secret;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
@@ -20,7 +20,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Shorter than the node keeps an idle connection, so that no request meets a closing one.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-const TRADES_PER_REQUEST: usize = 100_000;
+const TRADES_PER_REQUEST: usize = 50_000;
+const MAX_OPEN_SUBMISSIONS: usize = 4;
+/// How often a submission is repeated, once a second, while the outbox is full.
+const MAX_OUTBOX_RETRIES: usize = 15;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiClientError {
@@ -167,25 +170,20 @@ impl ApiClient {
                 .query(&[("holds_conflicts", holds_conflicts)])
                 .json(&Body { trades })
         });
-        let mut results = Vec::with_capacity(trades.len());
-        let mut decode_results = |body: &[u8]| {
-            let response = serde_json::from_slice::<SubmitResponse>(body);
-            let response = response.map_err(|error| ApiClientError::Transport(error.to_string()));
-            response.map(|response| results.extend(response.results))
-        };
-        // One request at a time keeps the order, which decides between rows with the same id. While
-        // it is in flight, this task encodes the next request and decodes the previous response.
-        let (mut next_request, mut previous_body) = (requests.next(), None::<Bytes>);
+        let (mut results, mut responses) = (Vec::with_capacity(trades.len()), VecDeque::new());
+        // The node sends a response's header once the trades have their place in its outbox. Sending the
+        // next request only then keeps the order, which decides between rows with the same id.
+        let mut next_request = requests.next();
         while let Some(request) = next_request {
-            let exchange = AbortOnDropHandle::new(tokio::spawn(async {
-                Ok::<_, ApiClientError>(send_request(request).await?.bytes().await?)
-            }));
+            let response = spawn_task(send_submission(request));
             next_request = requests.next();
-            previous_body.as_deref().map_or(Ok(()), &mut decode_results)?;
-            let body = exchange.await.map_err(|error| ApiClientError::Transport(error.to_string()));
-            previous_body = Some(body??);
+            let response = response.await?;
+            responses.push_back(spawn_task(async { Ok(response.json::<SubmitResponse>().await?) }));
+            let kept_count = if next_request.is_some() { MAX_OPEN_SUBMISSIONS - 1 } else { 0 };
+            for response in responses.drain(..responses.len().saturating_sub(kept_count)) {
+                results.extend(response.await?.results);
+            }
         }
-        previous_body.as_deref().map_or(Ok(()), decode_results)?;
         Ok(results)
     }
 
@@ -281,6 +279,25 @@ impl ApiClient {
         let request = self.create_request(Method::GET, &["statements", date]).query(&range);
         Ok(send_request(request.query(&[("format", "csv")])).await?.text().await?)
     }
+}
+
+fn spawn_task<T: Send + 'static>(
+    task: impl Future<Output = Result<T, ApiClientError>> + Send + 'static,
+) -> impl Future<Output = Result<T, ApiClientError>> {
+    let task = AbortOnDropHandle::new(tokio::spawn(task));
+    async { task.await.map_err(|error| ApiClientError::Transport(error.to_string()))? }
+}
+
+async fn send_submission(request: RequestBuilder) -> Result<Response, ApiClientError> {
+    for _ in 0..MAX_OUTBOX_RETRIES {
+        let Some(copy) = request.try_clone() else { break };
+        match send_request(copy).await {
+            Err(ApiClientError::Response { status: 429, .. }) => {}
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    send_request(request).await
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientError> {

@@ -5,12 +5,15 @@ use std::{
     time::Duration,
 };
 
+use kairn_client::SubmitDelay;
 use kairn_protocol::Problem;
 
 use super::{ApiState, state::NetworkProbe, types::NetworkState};
-use crate::{MemberNode, NodeRole};
+use crate::{Delay, MemberNode, NodeRole};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Fewer trades wait behind a full window whenever a few answers are late.
+const MAX_ORDINARY_OUTBOX_TRADES: usize = 100_000;
 
 /// Checks the node periodically, so that each problem has the time of its start. It never returns.
 pub(super) async fn track_problems(state: Arc<ApiState>) {
@@ -101,6 +104,12 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         "Trades rolled in the last batch because the member did not cover them. The projected \
          funding shows what is missing.",
     );
+    let outbox = node.get_outbox_status();
+    if let Some(delay @ (Delay::Window | Delay::Network(SubmitDelay::Refused(_)))) = outbox.delay {
+        let is_lasting = delay != Delay::Window || outbox.trade_count > MAX_ORDINARY_OUTBOX_TRADES;
+        let message = format!("Submitted trades wait in the outbox, because {delay}.");
+        report(is_lasting, false, "trades_queued", &message);
+    }
     let mut known = state.problems.lock();
     Problem::update_list(&mut known, problems, node.context().disk.environment.get_time_ms());
     known.clone()

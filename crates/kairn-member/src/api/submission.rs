@@ -7,12 +7,15 @@ use axum::{
     extract::State,
     response::Response,
 };
-use futures::{TryStreamExt, stream};
+use futures::{FutureExt, TryStreamExt, stream};
 use kairn_protocol::{
     Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date, parse_trade_id,
 };
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 use utoipa::IntoParams;
 
 use super::{
@@ -25,7 +28,7 @@ use super::{
     trade_decoder::{TradeDecoder, check_submission_size},
     types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeRequest, TradeResult, U64},
 };
-use crate::{MemberError, MemberNode, NewTrade, SubmissionProgress};
+use crate::{MemberError, MemberNode, NewTrade, Submission, SubmissionProgress};
 
 /// The bytes of the body that are decoded at a time.
 const DECODE_CHUNK_BYTES: usize = 256 << 10;
@@ -70,10 +73,18 @@ pub(super) async fn submit_trades(
     let timeout = parameters
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
-    let answers = submit_with_timeout(&node, trades, parameters.holds_conflicts, timeout).await?;
-    let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
-    let chunks = chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &answers)));
-    Ok(stream_json(&SubmitResponse { results: Vec::new() }, stream::iter(chunks)))
+    let deadline = Instant::now() + timeout;
+    let queued = node.submit_trades_with_flag(trades, parameters.holds_conflicts);
+    let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
+        let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));
+        return Err(ApiError::outbox_full(message));
+    };
+    // The header is sent now, and tells the caller that its next request cannot overtake this one.
+    let chunks = wait_for_answers(node, submission?, deadline).map(|answers| {
+        let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
+        stream::iter(chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &answers))))
+    });
+    Ok(stream_json(&SubmitResponse { results: Vec::new() }, chunks.flatten_stream()))
 }
 
 /// Returns every row of the request, and the valid trades among them.
@@ -112,29 +123,25 @@ async fn read_submission(
     }
 }
 
-async fn submit_with_timeout(
-    node: &MemberNode,
-    trades: Vec<NewTrade>,
-    holds_conflicts: Option<bool>,
-    timeout: Duration,
-) -> Result<Answers, ApiError> {
-    let deadline = tokio::time::Instant::now() + timeout;
-    let describe_delay = || {
-        let delay = node.get_outbox_status().delay;
-        delay.map_or_else(|| "the network has not answered yet".to_owned(), |it| it.to_string())
-    };
-    let queued = node.submit_trades_with_flag(trades, holds_conflicts);
-    let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
-        let message = format!("{}; {}", MemberError::OutboxFull, describe_delay());
-        return Err(ApiError::outbox_full(message));
-    };
-    let mut submission = submission?;
+fn describe_delay(node: &MemberNode) -> String {
+    let delay = node.get_outbox_status().delay;
+    delay.map_or_else(|| "the network has not answered yet".to_owned(), |it| it.to_string())
+}
+
+async fn wait_for_answers(
+    node: MemberNode,
+    mut submission: Submission,
+    deadline: Instant,
+) -> Answers {
     let answered = tokio::time::timeout_at(deadline, submission.wait_until_answered()).await;
     let context = node.context();
     let is_queued = !matches!(answered, Ok(Ok(())))
         && context.outbox.flush().await.is_ok()
         && context.outbox.read(|outbox| outbox.check_active().is_ok());
-    Ok(Answers { progress: submission.into_progress(), queue_reason: is_queued.then(describe_delay) })
+    Answers {
+        progress: submission.into_progress(),
+        queue_reason: is_queued.then(|| describe_delay(&node)),
+    }
 }
 
 struct Answers {
@@ -222,9 +229,7 @@ fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) 
         Some(TradeAck::Accepted(_)) => SubmissionStatus::Accepted,
         Some(TradeAck::Duplicate(_)) => SubmissionStatus::Duplicate,
         Some(TradeAck::Rejected(_)) => SubmissionStatus::Rejected,
-        None if queue_reason.is_some() && progress.rejection.is_none() => {
-            SubmissionStatus::Queued
-        }
+        None if queue_reason.is_some() && progress.rejection.is_none() => SubmissionStatus::Queued,
         None => SubmissionStatus::Unknown,
     };
     match ack {
@@ -233,7 +238,10 @@ fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) 
                 (Some(number.batch_id().0), Some(U64(number.0)));
         }
         Some(TradeAck::Rejected(rejection)) => result.reason = Some(rejection.to_string()),
-        None => result.reason = progress.rejection.as_ref().map(ToString::to_string).or(queue_reason.clone()),
+        None => {
+            result.reason =
+                progress.rejection.as_ref().map(ToString::to_string).or(queue_reason.clone())
+        }
     }
 }
 

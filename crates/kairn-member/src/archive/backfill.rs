@@ -70,7 +70,11 @@ impl Backfill {
     }
 
     /// Records that statements are missing from the stored checkpoint up to `last_batch`.
-    pub(super) async fn extend_gap(&self, context: &Context, last_batch: BatchId) -> Result<(), MemberError> {
+    pub(super) async fn extend_gap(
+        &self,
+        context: &Context,
+        last_batch: BatchId,
+    ) -> Result<(), MemberError> {
         tracing::warn!(member = %context.member, "the disk fell behind; reading statements again");
         let mut coverage = self.coverage.lock().await;
         if coverage.gap_end.replace(last_batch).is_none() {
@@ -98,7 +102,8 @@ impl Backfill {
             let source = replicas[attempt_count % replicas.len()].id;
             if !store_statements(context, source, books, gap_end).await? {
                 tokio::time::sleep(retry_delay).await;
-                (attempt_count, retry_delay) = (attempt_count + 1, MAX_RETRY_DELAY.min(retry_delay * 2));
+                (attempt_count, retry_delay) =
+                    (attempt_count + 1, MAX_RETRY_DELAY.min(retry_delay * 2));
                 continue;
             }
             let mut coverage = self.coverage.lock().await;
@@ -118,7 +123,8 @@ async fn store_statements(
     gap_end: BatchId,
 ) -> Result<bool, MemberError> {
     let signer_changes = context.books.read().await.checkpoint().signers.changes.clone();
-    let mut stream = context.client.with_replica(source).subscribe(context.member.into(), books.cursor());
+    let mut stream =
+        context.client.with_replica(source).subscribe(context.member.into(), books.cursor());
     let (mut saved_batch, mut unsaved_bytes) = (books.settled_batch(), 0);
     let mut result = Ok(());
     while result.is_ok() && books.settled_batch() < gap_end {
@@ -132,14 +138,15 @@ async fn store_statements(
                     .map_err(|error| error.to_string())
             });
             // A batch settles before the one after the next freezes.
-            let is_past_gap =
-                progress.settled_batch > gap_end.next() && books.cursor() >= progress.checkpoint_cursor;
+            let is_past_gap = progress.settled_batch > gap_end.next()
+                && books.cursor() >= progress.checkpoint_cursor;
             if is_past_gap && books.settled_batch() < gap_end {
                 result = Err("its stream lacks a statement".to_owned());
             }
             disk.write_batches(&update.days, &update.statements)?;
-            let is_save_due =
-                result.is_err() || unsaved_bytes > MAX_UNSAVED_BYTES || books.settled_batch() >= gap_end;
+            let is_save_due = result.is_err()
+                || unsaved_bytes > MAX_UNSAVED_BYTES
+                || books.settled_batch() >= gap_end;
             if is_save_due && books.settled_batch() > saved_batch {
                 disk.write_backfill_start(Some(books.checkpoint()))?;
                 (saved_batch, unsaved_bytes) = (books.settled_batch(), 0);
@@ -148,6 +155,7 @@ async fn store_statements(
         };
         (books, result, saved_batch, unsaved_bytes) = context.disk.run(apply).await?;
     }
-    let log_error = |error: &_| tracing::warn!(replica = %source, error, "cannot read older statements");
+    let log_error =
+        |error: &_| tracing::warn!(replica = %source, error, "cannot read older statements");
     Ok(result.inspect_err(log_error).is_ok())
 }

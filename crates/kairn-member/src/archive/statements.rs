@@ -27,7 +27,11 @@ fn get_statement_file(date: TradeDate, batches: &RangeInclusive<u64>) -> ValueFi
 
 impl Disk {
     /// `statements` are those of consecutive batches.
-    pub fn write_batches(&self, days: &[DayOpening], statements: &[StatementRecord]) -> Result<(), MemberError> {
+    pub fn write_batches(
+        &self,
+        days: &[DayOpening],
+        statements: &[StatementRecord],
+    ) -> Result<(), MemberError> {
         days.iter().try_for_each(|opening| self.write_opening(opening))?;
         let mut file_bytes = 0;
         let mut files = statements.chunk_by(|left, right| {
@@ -50,7 +54,8 @@ impl Disk {
         // A restart stores the batches after its checkpoint again.
         let _guard = self.statement_cache.lock();
         for other in self.list_statement_files(date)? {
-            if other != batches && batches.contains(other.start()) && batches.contains(other.end()) {
+            if other != batches && batches.contains(other.start()) && batches.contains(other.end())
+            {
                 file_system.remove_file(&self.resolve(get_statement_file(date, &other).path))?;
             }
         }
@@ -87,7 +92,10 @@ impl Disk {
         result
     }
 
-    fn list_statement_files(&self, date: TradeDate) -> Result<Vec<RangeInclusive<u64>>, MemberError> {
+    fn list_statement_files(
+        &self,
+        date: TradeDate,
+    ) -> Result<Vec<RangeInclusive<u64>>, MemberError> {
         let names =
             self.environment.file_system.list_directory(&self.resolve(get_day_directory(date)))?;
         let ranges = names.iter().filter_map(|name| {

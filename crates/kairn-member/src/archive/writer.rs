@@ -53,7 +53,11 @@ impl ArchiveWriter {
         stream_bytes: u64,
     ) {
         let last_batch = statements.last().map(StatementRecord::batch_id);
-        assert_eq!(last_batch, Some(checkpoint.settled_batch), "a checkpoint follows its statement");
+        assert_eq!(
+            last_batch,
+            Some(checkpoint.settled_batch),
+            "a checkpoint follows its statement"
+        );
         let unstored = &mut *self.unstored.lock();
         if unstored.statement_bytes > MAX_UNSTORED_BYTES {
             *unstored = UnstoredBatches {
@@ -73,13 +77,18 @@ impl ArchiveWriter {
     /// Stores every statement, and a checkpoint whenever the stream since the last one has outgrown
     /// it. That bounds a restart's reading by the size of the books, and the writing by that of the
     /// stream, however large the backlog is.
-    pub async fn store_batches(&self, context: &Context, backfill: &Backfill) -> Result<(), MemberError> {
+    pub async fn store_batches(
+        &self,
+        context: &Context,
+        backfill: &Backfill,
+    ) -> Result<(), MemberError> {
         let stored_bytes = context.disk.run(|disk| disk.get_checkpoint_size()).await;
         let (mut checkpoint_bytes, mut unsaved_bytes) = (stored_bytes.unwrap_or(0), 0);
         loop {
             self.batches_added.notified().await;
             let batches = std::mem::take(&mut *self.unstored.lock());
-            let UnstoredBatches { days, statements, checkpoint: Some(mut checkpoint), .. } = batches
+            let UnstoredBatches { days, statements, checkpoint: Some(mut checkpoint), .. } =
+                batches
             else {
                 continue;
             };

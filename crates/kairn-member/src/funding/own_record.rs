@@ -8,9 +8,7 @@ use kairn_protocol::{
 };
 
 use crate::{
-    BookedTrade, Books, MemberError, NewTrade,
-    context::Context,
-    early_rules::hold_trades,
+    BookedTrade, Books, MemberError, NewTrade, context::Context, early_rules::hold_trades,
 };
 
 /// Changes each trusted agreement to a matched one with the same limit.

@@ -3,7 +3,7 @@
 //! That process may have grouped and signed them differently. Sending such a trade again could get it
 //! accepted after the back office was told of its rejection.
 
-use kairn_protocol::{Command, SignedCommand, MemberId, Side, TradeDate, TradeGroup};
+use kairn_protocol::{Command, MemberId, Side, SignedCommand, TradeDate, TradeGroup};
 use rustc_hash::FxHashMap;
 
 use super::{NewTrade, queue::unpack_trades};
@@ -38,7 +38,11 @@ impl AnswerTracker {
     }
 
     /// If any trade of `group` was answered from `first_sequence` on, returns the others.
-    pub fn filter_answered(&self, group: &TradeGroup, first_sequence: u64) -> Option<Vec<NewTrade>> {
+    pub fn filter_answered(
+        &self,
+        group: &TradeGroup,
+        first_sequence: u64,
+    ) -> Option<Vec<NewTrade>> {
         let mut trades = unpack_trades(group);
         let row_count = trades.len();
         trades.retain(|trade| self.sequences.get(&compute_row_key(trade)) < Some(&first_sequence));

@@ -154,12 +154,13 @@ impl Outbox {
         let (submission, mut remainder) = Submission::new(trades.len());
         let dates = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
         // Full groups are packed before the lock is taken, which a funding answer needs too.
-        let pieces = dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(|trades| {
-            match remainder.split_front(trades.len()) {
+        let pieces =
+            dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(|trades| match remainder
+                .split_front(trades.len())
+            {
                 part if trades.len() < MAX_GROUP_TRADES => Piece::Partial(trades, part),
                 part => Piece::Full(Chunk::new(trades, holds_conflicts, vec![part])),
-            }
-        });
+            });
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
             state.check_active()?;
@@ -171,7 +172,11 @@ impl Outbox {
                         state.queue.push_chunk(chunk, now);
                     }
                     Piece::Partial(trades, part) => {
-                        state.queue.push_trades((trades, holds_conflicts, part), next_sequence, now);
+                        state.queue.push_trades(
+                            (trades, holds_conflicts, part),
+                            next_sequence,
+                            now,
+                        );
                     }
                 }
             }
@@ -212,7 +217,10 @@ impl Outbox {
         .await
     }
 
-    pub async fn flush_periodically(self: &Arc<Self>, metrics: &Metrics) -> Result<(), MemberError> {
+    pub async fn flush_periodically(
+        self: &Arc<Self>,
+        metrics: &Metrics,
+    ) -> Result<(), MemberError> {
         loop {
             self.flush_needed.notified().await;
             tokio::time::sleep(FLUSH_DELAY).await;
@@ -227,7 +235,10 @@ impl Outbox {
         }
     }
 
-    async fn write_records(self: &Arc<Self>, prepare: fn(&mut OutboxState)) -> Result<u64, MemberError> {
+    async fn write_records(
+        self: &Arc<Self>,
+        prepare: fn(&mut OutboxState),
+    ) -> Result<u64, MemberError> {
         let (outbox, log) = (self.clone(), self.log.clone().lock_owned().await);
         let write = move |_: &Disk| {
             let (records, live_indexes) = {

@@ -107,16 +107,18 @@ impl TradeQueue {
         next_sequence: u64,
         now: Instant,
     ) {
-        let open_kind = self.open.trades.first().map(|it| (it.trade_date, self.open.holds_conflicts));
+        let open_kind =
+            self.open.trades.first().map(|it| (it.trade_date, self.open.holds_conflicts));
         if open_kind != Some((trades[0].trade_date, holds_conflicts))
             || self.open.trades.len() + trades.len() > MAX_GROUP_TRADES
         {
             self.seal_open_chunk();
-            (self.open.holds_conflicts, self.open.first_sequence) = (holds_conflicts, next_sequence);
+            (self.open.holds_conflicts, self.open.first_sequence) =
+                (holds_conflicts, next_sequence);
         }
         self.count_new_trades(trades.len(), now);
+        self.open.parts.push(part.shift_rows(self.open.trades.len()));
         self.open.trades.extend_from_slice(trades);
-        self.open.parts.push(part);
     }
 
     pub fn seal_open_chunk(&mut self) {
@@ -180,9 +182,12 @@ impl TradeQueue {
         if chunk_count == 1 {
             return (chunks.remove(0), last_id);
         }
-        let trades: Vec<_> = chunks.iter().flat_map(|it| unpack_trades(&it.stored.group)).collect();
         let holds_conflicts = chunks[0].stored.holds_conflicts;
-        let parts = chunks.into_iter().flat_map(|chunk| chunk.parts).collect();
+        let (mut trades, mut parts) = (Vec::with_capacity(trade_count), Vec::new());
+        for chunk in chunks {
+            parts.extend(chunk.parts.into_iter().map(|part| part.shift_rows(trades.len())));
+            trades.extend(unpack_trades(&chunk.stored.group));
+        }
         (Chunk::new(&trades, holds_conflicts, parts), last_id)
     }
 }

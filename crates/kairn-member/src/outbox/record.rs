@@ -46,7 +46,10 @@ pub(super) enum Record {
     RecordedRequest(FinishedRequest),
     Queued(StoredChunk),
     /// Like `Signed`, for a group that takes the place of the chunks up to `last_chunk_id`.
-    Dequeued { group: StoredCommand, last_chunk_id: u64 },
+    Dequeued {
+        group: StoredCommand,
+        last_chunk_id: u64,
+    },
 }
 
 /// A stored group that has no outcome, or whose trades `batch_id` acknowledged.

@@ -26,7 +26,9 @@ impl Drop for StopGuard {
     }
 }
 
-pub(crate) fn send_commands(context: Arc<Context>) -> impl Future<Output = Result<(), MemberError>> {
+pub(crate) fn send_commands(
+    context: Arc<Context>,
+) -> impl Future<Output = Result<(), MemberError>> {
     let guard = StopGuard(context.outbox.clone());
     async move {
         let StopGuard(outbox) = &guard;
@@ -38,7 +40,8 @@ pub(crate) fn send_commands(context: Arc<Context>) -> impl Future<Output = Resul
                     Effect::Send(command) => {
                         let sequence = command.sequence;
                         let submission = context.client.submit_without_timeout(command);
-                        let (attempt, handle) = abortable(run_attempt(&context, sequence, submission));
+                        let (attempt, handle) =
+                            abortable(run_attempt(&context, sequence, submission));
                         attempts.push(attempt);
                         abort_handles.insert(sequence, handle);
                     }

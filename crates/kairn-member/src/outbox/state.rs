@@ -146,7 +146,9 @@ impl OutboxState {
             (open.parts, open.trade_count) = (chunk.parts, chunk.stored.trade_count);
             open.is_partial = is_partial;
             open.record_index = Some(self.records.append(match last_chunk_id {
-                Some(last_chunk_id) => Record::Dequeued { group: open.stored.clone(), last_chunk_id },
+                Some(last_chunk_id) => {
+                    Record::Dequeued { group: open.stored.clone(), last_chunk_id }
+                }
                 None => Record::Signed(open.stored.clone()),
             }));
             self.send_command(open);
@@ -270,7 +272,12 @@ impl OutboxState {
         }
     }
 
-    pub(super) fn complete_command(&mut self, sequence: u64, outcome: &Outcome, is_in_stream: bool) {
+    pub(super) fn complete_command(
+        &mut self,
+        sequence: u64,
+        outcome: &Outcome,
+        is_in_stream: bool,
+    ) {
         let Some(result) = to_final_result(outcome) else { return };
         let Some(mut open) = self.open.remove(&sequence) else { return };
         open.set_attempt(Attempt::Suspended, &mut self.effects);

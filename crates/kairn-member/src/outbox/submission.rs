@@ -40,6 +40,8 @@ pub struct Submission {
 pub(super) struct SubmissionPart {
     progress: Weak<Mutex<SubmissionProgress>>,
     indexes: Range<usize>,
+    /// The row of the first trade in its group. Recovered rows before it belong to no part.
+    first_row: usize,
     _guard: watch::Sender<()>,
 }
 
@@ -47,8 +49,12 @@ impl Submission {
     pub(super) fn new(trade_count: usize) -> (Self, SubmissionPart) {
         let progress = SubmissionProgress { acks: vec![None; trade_count], ..Default::default() };
         let (progress, (_guard, parts)) = (Arc::new(Mutex::new(progress)), watch::channel(()));
-        let whole =
-            SubmissionPart { progress: Arc::downgrade(&progress), indexes: 0..trade_count, _guard };
+        let whole = SubmissionPart {
+            progress: Arc::downgrade(&progress),
+            indexes: 0..trade_count,
+            first_row: 0,
+            _guard,
+        };
         (Self { progress, parts }, whole)
     }
 
@@ -70,7 +76,8 @@ impl Submission {
     }
 
     pub fn into_progress(self) -> SubmissionProgress {
-        Arc::try_unwrap(self.progress).map_or_else(|shared| shared.lock().clone(), Mutex::into_inner)
+        Arc::try_unwrap(self.progress)
+            .map_or_else(|shared| shared.lock().clone(), Mutex::into_inner)
     }
 }
 
@@ -81,17 +88,20 @@ impl SubmissionPart {
         self.indexes.start = indexes.end;
         Self { indexes, ..self.clone() }
     }
+
+    /// Returns the part for a group that has `row_count` more rows before it.
+    pub fn shift_rows(self, row_count: usize) -> Self {
+        Self { first_row: self.first_row + row_count, ..self }
+    }
 }
 
 /// Hands the `result` of a group to its `parts`, which are in row order.
 pub(super) fn complete_parts(parts: Vec<SubmissionPart>, result: Result<&TradeAcks, &Rejection>) {
-    let mut acks = result.iter().flat_map(|acks| acks.iter());
+    let (mut acks, mut next_row) = (result.iter().flat_map(|acks| acks.iter()), 0);
     for part in parts {
-        let part_acks = acks.by_ref().take(part.indexes.len());
-        let Some(progress) = part.progress.upgrade() else {
-            part_acks.for_each(drop);
-            continue;
-        };
+        let Some(progress) = part.progress.upgrade() else { continue };
+        let part_acks = acks.by_ref().skip(part.first_row - next_row).take(part.indexes.len());
+        next_row = part.first_row + part.indexes.len();
         let mut progress = progress.lock();
         progress.answered_count += part.indexes.len();
         let slots = progress.acks[part.indexes.clone()].iter_mut();

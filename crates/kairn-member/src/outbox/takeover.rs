@@ -13,7 +13,12 @@ use super::{
 use crate::{MemberError, role::RoleState};
 
 impl OutboxState {
-    pub(super) fn recover(&mut self, recovered: RecoveredOutbox, settled_batch: BatchId, now: Instant) {
+    pub(super) fn recover(
+        &mut self,
+        recovered: RecoveredOutbox,
+        settled_batch: BatchId,
+        now: Instant,
+    ) {
         self.skip_sequences(recovered.highest_sequence + 1);
         for group in recovered.commands.into_values() {
             let (sequence, record_index) =
@@ -135,7 +140,8 @@ impl OutboxState {
             // An inherited group is signed again before it is sent.
             let command = &mut open.stored.command;
             let holds_conflicts = command.decode_parts().is_ok_and(|it| it.holds_conflicts);
-            command.payload = SignedCommand::encode_trade_payload(pack_trades(&trades), holds_conflicts);
+            command.payload =
+                SignedCommand::encode_trade_payload(pack_trades(&trades), holds_conflicts);
             (command.signature, open.trade_count) = (Signature([0; 64]), trades.len());
             open.record_index = Some(records.append(Record::Signed(open.stored.clone())));
             true

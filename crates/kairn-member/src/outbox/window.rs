@@ -1,6 +1,9 @@
 //! Assigns sequence numbers, and decides which commands the windows have room for.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kairn_protocol::limits::SEQUENCE_WINDOW;
 use tokio::time::Instant;
@@ -68,8 +71,13 @@ impl Sequences {
 
 /// A command that awaits the stream gets a new sequence before it is sent, so its present one does not
 /// count.
-pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences, is_partial: bool) -> bool {
-    let oldest = open.iter().find(|(_, open)| !matches!(open.attempt(), Attempt::AwaitingStream(_)));
+pub(super) fn has_room_for_group(
+    open: &OpenCommands,
+    sequences: &Sequences,
+    is_partial: bool,
+) -> bool {
+    let oldest =
+        open.iter().find(|(_, open)| !matches!(open.attempt(), Attempt::AwaitingStream(_)));
     let own_groups = open.values().filter(|open| !open.is_inherited);
     oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
         && own_groups.clone().map(|open| open.trade_count).sum::<usize>() < MAX_TRADES_IN_FLIGHT
@@ -77,7 +85,10 @@ pub(super) fn has_room_for_group(open: &OpenCommands, sequences: &Sequences, is_
 }
 
 /// Returns when a group that has room for further trades is due, if its first came at `start_time`.
-pub(super) fn get_partial_group_deadline(start_time: Instant, last_group_time: Option<Instant>) -> Instant {
+pub(super) fn get_partial_group_deadline(
+    start_time: Instant,
+    last_group_time: Option<Instant>,
+) -> Instant {
     match last_group_time {
         Some(time) if start_time < time + IDLE_TIME => start_time + GROUP_INTERVAL,
         _ => start_time,

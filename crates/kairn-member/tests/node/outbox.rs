@@ -29,12 +29,17 @@ async fn unsigned_trades_survive_a_power_loss_and_leave_in_few_groups() {
     buyer.submit_trades(create_trades(BUYER, 100..80_000)).await.unwrap();
     sleep(BATCH_INTERVAL).await;
     let status = buyer.get_outbox_status();
-    assert!(matches!(status.delay, Some(Delay::Network(SubmitDelay::Unavailable(_)))), "{status:?}");
+    assert!(
+        matches!(status.delay, Some(Delay::Network(SubmitDelay::Unavailable(_)))),
+        "{status:?}"
+    );
     assert_eq!(status.trade_count, 80_000);
     fixture.cut_power(buyer);
     fixture.set_isolated(BUYER, false);
     let buyer = fixture.start_node(BUYER).await;
     assert!(buyer.list_queued_trades().await.unwrap() == create_trades(BUYER, 0..80_000));
+    // This trade shares a group with recovered ones, and must get the answer of its own row.
+    assert!(matches!(submit_trades(&buyer, 0..1).await[..], [TradeAck::Duplicate(_)]));
     wait_for_batches(&buyer, 3).await;
     assert_buyer_books(&buyer, 800_000, 0).await;
     let next_sequence = buyer.client().get_identity().await.unwrap().next_sequence;
