@@ -6,6 +6,9 @@
 //! measure_storage DIRECTORY history STREAM_COUNT
 //! ```
 
+#[path = "../../kairn/src/allocator.rs"]
+mod allocator;
+
 use std::{
     error::Error,
     path::Path,
@@ -58,6 +61,16 @@ fn print_memory() {
     lines.for_each(|line| println!("{line}"));
 }
 
+fn print_thread_times(item_count: u64) {
+    for task in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let read_text = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
+        let cpu_ns = read_text("schedstat").split(' ').next().and_then(|it| it.parse::<u64>().ok());
+        if let Some(item_ns @ 1..) = cpu_ns.map(|cpu_ns| cpu_ns / item_count) {
+            println!("thread {}: {item_ns} ns of CPU per item", read_text("comm").trim());
+        }
+    }
+}
+
 /// Sleeps until `item_count` items are due.
 fn limit_rate(start: Instant, item_count: u64, items_per_second: u64) {
     let due = Duration::from_secs_f64(item_count as f64 / items_per_second as f64);
@@ -68,8 +81,9 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
     let environment = Environment::from_system();
     let store = SnapshotStore::open(&environment, directory)?;
     let mut index = TradeIndex::open(&environment, &store, TradeIndexOptions::default(), &[])?;
+    index.get_reader().enable_format_2();
     let build_trade = |number: u64| {
-        let (buyer, seller) = (MemberId(1), MemberId(2));
+        let (buyer, seller) = (MemberId(1), MemberId(319));
         let record = TradeRecord { number: TradeNumber(number), terms_hash: 3, buyer, seller };
         let key = TradeKey(xxh3_128(&number.to_le_bytes()));
         (TradeDate((number / keys_per_date) as u16), key, record)
@@ -89,6 +103,7 @@ fn measure_index(directory: &Path, date_count: u64, keys_per_date: u64, rate: u6
         }
     }
     println!("inserted {key_count} keys in {:.1?}", start.elapsed());
+    print_thread_times(key_count);
     print_memory();
     let files = timings.measure(|| index.checkpoint()).persist()?;
     timings.print_and_clear("checkpoint", 1);

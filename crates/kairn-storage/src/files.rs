@@ -47,6 +47,21 @@ impl ImmutableFile {
         Ok(bytes)
     }
 
+    /// Appends exactly `length` bytes from `offset` to `buffer`.
+    pub(crate) fn read_appending(
+        &self,
+        offset: u64,
+        length: usize,
+        buffer: &mut Vec<u8>,
+    ) -> Result<()> {
+        if length as u64 > self.length.saturating_sub(offset) {
+            return Err(self.build_corruption_error("the file is truncated"));
+        }
+        let start = buffer.len();
+        buffer.resize(start + length, 0);
+        if length == 0 { Ok(()) } else { self.read_exact(&mut buffer[start..], offset) }
+    }
+
     pub(crate) fn prefetch_range(&self, offset: usize, length: usize) {
         self.file.prefetch_range(offset as u64, length as u64);
     }

@@ -22,6 +22,14 @@ impl Format {
         8 + 4 + 8 * word_count + 8
     }
 
+    /// Returns the format with the version of the envelope at the start of `bytes`, if that is an
+    /// earlier one.
+    pub(crate) fn match_version(self, bytes: &[u8]) -> Self {
+        let version = bytes.get(self.magic.len()..).and_then(<[u8]>::first_chunk);
+        let version = version.map_or(self.version, |version| u32::from_le_bytes(*version));
+        Self { version: version.clamp(1, self.version), ..self }
+    }
+
     fn wrap_payload(self, payload: &[u8]) -> Vec<u8> {
         let mut bytes = [&self.magic[..], &self.version.to_le_bytes(), payload].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());

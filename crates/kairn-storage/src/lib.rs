@@ -10,6 +10,8 @@ mod files;
 mod format;
 mod history;
 mod log;
+mod packing;
+mod prefetch;
 mod snapshot;
 mod trade_index;
 

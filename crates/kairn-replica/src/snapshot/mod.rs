@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kairn_consensus::{ApplyPoint, SnapshotPoint};
 use kairn_ledger::{Admission, SettlementSnapshot};
-use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, decode, encode};
+use kairn_protocol::{Attestation, BatchId, Digest, LogIndex, RULES_4, decode, encode};
 use kairn_storage::{IndexCheckpoint, Snapshot, SnapshotStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ use crate::{ReplicaError, Tuning, node::Node, peer::Subject};
 /// How long a replaced snapshot is kept after a peer last read it.
 const RETENTION_TIME: Duration = Duration::from_secs(15);
 
+/// A state may exceed the log since the last snapshot by this much, and still be written.
+const NEGLIGIBLE_STATE_BYTES: u64 = 1 << 20;
+
 /// A snapshot's manifest holds this.
 #[derive(Serialize, Deserialize)]
 struct Metadata {
@@ -48,6 +51,15 @@ fn decode_metadata(snapshot: &Snapshot) -> Result<Metadata, ReplicaError> {
     decode(&snapshot.metadata).map_err(|error| {
         ReplicaError::Config(format!("this version cannot read the snapshot: {error}"))
     })
+}
+
+/// Starts to write stored format 2 if the settled batch `batch_id` has rules 4. Until then, a replica
+/// of release 0.4.0 may copy these files, and this replica may go back to that release.
+fn select_stored_format(node: &Node, batch_id: BatchId) {
+    if node.get_directory().get_rules_version(batch_id) >= RULES_4 {
+        node.history.enable_format_2();
+        node.trade_index.read().enable_format_2();
+    }
 }
 
 /// Returns what consensus needs to offer `snapshot` to other replicas.
@@ -97,6 +109,7 @@ impl Snapshots {
 
     /// Records that the stages were loaded from the latest snapshot, taken after `batch_id`.
     pub fn note_restored(&self, node: &Node, batch_id: BatchId) {
+        select_stored_format(node, batch_id);
         let mut state = self.state.lock();
         (state.requested_batch, state.published_batch) = (batch_id, batch_id);
         if let Some(snapshot) = self.store.get_latest() {
@@ -119,7 +132,9 @@ impl Snapshots {
             state.log_bytes_since_request >= tuning.snapshot_interval_bytes.max(state_bytes);
         let is_old =
             batch_id.0.saturating_sub(state.requested_batch.0) >= tuning.snapshot_interval_batches;
-        !state.is_building && (is_log_long || is_old)
+        // An idle network must not write a large state again and again.
+        let is_state_small = state_bytes <= state.log_bytes_since_request + NEGLIGIBLE_STATE_BYTES;
+        !state.is_building && (is_log_long || is_old && is_state_small)
     }
 
     pub fn request_build(&self, admission: AdmissionSnapshot, settlement: SettlementSnapshot) {

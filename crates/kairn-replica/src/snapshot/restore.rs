@@ -8,7 +8,8 @@ use kairn_consensus::{FatalError, SnapshotPoint};
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Digest, Genesis, LogIndex, NetworkId, ReplicaId, decode, is_attested_by_majority, is_in_history,
+    Digest, Genesis, LogIndex, NetworkId, RULES_4, ReplicaId, decode, is_attested_by_majority,
+    is_in_history,
 };
 use kairn_storage::{
     Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
@@ -159,6 +160,10 @@ pub(crate) async fn download_snapshot(
         is_in_history(state.admission.history_epochs(), own_epoch, own_index),
         FatalError::AbandonedHistory { index: own_index }
     );
+    // The node gets this index only after `note_restored` has selected the stored format.
+    if state.admission.get_active_rules() >= RULES_4 {
+        state.trade_index.get_reader().enable_format_2();
+    }
     node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
     Ok(state)
 }

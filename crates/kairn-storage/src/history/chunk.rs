@@ -1,28 +1,36 @@
-//! One batch's events in one immutable file: a header, compressed blocks, and the block index.
+//! One batch's events in one immutable file: a header, blocks, and the block index.
+//!
+//! Only format 2 has [trade tables](super::table). A chunk without one is written in format 1.
 
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use kairn_platform::Environment;
 use kairn_protocol::{
     BatchId, Certificate, Digest, Event, LogIndex, StreamId, decode_events, encode,
 };
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::span::{HistoryPage, Span, StreamBuffer};
+use super::{
+    span::{HistoryPage, Span, StreamBuffer},
+    table::{TableReader, extract_trades, pack_trades},
+};
 use crate::{
     Format, Result, StorageError,
     files::{ImmutableFile, TemporaryFile},
 };
 
 const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
-const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 1 };
+const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 2 };
 /// No LZ4 block expands by more.
 const MAX_COMPRESSION_RATIO: u64 = 255;
+const HASHED_PAGE_BYTES: usize = 16 << 20;
 
 pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
     directory.join(format!("{:012}.chunk", batch_id.0))
@@ -68,7 +76,7 @@ impl ChunkHeader {
     }
 }
 
-/// Consecutive frames of one stream, ending on a log-index boundary.
+/// Consecutive frames of one stream, ending on a log-index boundary, or a part of a [`Table`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Block {
     offset: u64,
@@ -78,13 +86,62 @@ struct Block {
     checksum: u64,
 }
 
-type BlockIndex = BTreeMap<StreamId, Vec<Block>>;
+/// The trades after `after_index`, through the `last_index` of both blocks. A stream's block that ends
+/// in this interval is its residual.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Table {
+    after_index: LogIndex,
+    directory: Block,
+    /// Not compressed.
+    tiles: Block,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct BlockIndex {
+    streams: BTreeMap<StreamId, Vec<Block>>,
+    /// Absent in format 1.
+    tables: Vec<Table>,
+}
+
+impl BlockIndex {
+    fn encode(&self) -> Vec<u8> {
+        match self.tables.is_empty() {
+            true => Format { version: 1, ..INDEX_FORMAT }.encode_value(&self.streams),
+            false => INDEX_FORMAT.encode_value(self),
+        }
+    }
+
+    fn decode(path: &Path, bytes: &[u8]) -> Result<Self> {
+        match INDEX_FORMAT.match_version(bytes) {
+            INDEX_FORMAT => INDEX_FORMAT.decode_value(path, bytes),
+            format => Ok(Self { streams: format.decode_value(path, bytes)?, tables: Vec::new() }),
+        }
+    }
+
+    /// Returns the first block of `stream` that ends after `after_index`.
+    fn find_block(&self, stream: StreamId, after_index: LogIndex) -> Option<Block> {
+        let blocks = self.streams.get(&stream)?;
+        let block = blocks.get(blocks.partition_point(|block| block.last_index <= after_index));
+        block.copied().filter(|block| block.last_index > after_index)
+    }
+
+    fn find_table(&self, log_index: LogIndex) -> Option<Table> {
+        let position = self.tables.partition_point(|table| table.tiles.last_index < log_index);
+        self.tables.get(position).copied().filter(|table| table.after_index < log_index)
+    }
+
+    fn list_blocks(&self) -> Vec<Block> {
+        let table_blocks = self.tables.iter().flat_map(|table| [table.directory, table.tiles]);
+        self.streams.values().flatten().copied().chain(table_blocks).collect()
+    }
+}
 
 /// The events of all streams after the previous batch's `Settle`, up to and including this batch's.
 pub struct Chunk {
     pub(super) file: ImmutableFile,
     pub(super) header: ChunkHeader,
-    blocks: BlockIndex,
+    /// Until the chunk is sealed, its writer adds blocks after `header.through_index`.
+    blocks: Arc<RwLock<BlockIndex>>,
 }
 
 impl Chunk {
@@ -106,7 +163,7 @@ impl Chunk {
     pub(super) fn load(file: ImmutableFile, batch_id: BatchId) -> Result<Self> {
         let header = ChunkHeader::read(&file, batch_id)?;
         let index = file.read_bytes(header.index_offset, usize::MAX)?;
-        let blocks = INDEX_FORMAT.decode_value(&file.path, &index)?;
+        let blocks = Arc::new(RwLock::new(BlockIndex::decode(&file.path, &index)?));
         Ok(Self { file, header, blocks })
     }
 
@@ -126,7 +183,7 @@ impl Chunk {
 
     /// Returns the streams that have events in this chunk, in ascending order.
     pub fn list_streams(&self) -> Vec<StreamId> {
-        self.blocks.keys().copied().collect()
+        self.blocks.read().streams.keys().copied().collect()
     }
 
     /// Returns this chunk's frames of `stream` after `after_index`: at most `max_bytes`, but at
@@ -138,11 +195,20 @@ impl Chunk {
         max_bytes: usize,
     ) -> Result<HistoryPage> {
         let mut page = HistoryPage::begin_after(after_index);
-        let blocks = self.blocks.get(&stream).map_or(&[][..], Vec::as_slice);
-        for block in &blocks[blocks.partition_point(|block| block.last_index <= after_index)..] {
-            if !self.read_block(block)?.extend_page(&mut page, max_bytes) {
+        while page.through_index < self.header.through_index {
+            let block = self.blocks.read().find_block(stream, page.through_index);
+            let Some(block) = block.filter(|it| it.last_index <= self.header.through_index) else {
+                break;
+            };
+            let table = self.blocks.read().find_table(block.last_index);
+            let is_complete = match table {
+                Some(table) => self.read_table(&table, stream, &block, &mut page, max_bytes)?,
+                None => self.read_frames(&block)?.extend_page(&mut page, max_bytes),
+            };
+            if !is_complete {
                 return Ok(page);
             }
+            page.advance_to(block.last_index);
         }
         page.advance_to(self.header.through_index);
         Ok(page)
@@ -171,7 +237,8 @@ impl Chunk {
 
     /// Reads and checks every block.
     pub(super) fn verify(&self) -> Result<()> {
-        self.blocks.values().flatten().try_for_each(|block| self.read_block(block).map(drop))
+        let blocks = self.blocks.read().list_blocks();
+        blocks.iter().try_for_each(|block| self.read_compressed(block).map(drop))
     }
 
     pub fn hash_file(&self) -> Result<Digest> {
@@ -187,21 +254,23 @@ impl Chunk {
     pub fn hash_events(&self) -> Result<Digest> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&encode(&(self.header.after_index, self.header.through_index)));
-        for (stream, blocks) in &self.blocks {
-            let length: u64 = blocks.iter().map(|block| block.length).sum();
-            hasher.update(&encode(&(stream, length)));
-            for block in blocks {
-                hasher.update(&self.read_block(block)?.frames);
+        for stream in self.list_streams() {
+            let (mut stream_hasher, mut cursor) = (blake3::Hasher::new(), 0);
+            while cursor < self.header.through_index {
+                let page = self.read(stream, cursor, HASHED_PAGE_BYTES)?;
+                stream_hasher.update(&page.frames);
+                cursor = page.through_index;
             }
+            hasher.update(&encode(&(stream, stream_hasher.finalize().as_bytes())));
         }
         Ok(Digest(hasher.finalize().into()))
     }
 
     /// Checks one block's checksum per item, which is the number of bytes read.
-    pub(super) fn into_scrub(mut self) -> impl Iterator<Item = Result<u64>> {
+    pub(super) fn into_scrub(self) -> impl Iterator<Item = Result<u64>> {
         // The first eviction makes the reads reach the disk, and the last frees their pages.
         self.file.evict_from_page_cache();
-        let mut blocks: Vec<_> = std::mem::take(&mut self.blocks).into_values().flatten().collect();
+        let mut blocks = self.blocks.read().list_blocks();
         blocks.sort_unstable_by_key(|block| Reverse(block.offset));
         std::iter::from_fn(move || {
             let result = self.read_compressed(&blocks.pop()?);
@@ -219,11 +288,34 @@ impl Chunk {
         is_intact.then_some(compressed).ok_or_else(|| self.build_block_error(block))
     }
 
-    fn read_block(&self, block: &Block) -> Result<StreamBuffer> {
-        let frames =
-            lz4_flex::block::decompress(&self.read_compressed(block)?, block.length as usize);
-        let buffer = frames.ok().and_then(|frames| StreamBuffer::parse(frames).ok());
-        buffer.ok_or_else(|| self.build_block_error(block))
+    fn read_block(&self, block: &Block) -> Result<Vec<u8>> {
+        lz4_flex::block::decompress(&self.read_compressed(block)?, block.length as usize)
+            .map_err(|_| self.build_block_error(block))
+    }
+
+    fn read_frames(&self, block: &Block) -> Result<StreamBuffer> {
+        StreamBuffer::parse(self.read_block(block)?).ok_or_else(|| self.build_block_error(block))
+    }
+
+    /// Extends `page`, and returns false if `max_bytes` ended it.
+    fn read_table(
+        &self,
+        table: &Table,
+        stream: StreamId,
+        residual: &Block,
+        page: &mut HistoryPage,
+        max_bytes: usize,
+    ) -> Result<bool> {
+        let directory = self.read_block(&table.directory)?;
+        let reader = TableReader::new(&directory, stream)
+            .ok_or_else(|| self.build_block_error(&table.directory))?;
+        let mut tiles = Vec::new();
+        for range in reader.iter_byte_ranges() {
+            let offset = table.tiles.offset.saturating_add(range.start as u64);
+            self.file.read_appending(offset, range.len(), &mut tiles)?;
+        }
+        let is_complete = reader.extend_page(&tiles, &self.read_block(residual)?, page, max_bytes);
+        is_complete.ok_or_else(|| self.build_block_error(&table.tiles))
     }
 
     fn build_block_error(&self, block: &Block) -> StorageError {
@@ -231,11 +323,28 @@ impl Chunk {
     }
 }
 
+fn append_block(
+    file: &mut TemporaryFile,
+    compressed: &[u8],
+    length: usize,
+    last_index: LogIndex,
+) -> Result<Block> {
+    let block = Block {
+        offset: file.get_length(),
+        compressed_length: compressed.len() as u64,
+        length: length as u64,
+        last_index,
+        checksum: xxh3_64(compressed),
+    };
+    file.append(compressed).map(|()| block)
+}
+
 /// The chunk of the batch that settles next.
 pub(super) struct ChunkWriter {
     file: TemporaryFile,
     header: ChunkHeader,
-    blocks: BlockIndex,
+    blocks: Arc<RwLock<BlockIndex>>,
+    compression_buffer: Vec<u8>,
 }
 
 impl ChunkWriter {
@@ -248,30 +357,52 @@ impl ChunkWriter {
             ChunkHeader { after_index, through_index: after_index, ..ChunkHeader::default() };
         let mut file = TemporaryFile::create(environment, directory)?;
         file.append(&header.encode())?;
-        Ok(Self { file, header, blocks: BlockIndex::new() })
+        Ok(Self { file, header, blocks: Arc::default(), compression_buffer: Vec::new() })
     }
 
-    pub(super) fn append_span(&mut self, span: &Span) -> Result<()> {
-        assert_eq!(span.after_index, self.header.through_index, "a chunk's spans are consecutive");
-        let mut buffer = Vec::new();
-        for (stream, stream_buffer) in span.iter_streams() {
-            for (frames, last_index) in stream_buffer.iter_blocks() {
-                let max_length = lz4_flex::block::get_maximum_output_size(frames.len());
-                buffer.resize(buffer.len().max(max_length), 0);
-                let length = lz4_flex::block::compress_into(frames, &mut buffer);
-                let compressed = &buffer[..length.expect("the buffer has the maximum size")];
-                self.blocks.entry(stream).or_default().push(Block {
-                    offset: self.file.get_length(),
-                    compressed_length: compressed.len() as u64,
-                    length: frames.len() as u64,
-                    last_index,
-                    checksum: xxh3_64(compressed),
-                });
-                self.file.append(compressed)?;
+    /// `spans` are consecutive, and continue the chunk.
+    pub(super) fn append_spans(&mut self, spans: &[Arc<Span>], allows_table: bool) -> Result<()> {
+        let (after_index, through_index) =
+            (spans[0].after_index, spans[spans.len() - 1].through_index);
+        assert_eq!(after_index, self.header.through_index, "a chunk's spans are consecutive");
+        if allows_table && let Some(trades) = extract_trades(spans.iter().map(Arc::as_ref)) {
+            let (directory, tiles) = pack_trades(&trades);
+            let directory = self.compress_block(&directory, through_index)?;
+            let tiles = append_block(&mut self.file, &tiles, tiles.len(), through_index)?;
+            self.blocks.write().tables.push(Table { after_index, directory, tiles });
+            for (stream, residual) in (0..).map(StreamId).zip(&trades.residuals) {
+                if let Some(residual) = residual {
+                    self.append_stream_block(stream, residual, through_index)?;
+                }
+            }
+        } else {
+            for (stream, buffer) in spans.iter().flat_map(|span| span.iter_streams()) {
+                for (frames, last_index) in buffer.iter_blocks() {
+                    self.append_stream_block(stream, frames, last_index)?;
+                }
             }
         }
-        self.header.through_index = span.through_index;
+        self.header.through_index = through_index;
         Ok(())
+    }
+
+    fn append_stream_block(
+        &mut self,
+        stream: StreamId,
+        bytes: &[u8],
+        last_index: LogIndex,
+    ) -> Result<()> {
+        let block = self.compress_block(bytes, last_index)?;
+        self.blocks.write().streams.entry(stream).or_default().push(block);
+        Ok(())
+    }
+
+    fn compress_block(&mut self, bytes: &[u8], last_index: LogIndex) -> Result<Block> {
+        let buffer = &mut self.compression_buffer;
+        buffer.resize(buffer.len().max(lz4_flex::block::get_maximum_output_size(bytes.len())), 0);
+        let length = lz4_flex::block::compress_into(bytes, buffer);
+        let compressed = &buffer[..length.expect("the buffer has the maximum size")];
+        append_block(&mut self.file, compressed, bytes.len(), last_index)
     }
 
     /// Returns a reader of the spans appended so far.
@@ -282,7 +413,7 @@ impl ChunkWriter {
 
     pub(super) fn publish(mut self, directory: &Path, batch_id: BatchId) -> Result<ImmutableFile> {
         let header = ChunkHeader { batch_id, index_offset: self.file.get_length(), ..self.header };
-        self.file.append(&INDEX_FORMAT.encode_value(&self.blocks))?;
+        self.file.append(&self.blocks.read().encode())?;
         self.file.overwrite_header(&header.encode())?;
         self.file.publish(get_chunk_path(directory, batch_id))
     }

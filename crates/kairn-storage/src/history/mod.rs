@@ -16,12 +16,16 @@ mod handle;
 mod import;
 mod retained;
 mod span;
+mod table;
 
 use std::{
     collections::VecDeque,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use catalog::Catalog;
@@ -49,7 +53,7 @@ const LARGE_ENTRY_DIVISOR: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryOptions {
-    /// The size at which a span is written to disk.
+    /// The size of the spans that are written to disk together.
     pub spill_bytes: usize,
     /// The size of the frozen spans in memory, besides the largest. If all of them are unwritten, appends block.
     pub cache_bytes: usize,
@@ -101,6 +105,17 @@ impl Tail {
         byte_counts.clone().sum::<usize>() - byte_counts.max().unwrap_or(0)
     }
 
+    /// Returns the oldest unwritten spans that fill `spill_bytes` or end a chunk, or else none. The
+    /// choice does not depend on timing, so replicas write equal files.
+    fn select_unwritten_spans(&self, spill_bytes: usize) -> Vec<Arc<Span>> {
+        let (unwritten, mut byte_count) = (self.frozen.range(self.written_count..), 0);
+        let last_position = unwritten.clone().position(|span| {
+            byte_count += span.byte_count;
+            byte_count >= spill_bytes || span.sealed_batch.is_some()
+        });
+        unwritten.take(last_position.map_or(0, |position| position + 1)).cloned().collect()
+    }
+
     /// Returns the evicted spans, so that the caller frees them without holding the lock.
     fn evict_spans(&mut self, cache_bytes: usize) -> Vec<Arc<Span>> {
         let mut evicted = Vec::new();
@@ -135,6 +150,7 @@ struct Shared {
     options: HistoryOptions,
     catalog: Catalog,
     failure: FailureLatch,
+    is_format_2_enabled: AtomicBool,
     /// Held while a span is written.
     output: Mutex<Output>,
     /// Never held during I/O.
@@ -143,15 +159,18 @@ struct Shared {
 
 impl Shared {
     /// Returns false if there is no span to write.
-    fn write_next_span(&self) -> Result<bool> {
+    fn write_next_spans(&self) -> Result<bool> {
         let mut output = self.output.lock();
         let tail = self.tail.read();
-        let span = tail.frozen.get(tail.written_count).cloned();
+        let spans = tail.select_unwritten_spans(self.options.spill_bytes);
         drop(tail);
-        let Some(span) = span.filter(|_| !output.is_closed) else { return Ok(false) };
-        let unsealed_chunk = self.failure.run(|| self.write_span(&mut output, &span))?;
+        if spans.is_empty() || output.is_closed {
+            return Ok(false);
+        }
+        let span_count = spans.len();
+        let unsealed_chunk = self.failure.run(|| self.write_spans(&mut output, spans))?;
         let mut tail = self.tail.write();
-        tail.written_count += 1;
+        tail.written_count += span_count;
         let previous_chunk = std::mem::replace(&mut tail.unsealed_chunk, unsealed_chunk);
         let mut evicted = tail.evict_spans(self.options.cache_bytes);
         drop((tail, previous_chunk));
@@ -164,15 +183,19 @@ impl Shared {
         Ok(true)
     }
 
-    /// Returns a reader of the chunk, unless `span` has completed it.
-    fn write_span(&self, output: &mut Output, span: &Span) -> Result<Option<Arc<Chunk>>> {
+    /// Returns a reader of the chunk, unless `spans` have completed it.
+    fn write_spans(
+        &self,
+        output: &mut Output,
+        spans: Vec<Arc<Span>>,
+    ) -> Result<Option<Arc<Chunk>>> {
         let Catalog { environment, directory, .. } = &self.catalog;
         let mut chunk = match output.chunk.take() {
             Some(chunk) => chunk,
-            None => ChunkWriter::create(environment, directory, span.after_index)?,
+            None => ChunkWriter::create(environment, directory, spans[0].after_index)?,
         };
-        chunk.append_span(span)?;
-        let Some(batch_id) = span.sealed_batch else {
+        chunk.append_spans(&spans, self.is_format_2_enabled.load(Ordering::Relaxed))?;
+        let Some(batch_id) = spans[spans.len() - 1].sealed_batch else {
             let reader = output.chunk.insert(chunk).open_reader()?;
             output.retain_in_page_cache(reader.file.clone());
             return Ok(Some(Arc::new(reader)));
@@ -185,7 +208,7 @@ impl Shared {
 
     fn write_through_batch(&self, batch_id: BatchId) -> Result<()> {
         while self.catalog.get_last_batch() < batch_id {
-            if !self.write_next_span()? && self.catalog.get_last_batch() < batch_id {
+            if !self.write_next_spans()? && self.catalog.get_last_batch() < batch_id {
                 let reason = format!("the history was closed or reset before batch {batch_id}");
                 return Err(io::Error::other(reason).into());
             }
@@ -212,10 +235,11 @@ impl History {
     ) -> Result<Self> {
         let archive_directory = options.archive_directory.clone();
         let catalog = Catalog::open(environment, directory.to_owned(), archive_directory)?;
-        let (failure, output, tail) = Default::default();
-        let shared = Arc::new(Shared { options, catalog, failure, output, tail });
+        let (failure, is_format_2_enabled, output, tail) = Default::default();
+        let shared =
+            Arc::new(Shared { options, catalog, failure, is_format_2_enabled, output, tail });
         let worker =
-            BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_span);
+            BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_spans);
         let mut history = Self { shared, worker };
         history.reset(batch_id, log_index)?;
         Ok(history)
@@ -291,7 +315,7 @@ impl History {
             let tail = self.shared.tail.read();
             tail.count_frozen_bytes(tail.written_count) > self.shared.options.cache_bytes
         };
-        while is_backlogged() && self.shared.write_next_span()? {}
+        while is_backlogged() && self.shared.write_next_spans()? {}
         Ok(())
     }
 }

@@ -1,17 +1,30 @@
 //! Recent events in memory, by stream.
 
-use kairn_protocol::{
-    BatchId, DecodeError, EventBuffer, EventFrame, LogIndex, StreamId, decode_next, encode_into,
-};
+use kairn_protocol::{BatchId, EventBuffer, LogIndex, StreamId};
+
+use crate::packing::{read_bytes, read_varint, write_bytes, write_varint};
 
 /// The uncompressed size at which a block ends. A read decompresses whole blocks.
 const BLOCK_BYTES: usize = 256 << 10;
-const MAX_FRAME_HEADER_BYTES: usize = 15;
+/// Includes the bytes that [`write_varint`] writes beyond a varint.
+const MAX_FRAME_HEADER_BYTES: usize = 18;
+
+/// Appends an encoded [`kairn_protocol::EventFrame`].
+#[inline]
+pub(super) fn write_frame(log_index: LogIndex, event: &[u8], output: &mut Vec<u8>) {
+    write_varint(log_index, output);
+    write_bytes(event, output);
+}
+
+#[inline(always)]
+pub(super) fn read_frame<'a>(input: &mut &'a [u8]) -> Option<(LogIndex, &'a [u8])> {
+    Some((read_varint(input)?, read_bytes(input)?))
+}
 
 /// All frames of one stream in an interval of log indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HistoryPage {
-    /// Consecutive encoded [`EventFrame`] values.
+    /// Consecutive encoded [`kairn_protocol::EventFrame`] values.
     pub frames: Vec<u8>,
     /// The inclusive end of the interval, and the `after_index` of the next read.
     pub through_index: LogIndex,
@@ -35,14 +48,14 @@ pub(super) struct StreamBuffer {
 }
 
 impl StreamBuffer {
-    pub(super) fn parse(frames: Vec<u8>) -> Result<Self, DecodeError> {
+    pub(super) fn parse(frames: Vec<u8>) -> Option<Self> {
         let mut ends = Vec::new();
         let mut remainder = &frames[..];
         while !remainder.is_empty() {
-            let frame: EventFrame = decode_next(&mut remainder)?;
-            set_end(&mut ends, frame.log_index, frames.len() - remainder.len());
+            let (log_index, _) = read_frame(&mut remainder)?;
+            set_end(&mut ends, log_index, frames.len() - remainder.len());
         }
-        Ok(Self { frames, ends })
+        ends.is_sorted().then_some(Self { frames, ends })
     }
 
     /// Extends `page` by whole log indexes. Returns false if `max_bytes` ended the page.
@@ -137,7 +150,7 @@ impl Span {
                 // Doubling would make the cache twice as large as its events.
                 frames.reserve_exact(max_frame_bytes + start_offset / 4);
             }
-            encode_into(&EventFrame { log_index, event }, frames);
+            write_frame(log_index, event, frames);
             set_end(ends, log_index, frames.len());
             self.byte_count += frames.len() - start_offset;
         }

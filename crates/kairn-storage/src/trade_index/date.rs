@@ -3,22 +3,20 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kairn_protocol::{IndexChecksum, TradeDate, TradeKey, TradeRecord};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::{
     PREFETCH_KEYS,
     entry::{Entry, KeyHash, Layout, decode_key, decode_record, encode_entry},
     file::{Delta, Header, Run},
-    locator::{Locator, RUNS_PER_LOCATOR},
+    locator::Locator,
     memtable::Memtable,
     spare::SpareBuffers,
 };
 use crate::{Result, SnapshotStore, StoredFile};
 
-/// The number of runs whose summaries are in memory together on open. It divides a locator's.
-pub(super) const RUNS_PER_LOAD: usize = RUNS_PER_LOCATOR / 4;
-/// The number of shards that are replaced under one acquisition of the lock.
-const SHARDS_PER_SWAP: usize = 64;
+/// The number of runs whose summaries are in memory together on open.
+pub(super) const RUNS_PER_LOAD: usize = 64;
 /// The number of entries that are copied from the active memtable under one acquisition.
 const ENTRIES_PER_COPY: usize = 4096;
 
@@ -27,8 +25,7 @@ type SharedMemtable = Arc<RwLock<Memtable>>;
 #[derive(Default)]
 struct Runs {
     runs: Vec<Arc<Run>>,
-    /// Locator `n` covers the runs from `n * RUNS_PER_LOCATOR`.
-    locators: Vec<Locator>,
+    locator: Locator,
 }
 
 /// An entry reaches `runs` before it leaves `memtables`, and lookups search `memtables` first.
@@ -88,14 +85,21 @@ impl DateIndex {
             for ((header, stored), summary) in files.iter().cloned().zip(&mut *summaries) {
                 runs.runs.push(Arc::new(Run::open(header, stored, summary)?));
             }
-            if first_run.is_multiple_of(RUNS_PER_LOCATOR) {
-                runs.locators.push(Locator::new(layout));
+            if first_run == 0 {
+                runs.locator = Locator::new(layout);
             }
-            let shards = &mut runs.locators[first_run / RUNS_PER_LOCATOR].shards;
-            for (number, shard) in shards.iter_mut().enumerate() {
-                let blocks = runs.runs[first_run..].iter().zip(&*summaries);
-                let blocks = blocks.map(|(run, summary)| run.get_fingerprints(summary, number));
-                *shard = shard.merge_blocks(first_run % RUNS_PER_LOCATOR, blocks);
+            let mut keys = Vec::new();
+            for (number, shard) in runs.locator.shards.iter_mut().enumerate() {
+                keys.clear();
+                for (run, summary) in (first_run..runs.runs.len()).zip(&*summaries) {
+                    keys.extend(
+                        runs.runs[run]
+                            .get_fingerprints(summary, number)
+                            .iter()
+                            .map(|it| (*it, run)),
+                    );
+                }
+                *shard = shard.grow(&keys);
             }
         }
         let deltas = files[run_count..].iter().cloned();
@@ -112,26 +116,20 @@ impl DateIndex {
         self.memtables.read()[0].read().first_ordinal
     }
 
-    /// Calls `search` with each chunk of `keys`, its hashes and its records.
+    /// Calls `search` with the first position and the hashes of each chunk of `keys`.
     fn search_chunks(
         &self,
         keys: &[(TradeDate, TradeKey)],
-        records: &mut [Option<TradeRecord>],
-        mut search: impl FnMut(
-            &[(TradeDate, TradeKey)],
-            &[KeyHash],
-            &mut [Option<TradeRecord>],
-        ) -> Result<()>,
-    ) -> Result<()> {
+        mut search: impl FnMut(usize, &[KeyHash]),
+    ) {
         let mut hashes = [KeyHash::default(); PREFETCH_KEYS];
-        for (keys, records) in keys.chunks(PREFETCH_KEYS).zip(records.chunks_mut(PREFETCH_KEYS)) {
+        for (number, keys) in keys.chunks(PREFETCH_KEYS).enumerate() {
             let hashes = &mut hashes[..keys.len()];
             for (hash, (_, key)) in hashes.iter_mut().zip(keys) {
                 *hash = self.layout.hash_key(*key);
             }
-            search(keys, hashes, records)?;
+            search(number * PREFETCH_KEYS, hashes);
         }
-        Ok(())
     }
 
     /// Sets `records[i]` if `keys[i]` is present. `searched_count` is the number of flushed entries
@@ -142,18 +140,17 @@ impl DateIndex {
         records: &mut [Option<TradeRecord>],
         searched_count: u64,
     ) -> Result<()> {
-        self.search_chunks(keys, records, |keys, hashes, records| {
+        self.search_chunks(keys, |start, hashes| {
             for memtable in self.memtables.read().iter() {
                 let memtable = memtable.read();
                 memtable.prefetch(hashes);
-                for ((record, hash), (_, key)) in records.iter_mut().zip(hashes).zip(keys) {
-                    if let Some(found) = memtable.find_record(*key, *hash) {
-                        *record = Some(found);
+                for (position, hash) in (start..).zip(hashes) {
+                    if let Some(found) = memtable.find_record(keys[position].1, *hash) {
+                        records[position] = Some(found);
                     }
                 }
             }
-            Ok(())
-        })?;
+        });
         if self.count_flushed_entries() > searched_count {
             self.search_runs(keys, records)?;
         }
@@ -167,25 +164,28 @@ impl DateIndex {
         records: &mut [Option<TradeRecord>],
     ) -> Result<()> {
         let (mut candidates, mut buffer) = (Vec::new(), Vec::new());
-        self.search_chunks(keys, records, |keys, hashes, records| {
-            for (number, locator) in self.runs.read().locators.iter().enumerate() {
-                let first_run = number * RUNS_PER_LOCATOR;
-                locator.find_candidates(self.layout, hashes, first_run, &mut candidates);
-            }
-            candidates.retain(|(position, _)| records[*position].is_none());
+        // One acquisition for all keys, because each may wait for `add_run`.
+        let runs = self.runs.read();
+        self.search_chunks(keys, |start, hashes| {
+            runs.locator.find_candidates(self.layout, hashes, |offset, run| {
+                if records[start + offset].is_none() {
+                    candidates.push((start + offset, hashes[offset], Arc::clone(&runs.runs[run])));
+                }
+            });
+        });
+        drop(runs);
+        for candidates in candidates.chunks(PREFETCH_KEYS) {
             // Blocks that are not in the page cache then wait for the disk together.
-            for &(position, run) in candidates.iter().skip(1) {
-                let run = Arc::clone(&self.runs.read().runs[run]);
-                run.prefetch_block(self.layout.get_shard(hashes[position]));
+            for (_, hash, run) in &candidates[1..] {
+                run.prefetch_block(self.layout.get_shard(*hash));
             }
-            for (position, run) in candidates.drain(..) {
-                if records[position].is_none() {
-                    let run = Arc::clone(&self.runs.read().runs[run]);
-                    records[position] = run.find_record(keys[position].1, &mut buffer)?;
+            for (position, _, run) in candidates {
+                if records[*position].is_none() {
+                    records[*position] = run.find_record(keys[*position].1, &mut buffer)?;
                 }
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     fn get_active_memtable(&self) -> SharedMemtable {
@@ -249,25 +249,23 @@ impl DateIndex {
 
     fn add_run(&self, run: Run, summary: &[u8]) {
         let run = Arc::new(run);
-        let shard_count = self.layout.get_shard_count();
-        let run_count = self.runs.read().runs.len();
-        let (locator, run_in_locator) =
-            (run_count / RUNS_PER_LOCATOR, run_count % RUNS_PER_LOCATOR);
-        if run_in_locator == 0 {
-            let empty = Locator::new(self.layout);
-            self.runs.write().locators.push(empty);
+        let run_number = self.runs.read().runs.len();
+        if run_number == 0 {
+            let locator = Locator::new(self.layout);
+            self.runs.write().locator = locator;
         }
         self.runs.write().runs.push(Arc::clone(&run));
-        for start in (0..shard_count).step_by(SHARDS_PER_SWAP) {
-            let shards = start..shard_count.min(start + SHARDS_PER_SWAP);
-            let runs = self.runs.read();
-            let merged = shards.clone().map(|shard| {
-                let block = std::iter::once(run.get_fingerprints(summary, shard));
-                runs.locators[locator].shards[shard].merge_blocks(run_in_locator, block)
-            });
-            let mut merged: Vec<_> = merged.collect();
-            drop(runs);
-            self.runs.write().locators[locator].shards[shards].swap_with_slice(&mut merged);
+        for shard in 0..self.layout.get_shard_count() {
+            let mut runs = self.runs.write();
+            let remainder = runs.locator.shards[shard]
+                .insert_block(run_number, run.get_fingerprints(summary, shard));
+            // A lookup then waits for one block at most.
+            RwLockWriteGuard::unlock_fair(runs);
+            if !remainder.is_empty() {
+                let keys: Vec<_> = remainder.iter().map(|it| (*it, run_number)).collect();
+                let mut grown = self.runs.read().locator.shards[shard].grow(&keys);
+                std::mem::swap(&mut self.runs.write().locator.shards[shard], &mut grown);
+            }
         }
     }
 

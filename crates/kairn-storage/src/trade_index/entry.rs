@@ -5,6 +5,7 @@ use kairn_protocol::{MemberId, TradeKey, TradeNumber, TradeRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) const ENTRY_BYTES: usize = 36;
+const FINGERPRINT_BITS: u32 = 24;
 
 /// A key and its record, little-endian.
 pub(super) type Entry = [u8; ENTRY_BYTES];
@@ -43,6 +44,8 @@ pub(super) struct Layout {
     /// Secret from members, who could otherwise search for ids whose keys share a bucket.
     pub salt: u64,
     pub run_bits: u32,
+    /// Whether the date has format 2.
+    pub is_packed: bool,
 }
 
 impl Layout {
@@ -59,15 +62,45 @@ impl Layout {
         1 << (self.run_bits - Self::BLOCK_BITS)
     }
 
+    /// In format 2, the hash and the key's high half determine the key. Keys are digests, so nobody
+    /// can find many with the same high half.
     #[inline]
     pub(super) fn hash_key(self, key: TradeKey) -> KeyHash {
-        KeyHash(xxh3_64_with_seed(&key.0.to_le_bytes(), self.salt))
+        KeyHash(match self.is_packed {
+            true => key.0 as u64 ^ self.hash_high_bits((key.0 >> 64) as u64),
+            false => xxh3_64_with_seed(&key.0.to_le_bytes(), self.salt),
+        })
+    }
+
+    #[inline]
+    fn hash_high_bits(self, high_bits: u64) -> u64 {
+        xxh3_64_with_seed(&high_bits.to_le_bytes(), self.salt)
+    }
+
+    /// Returns the number of low bits of a hash that are its fingerprint and its shard.
+    #[inline]
+    pub(super) fn count_implied_bits(self) -> u32 {
+        FINGERPRINT_BITS + self.run_bits - Self::BLOCK_BITS
+    }
+
+    /// Inverts [`Self::hash_key`] of format 2. `hash_bits` are those that are not implied.
+    pub(super) fn restore_key(
+        self,
+        high_bits: u64,
+        hash_bits: u64,
+        shard: usize,
+        [low, middle, high]: Fingerprint,
+    ) -> TradeKey {
+        let hash = hash_bits << self.count_implied_bits()
+            | (shard as u64) << FINGERPRINT_BITS
+            | u64::from(u32::from_le_bytes([low, middle, high, 0]));
+        TradeKey(u128::from(high_bits) << 64 | u128::from(hash ^ self.hash_high_bits(high_bits)))
     }
 
     /// Returns the index of both the key's locator shard and its block in a run.
     #[inline]
     pub(super) fn get_shard(self, hash: KeyHash) -> usize {
-        (hash.0 >> 24) as usize & (self.get_shard_count() - 1)
+        (hash.0 >> FINGERPRINT_BITS) as usize & (self.get_shard_count() - 1)
     }
 }
 

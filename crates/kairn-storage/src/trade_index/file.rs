@@ -10,12 +10,12 @@ use kairn_protocol::{TradeDate, TradeKey, TradeRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record},
-    locator::MAX_BLOCK_ENTRIES,
+    block::RowFormat,
+    entry::{Entry, Fingerprint, Layout, decode_key, decode_record},
 };
-use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
+use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile, prefetch::prefetch_line};
 
-const FORMAT: Format = Format { magic: *b"KAIRNIDX", version: 1 };
+const FORMAT: Format = Format { magic: *b"KAIRNIDX", version: 2 };
 const HEADER_BYTES: usize = Format::get_header_length(5);
 const CHECKSUM_BYTES: usize = 8;
 
@@ -28,12 +28,14 @@ pub(super) struct Header {
 
 impl Header {
     pub(super) fn read(stored: &StoredFile) -> Result<Self> {
-        let [date, salt, run_bits, start, end] = stored.file.read_header(FORMAT)?;
+        let bytes = stored.file.read_bytes(0, HEADER_BYTES)?;
+        let format = FORMAT.match_version(&bytes);
+        let [date, salt, run_bits, start, end] = format.decode_header(&stored.file.path, &bytes)?;
         match (u16::try_from(date), u32::try_from(run_bits)) {
             (Ok(date), Ok(run_bits))
                 if Layout::RUN_BITS_RANGE.contains(&run_bits) && start < end =>
             {
-                let layout = Layout { salt, run_bits };
+                let layout = Layout { salt, run_bits, is_packed: format == FORMAT };
                 Ok(Self { date: TradeDate(date), layout, ordinals: start..end })
             }
             _ => Err(stored.file.build_corruption_error("a header field is out of range")),
@@ -41,9 +43,10 @@ impl Header {
     }
 
     pub(super) fn create_file(&self, store: &SnapshotStore) -> Result<FileWriter> {
-        let Self { date, layout: Layout { salt, run_bits }, ordinals } = self.clone();
+        let Self { date, layout: Layout { salt, run_bits, is_packed }, ordinals } = self.clone();
         let words = [date.0.into(), salt, run_bits.into(), ordinals.start, ordinals.end];
-        store.create_file(&FORMAT.encode_header(words))
+        let format = if is_packed { FORMAT } else { Format { version: 1, ..FORMAT } };
+        store.create_file(&format.encode_header(words))
     }
 
     pub(super) fn count_entries(&self) -> u64 {
@@ -66,16 +69,39 @@ impl Header {
         size_of::<u32>() * (self.layout.get_shard_count() + 1)
     }
 
-    /// Returns the length of a run's block boundaries, fingerprints and their checksum.
+    /// Returns the length of a run's block boundaries, fingerprints, row format and their checksum.
     fn get_summary_bytes(&self) -> usize {
         let fingerprint_bytes = size_of::<Fingerprint>() * self.layout.get_run_length();
-        self.get_boundary_bytes() + fingerprint_bytes + CHECKSUM_BYTES
+        self.get_boundary_bytes()
+            + fingerprint_bytes
+            + RowFormat::get_encoded_length(self.layout)
+            + CHECKSUM_BYTES
     }
 
     /// The seed ties `bytes` to its offset in this run.
     fn compute_checksum(&self, bytes: &[u8], offset: usize) -> [u8; CHECKSUM_BYTES] {
         let seed = self.layout.salt ^ self.ordinals.start.rotate_left(32) ^ offset as u64;
         xxh3_64_with_seed(bytes, seed).to_le_bytes()
+    }
+
+    /// Fills `buffer` with two extents, each an offset and a length. The checksum of both follows
+    /// the first one.
+    fn read_checked(
+        &self,
+        stored: &StoredFile,
+        [(offset, length), (second_offset, second_length)]: [(usize, usize); 2],
+        buffer: &mut Vec<u8>,
+    ) -> Result<()> {
+        buffer.clear();
+        stored.file.read_appending(offset as u64, length + CHECKSUM_BYTES, buffer)?;
+        let checksum = *buffer.last_chunk().expect("the checksum was read");
+        buffer.truncate(length);
+        stored.file.read_appending(second_offset as u64, second_length, buffer)?;
+        if self.compute_checksum(buffer, offset) != checksum {
+            let reason = format!("checksum mismatch at offset {offset}");
+            return Err(stored.file.build_corruption_error(reason));
+        }
+        Ok(())
     }
 }
 
@@ -102,6 +128,7 @@ pub(super) struct Run {
     pub stored: StoredFile,
     /// The block of shard `s` holds the entries `boundaries[s]..boundaries[s + 1]`.
     boundaries: Vec<u32>,
+    row_format: RowFormat,
 }
 
 impl Run {
@@ -123,9 +150,11 @@ impl Run {
         let mut cursors = boundaries.clone();
         let mut sorted = vec![(0u32, Fingerprint::default()); entries.len()];
         for (position, entry) in (0..).zip(entries) {
+            prefetch_line(entry, 1024);
             let hash = hash_entry(entry);
             let cursor = &mut cursors[layout.get_shard(hash)];
             sorted[*cursor as usize] = (position, hash.get_fingerprint());
+            prefetch_line(&sorted[*cursor as usize..], 64);
             *cursor += 1;
         }
 
@@ -133,37 +162,53 @@ impl Run {
         summary.reserve(header.get_summary_bytes());
         boundaries.iter().for_each(|boundary| summary.put_u32_le(*boundary));
         sorted.iter().for_each(|(_, fingerprint)| summary.extend_from_slice(fingerprint));
+        let row_format = RowFormat::from_entries(layout, entries);
+        row_format.encode(summary);
         summary.extend(header.compute_checksum(summary, HEADER_BYTES));
         let mut writer = header.create_file(store)?;
         writer.append(summary)?;
         let mut offset = HEADER_BYTES + summary.len();
-        let mut block: Vec<Entry> = Vec::new();
-        for &[start, end] in boundaries.array_windows() {
-            let positions = sorted[start as usize..end as usize].iter();
-            block.clear();
-            block.extend(positions.map(|(position, _)| entries[*position as usize]));
-            writer.append(block.as_flattened())?;
-            writer.append(&header.compute_checksum(block.as_flattened(), offset))?;
-            offset += block.len() * ENTRY_BYTES + CHECKSUM_BYTES;
+        let (fingerprints, _) =
+            summary[header.get_boundary_bytes()..].as_chunks::<{ size_of::<Fingerprint>() }>();
+        let (mut block_entries, mut block) = (Vec::new(), Vec::new());
+        for (shard, bounds) in boundaries.array_windows().enumerate() {
+            let [start, end] = bounds.map(|boundary| boundary as usize);
+            block_entries.clear();
+            block_entries
+                .extend(sorted[start..end].iter().map(|(position, _)| entries[*position as usize]));
+            for (position, _) in sorted[end..].iter().take(super::PREFETCH_KEYS) {
+                let entry = &entries[*position as usize];
+                [0, entry.len() - 1].into_iter().for_each(|offset| prefetch_line(entry, offset));
+            }
+            let length =
+                row_format.count_bytes(end, shard + 1) - row_format.count_bytes(start, shard);
+            row_format.encode_block(&block_entries, length, &mut block);
+            writer.append(&block)?;
+            if layout.is_packed {
+                block.extend_from_slice(fingerprints[start..end].as_flattened());
+            }
+            writer.append(&header.compute_checksum(&block, offset))?;
+            offset += length + CHECKSUM_BYTES;
         }
-        Ok(Self { header, stored: writer.finish()?, boundaries })
+        Ok(Self { header, stored: writer.finish()?, boundaries, row_format })
     }
 
     /// Reads only the run's summary, into `summary`.
     pub(super) fn open(header: Header, stored: StoredFile, summary: &mut Vec<u8>) -> Result<Self> {
-        let mut run = Self { header, stored, boundaries: Vec::new() };
-        let length = run.header.get_summary_bytes() - CHECKSUM_BYTES;
-        let bytes = run.read_checked(HEADER_BYTES, length, summary)?;
-        let (words, _) = bytes[..run.header.get_boundary_bytes()].as_chunks();
-        run.boundaries = words.iter().copied().map(u32::from_le_bytes).collect();
-        let is_valid = run.boundaries.first() == Some(&0)
-            && run.boundaries.last() == Some(&(run.header.count_entries() as u32))
-            && (run.boundaries.array_windows())
-                .all(|[start, end]| start <= end && (end - start) as usize <= MAX_BLOCK_ENTRIES);
-        if !is_valid {
-            return Err(run.stored.file.build_corruption_error("invalid block boundaries"));
+        let length = header.get_summary_bytes() - CHECKSUM_BYTES;
+        header.read_checked(&stored, [(HEADER_BYTES, length), (0, 0)], summary)?;
+        let (words, _) = summary[..header.get_boundary_bytes()].as_chunks();
+        let boundaries: Vec<_> = words.iter().copied().map(u32::from_le_bytes).collect();
+        let is_valid = boundaries.first() == Some(&0)
+            && boundaries.last() == Some(&(header.count_entries() as u32))
+            && boundaries.is_sorted();
+        let row_format = &summary[length - RowFormat::get_encoded_length(header.layout)..];
+        match RowFormat::decode(header.layout, row_format).filter(|_| is_valid) {
+            Some(row_format) => Ok(Self { header, stored, boundaries, row_format }),
+            None => {
+                Err(stored.file.build_corruption_error("invalid block boundaries or row format"))
+            }
         }
-        Ok(run)
     }
 
     fn get_block_range(&self, shard: usize) -> Range<usize> {
@@ -179,50 +224,52 @@ impl Run {
         &summary[self.header.get_boundary_bytes()..].as_chunks().0[self.get_block_range(shard)]
     }
 
-    /// Reads `length` bytes and the checksum that follows them into `buffer`.
-    fn read_checked<'a>(
-        &self,
-        offset: usize,
-        length: usize,
-        buffer: &'a mut Vec<u8>,
-    ) -> Result<&'a [u8]> {
-        buffer.resize(length + CHECKSUM_BYTES, 0);
-        self.stored.file.read_exact(buffer, offset as u64)?;
-        let (bytes, checksum) = buffer.split_at(length);
-        if self.header.compute_checksum(bytes, offset) != checksum {
-            let reason = format!("checksum mismatch at offset {offset}");
-            return Err(self.stored.file.build_corruption_error(reason));
-        }
-        Ok(bytes)
-    }
-
-    /// Returns a block's offset, and its length without the checksum.
-    fn locate_block(&self, shard: usize) -> (usize, usize) {
+    /// Returns the offset and the length of a block's rows, and of the fingerprints that they need.
+    fn locate_block(&self, shard: usize) -> [(usize, usize); 2] {
         let range = self.get_block_range(shard);
-        let first_offset = HEADER_BYTES + self.header.get_summary_bytes();
-        let offset = first_offset + range.start * ENTRY_BYTES + shard * CHECKSUM_BYTES;
-        (offset, range.len() * ENTRY_BYTES)
+        let start = self.row_format.count_bytes(range.start, shard);
+        let offset =
+            HEADER_BYTES + self.header.get_summary_bytes() + start + shard * CHECKSUM_BYTES;
+        let fingerprint_bytes =
+            if self.header.layout.is_packed { size_of::<Fingerprint>() } else { 0 };
+        let fingerprint_offset =
+            HEADER_BYTES + self.header.get_boundary_bytes() + range.start * fingerprint_bytes;
+        [
+            (offset, self.row_format.count_bytes(range.end, shard + 1) - start),
+            (fingerprint_offset, range.len() * fingerprint_bytes),
+        ]
     }
 
-    fn read_block<'a>(&self, shard: usize, buffer: &'a mut Vec<u8>) -> Result<&'a [Entry]> {
-        let (offset, length) = self.locate_block(shard);
-        Ok(self.read_checked(offset, length, buffer)?.as_chunks().0)
+    fn read_block<'a>(
+        &self,
+        shard: usize,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<(&'a [u8], &'a [Fingerprint])> {
+        let extents = self.locate_block(shard);
+        self.header.read_checked(&self.stored, extents, buffer)?;
+        let (rows, fingerprints) = buffer.split_at(extents[0].1);
+        Ok((rows, fingerprints.as_chunks().0))
     }
 
     pub(super) fn prefetch_block(&self, shard: usize) {
-        let (offset, length) = self.locate_block(shard);
-        self.stored.file.prefetch_range(offset, length + CHECKSUM_BYTES);
+        for (offset, length) in self.locate_block(shard).into_iter().filter(|it| it.1 > 0) {
+            self.stored.file.prefetch_range(offset, length);
+        }
     }
 
-    /// Looks `key` up with one read.
+    /// Looks `key` up in one block.
     pub(super) fn find_record(
         &self,
         key: TradeKey,
         buffer: &mut Vec<u8>,
     ) -> Result<Option<TradeRecord>> {
-        let layout = self.header.layout;
-        let block = self.read_block(layout.get_shard(layout.hash_key(key)), buffer)?;
-        Ok(block.iter().find(|entry| decode_key(entry) == key).map(decode_record))
+        let (layout, format) = (self.header.layout, self.row_format);
+        let shard = layout.get_shard(layout.hash_key(key));
+        let (rows, fingerprints) = self.read_block(shard, buffer)?;
+        let mut entries = (0..self.get_block_range(shard).len())
+            .filter(|index| format.read_high_key_bits(rows, *index) == (key.0 >> 64) as u64)
+            .map(|index| format.decode_row(rows, fingerprints, shard, index));
+        Ok(entries.find(|entry| decode_key(entry) == key).as_ref().map(decode_record))
     }
 
     /// Passes every entry to `visit`, after checking that a lookup would find it.
@@ -230,12 +277,12 @@ impl Run {
         let layout = self.header.layout;
         let (mut summary, mut buffer) = (Vec::new(), Vec::new());
         let length = self.header.get_summary_bytes() - CHECKSUM_BYTES;
-        self.read_checked(HEADER_BYTES, length, &mut summary)?;
+        self.header.read_checked(&self.stored, [(HEADER_BYTES, length), (0, 0)], &mut summary)?;
         for shard in 0..layout.get_shard_count() {
             let fingerprints = self.get_fingerprints(&summary, shard);
-            for (entry, fingerprint) in
-                self.read_block(shard, &mut buffer)?.iter().zip(fingerprints)
-            {
+            let (rows, _) = self.read_block(shard, &mut buffer)?;
+            for (index, fingerprint) in fingerprints.iter().enumerate() {
+                let entry = &self.row_format.decode_row(rows, fingerprints, shard, index);
                 let hash = layout.hash_key(decode_key(entry));
                 if layout.get_shard(hash) != shard || hash.get_fingerprint() != *fingerprint {
                     let reason =

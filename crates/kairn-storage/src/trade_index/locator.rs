@@ -1,122 +1,225 @@
-//! A filter over up to 256 runs that also tells which run may hold a key, in 3 bytes a key.
+//! A filter over all runs of a date that also tells which run may hold a key, in 3 bytes a key.
 //!
-//! A key's hash selects a shard and one of its 256 buckets. The bucket lists, for each of its keys,
-//! a *tag* of 16 more hash bits, and the run. With `n` runs a bucket has `n / 4` keys on average,
-//! so an absent key matches with probability `n / 2^18`.
+//! A key's hash selects a shard, and the high bits of its fingerprint a bucket. A slot of the bucket
+//! holds the other bits, the *tag*, and the run. Beyond 256 runs, each doubling of the runs takes a
+//! bit from the tag and doubles the buckets, so a lookup scans at most 64 slots on average.
+//! With `n` runs an absent key matches with probability `n / 2^18`.
 
 use std::ops::Range;
 
 use super::entry::{Fingerprint, KeyHash, Layout};
+use crate::prefetch::prefetch_line;
 
-pub(super) const RUNS_PER_LOCATOR: usize = 256;
-const BUCKET_COUNT: usize = 256;
-/// The most keys of one run in one shard, so that offsets fit 16 bits. The mean is 64, and the
-/// probability of exceeding this limit is below 2^-200.
-pub(super) const MAX_BLOCK_ENTRIES: usize = u16::MAX as usize / RUNS_PER_LOCATOR;
+const FIRST_BUCKET_COUNT: usize = 256;
+/// A shard that grows gets at least one free slot for this many keys.
+const KEYS_PER_FREE_SLOT: usize = 16;
 
-/// Returns the bucket and the tag.
-#[inline]
-fn split_fingerprint([low, middle, high]: Fingerprint) -> (usize, u16) {
-    (usize::from(high), u16::from_le_bytes([low, middle]))
+/// The first slot in the high 24 bits, and the number of free slots at the end in the low 8.
+#[derive(Clone, Copy, Default)]
+struct Bucket(u32);
+
+impl Bucket {
+    #[inline]
+    fn new(start: usize, free_count: usize) -> Self {
+        assert!(start < 1 << 24 && free_count < 1 << 8, "a date has fewer than 2^17 runs");
+        Self((start << 8 | free_count) as u32)
+    }
+
+    #[inline]
+    fn get_start(self) -> usize {
+        (self.0 >> 8) as usize
+    }
+
+    #[inline]
+    fn count_free_slots(self) -> usize {
+        usize::from(self.0 as u8)
+    }
 }
 
 #[derive(Clone)]
 pub(super) struct Shard {
-    /// Bucket `b` is `offsets[b]..offsets[b + 1]` of both arrays.
-    offsets: [u16; BUCKET_COUNT + 1],
-    tags: Vec<u16>,
-    runs: Vec<u8>,
+    /// The number of times that the buckets have doubled.
+    level: u32,
+    /// The buckets double early by this many 64ths of the runs. If all shards doubled at one run,
+    /// insertions would wait for seconds.
+    lead: u8,
+    /// The last one only marks the end of the slots.
+    buckets: Box<[Bucket]>,
+    /// The tag, above the `level` high bits of the run.
+    tags: Box<[u16]>,
+    /// The low bits of the run.
+    runs: Box<[u8]>,
 }
 
 impl Shard {
-    #[inline]
-    fn get_bucket_range(&self, bucket: usize) -> Range<usize> {
-        usize::from(self.offsets[bucket])..usize::from(self.offsets[bucket + 1])
+    fn new(level: u32, lead: u8) -> Self {
+        let buckets = vec![Bucket::default(); (FIRST_BUCKET_COUNT << level) + 1].into();
+        Self { level, lead, buckets, tags: Box::default(), runs: Box::default() }
     }
 
-    /// Returns a copy that also holds `blocks`, one for each run from `first_run` on.
-    pub(super) fn merge_blocks<'a>(
-        &self,
-        first_run: usize,
-        blocks: impl Iterator<Item = &'a [Fingerprint]> + Clone,
-    ) -> Self {
-        let mut added_counts = [0; BUCKET_COUNT];
-        for block in blocks.clone() {
-            block
-                .iter()
-                .for_each(|fingerprint| added_counts[split_fingerprint(*fingerprint).0] += 1);
+    fn is_doubling_due(&self, run: usize) -> bool {
+        (run + run * usize::from(self.lead) / 64) >> u8::BITS >> self.level > 0
+    }
+
+    /// Returns the bucket, and the element of `tags` without the run.
+    #[inline]
+    fn split_fingerprint(&self, [low, middle, high]: Fingerprint) -> (usize, u16) {
+        let bits = u64::from(u32::from_le_bytes([low, middle, high, 0])) << self.level;
+        ((bits >> u16::BITS) as usize, bits as u16)
+    }
+
+    #[inline]
+    fn get_tag_mask(&self) -> u16 {
+        u16::MAX << self.level
+    }
+
+    #[inline]
+    fn get_slots(&self, bucket: usize) -> Range<usize> {
+        let (bucket, next) = (self.buckets[bucket], self.buckets[bucket + 1]);
+        bucket.get_start()..next.get_start() - bucket.count_free_slots()
+    }
+
+    fn get_run(&self, slot: usize) -> usize {
+        usize::from(self.tags[slot] & !self.get_tag_mask()) << u8::BITS
+            | usize::from(self.runs[slot])
+    }
+
+    /// Adds keys of `run` without allocating. Returns those that need [`Self::grow`].
+    pub(super) fn insert_block<'a>(
+        &mut self,
+        run: usize,
+        block: &'a [Fingerprint],
+    ) -> &'a [Fingerprint] {
+        if self.is_doubling_due(run) {
+            return block;
         }
-        let length = self.tags.len() + usize::from(added_counts.iter().sum::<u16>());
-        let (mut tags, mut runs) = (vec![0; length], vec![0; length]);
-        let mut offsets = self.offsets;
-        let (mut copied_end, mut shift) = (0, 0);
-        for (bucket, added_count) in added_counts.into_iter().enumerate() {
-            // Consecutive buckets without additions are copied together.
-            if added_count > 0 || bucket == BUCKET_COUNT - 1 {
-                let source = copied_end..self.get_bucket_range(bucket).end;
-                let target = source.start + usize::from(shift)..source.end + usize::from(shift);
-                copied_end = source.end;
-                tags[target.clone()].copy_from_slice(&self.tags[source.clone()]);
-                runs[target].copy_from_slice(&self.runs[source]);
-                shift += added_count;
-            }
-            offsets[bucket + 1] += shift;
+        for offset in (0..size_of_val(&*self.buckets)).step_by(64) {
+            prefetch_line(&self.buckets, offset);
         }
-        // Each bucket's additions fill the gap at its end, backwards.
-        let mut cursors = offsets;
-        for (run, block) in (first_run..).zip(blocks) {
-            for fingerprint in block {
-                let (bucket, tag) = split_fingerprint(*fingerprint);
-                cursors[bucket + 1] -= 1;
-                let cursor = usize::from(cursors[bucket + 1]);
-                tags[cursor] = tag;
-                runs[cursor] = run as u8;
-            }
+        for fingerprint in block {
+            let slot = self.get_slots(self.split_fingerprint(*fingerprint).0).end;
+            prefetch_line(&self.tags[slot..], 0);
+            prefetch_line(&self.runs, slot);
         }
-        Self { offsets, tags, runs }
+        &block[block.iter().take_while(|it| self.try_insert(**it, run)).count()..]
+    }
+
+    #[inline]
+    fn try_insert(&mut self, fingerprint: Fingerprint, run: usize) -> bool {
+        let (bucket, tag) = self.split_fingerprint(fingerprint);
+        let has_free_slot = |bucket: &Bucket| bucket.count_free_slots() > 0;
+        let Some(distance) = self.buckets[bucket..].iter().position(has_free_slot) else {
+            return false;
+        };
+        let mut slot = self.get_slots(bucket + distance).end;
+        self.buckets[bucket + distance].0 -= 1;
+        // Each bucket on the way moves its first key to its end, and passes the free slot on.
+        for next in self.buckets[bucket + 1..][..distance].iter_mut().rev() {
+            let start = next.get_start();
+            (self.tags[slot], self.runs[slot]) = (self.tags[start], self.runs[start]);
+            (slot, *next) = (start, Bucket::new(start + 1, next.count_free_slots()));
+        }
+        (self.tags[slot], self.runs[slot]) = (tag | (run >> u8::BITS) as u16, run as u8);
+        true
+    }
+
+    /// Returns a copy with free slots that also holds `keys`, each a fingerprint and a run.
+    pub(super) fn grow(&self, keys: &[(Fingerprint, usize)]) -> Self {
+        if keys.iter().any(|(_, run)| self.is_doubling_due(*run)) {
+            return Self::new(self.level + 1, self.lead).grow(&[&self.list_keys(), keys].concat());
+        }
+        let bucket_count = self.buckets.len() - 1;
+        let mut lengths: Vec<_> = (0..bucket_count).map(|it| self.get_slots(it).len()).collect();
+        keys.iter()
+            .for_each(|(fingerprint, _)| lengths[self.split_fingerprint(*fingerprint).0] += 1);
+        let length: usize = lengths.iter().sum();
+        // The allocator has four sizes for each power of two.
+        let min_capacity = length + bucket_count.max(length / KEYS_PER_FREE_SLOT);
+        let capacity = min_capacity.next_multiple_of(1 << (min_capacity.ilog2() - 2));
+        let free_count = (capacity - length).min(bucket_count * usize::from(u8::MAX));
+
+        let slot_count = length + free_count;
+        let (tags, runs) = (vec![0; slot_count].into(), vec![0; slot_count].into());
+        let (mut grown, mut start) = (Self { tags, runs, ..Self::new(self.level, self.lead) }, 0);
+        // Each element becomes the slot of the bucket's next new key.
+        let mut cursors = lengths;
+        for (bucket, cursor) in cursors.iter_mut().enumerate() {
+            let slots = self.get_slots(bucket);
+            grown.tags[start..][..slots.len()].copy_from_slice(&self.tags[slots.clone()]);
+            grown.runs[start..][..slots.len()].copy_from_slice(&self.runs[slots.clone()]);
+            let [before, through] =
+                [bucket, bucket + 1].map(|it| (it * free_count) >> bucket_count.ilog2());
+            grown.buckets[bucket] = Bucket::new(start, through - before);
+            start += std::mem::replace(cursor, start + slots.len()) + through - before;
+        }
+        grown.buckets[bucket_count] = Bucket::new(start, 0);
+        for (fingerprint, run) in keys {
+            let (bucket, tag) = self.split_fingerprint(*fingerprint);
+            let slot = cursors[bucket];
+            (grown.tags[slot], grown.runs[slot]) = (tag | (run >> u8::BITS) as u16, *run as u8);
+            cursors[bucket] += 1;
+        }
+        grown
+    }
+
+    fn list_keys(&self) -> Vec<(Fingerprint, usize)> {
+        let buckets = 0..self.buckets.len() - 1;
+        let slots =
+            buckets.flat_map(|bucket| self.get_slots(bucket).map(move |slot| (bucket, slot)));
+        let keys = slots.map(|(bucket, slot)| {
+            let bits = (bucket as u64) << u16::BITS | u64::from(self.tags[slot]);
+            (KeyHash(bits >> self.level).get_fingerprint(), self.get_run(slot))
+        });
+        keys.collect()
     }
 }
 
+/// The default has no shards, and finds nothing.
+#[derive(Default)]
 pub(super) struct Locator {
     pub shards: Vec<Shard>,
 }
 
 impl Locator {
     pub(super) fn new(layout: Layout) -> Self {
-        let shard = Shard { offsets: [0; BUCKET_COUNT + 1], tags: Vec::new(), runs: Vec::new() };
-        Self { shards: vec![shard; layout.get_shard_count()] }
+        let leads = (0..64).cycle().take(layout.get_shard_count());
+        Self { shards: leads.map(|lead| Shard::new(0, lead)).collect() }
     }
 
-    /// Appends to `candidates` the position in `hashes` and the run of each possible match. Runs
-    /// are numbered from `first_run`. There are at most `PREFETCH_KEYS` hashes.
+    /// Calls `visit` with the position in `hashes` and the run of each possible match. There are at
+    /// most `PREFETCH_KEYS` hashes.
     pub(super) fn find_candidates(
         &self,
         layout: Layout,
         hashes: &[KeyHash],
-        first_run: usize,
-        candidates: &mut Vec<(usize, usize)>,
+        mut visit: impl FnMut(usize, usize),
     ) {
+        if self.shards.is_empty() {
+            return;
+        }
         // Each of the first two passes has one level of cache misses, and they overlap.
+        for hash in hashes {
+            let shard = &self.shards[layout.get_shard(*hash)];
+            prefetch_line(&shard.buckets[shard.split_fingerprint(hash.get_fingerprint()).0..], 0);
+        }
         let mut buckets: [&[u16]; _] = [&[]; super::PREFETCH_KEYS];
         for (tags, hash) in buckets.iter_mut().zip(hashes) {
             let shard = &self.shards[layout.get_shard(*hash)];
-            let (bucket, _) = split_fingerprint(hash.get_fingerprint());
-            *tags = &shard.tags[shard.get_bucket_range(bucket)];
-        }
-        let loaded = buckets[..hashes.len()].iter().filter(|tags| !tags.is_empty());
-        let loaded = loaded.map(|tags| tags[0] ^ tags[tags.len() / 2] ^ tags[tags.len() - 1]);
-        std::hint::black_box(loaded.fold(0, |sum, tag| sum ^ tag));
-
-        for (position, (tags, hash)) in buckets.iter().zip(hashes).enumerate() {
-            let (bucket, tag) = split_fingerprint(hash.get_fingerprint());
-            // A fold has no early exit, so it is vectorised.
-            if !tags.iter().fold(false, |is_found, other| is_found | (*other == tag)) {
-                continue;
+            *tags = &shard.tags[shard.get_slots(shard.split_fingerprint(hash.get_fingerprint()).0)];
+            for offset in [0, tags.len(), 2 * tags.len()] {
+                prefetch_line(tags, offset);
             }
+        }
+        for (position, (tags, hash)) in buckets.iter().zip(hashes).enumerate() {
             let shard = &self.shards[layout.get_shard(*hash)];
-            let runs = tags.iter().zip(&shard.runs[shard.get_bucket_range(bucket)]);
-            let matches = runs.filter(|(other, _)| **other == tag);
-            candidates.extend(matches.map(|(_, run)| (position, first_run + usize::from(*run))));
+            let ((bucket, tag), mask) =
+                (shard.split_fingerprint(hash.get_fingerprint()), shard.get_tag_mask());
+            // A fold has no early exit, so it is vectorised.
+            if tags.iter().fold(false, |is_found, other| is_found | (other & mask == tag)) {
+                let matches =
+                    shard.get_slots(bucket).filter(|slot| shard.tags[*slot] & mask == tag);
+                matches.for_each(|slot| visit(position, shard.get_run(slot)));
+            }
         }
     }
 }

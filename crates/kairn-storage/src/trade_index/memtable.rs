@@ -9,6 +9,7 @@ use super::{
     entry::{Entry, KeyHash, Layout, decode_key, decode_record},
     spare::SpareBuffers,
 };
+use crate::prefetch::prefetch_line;
 
 /// A slot is 0, or an entry's position plus 1 in these low bits under some bits of its hash.
 const POSITION_BITS: u32 = 21;
@@ -50,8 +51,9 @@ impl Memtable {
     /// Loads the first slot of each hash. The loads are independent, so their cache misses overlap.
     #[inline]
     pub(super) fn prefetch(&self, hashes: &[KeyHash]) {
-        let slots = hashes.iter().map(|hash| self.slots[self.get_first_slot(*hash)]);
-        std::hint::black_box(slots.fold(0, |sum, slot| sum ^ slot));
+        for hash in hashes {
+            prefetch_line(&self.slots, size_of::<u32>() * self.get_first_slot(*hash));
+        }
     }
 
     #[inline]

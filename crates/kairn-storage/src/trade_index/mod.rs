@@ -2,11 +2,12 @@
 //!
 //! Each date has a *memtable*. When it is full, a background worker writes it as a *run*, which is
 //! never rewritten, and adds its keys' fingerprints to a *locator* in memory. One locator probe
-//! covers 256 runs and names the run to read, so a new key almost never reads the disk, and an old
+//! covers all runs and names the run to read, so a new key almost never reads the disk, and an old
 //! one reads one block. `journal/deduplication.md` has the alternatives and the measurements.
 //!
 //! The index is volatile, like the ledger: a restart opens a checkpoint and replays the log.
 
+mod block;
 mod date;
 mod entry;
 mod file;
@@ -16,7 +17,10 @@ mod spare;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
 };
 
@@ -45,8 +49,8 @@ const ACTIVE_DATE_COUNT: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TradeIndexOptions {
     /// A run of a new date has `2^run_bits` records. It is from 6 to 20; low values are for tests.
-    /// Against the default of 19, 20 is faster beyond 134 million keys a date, and needs about
-    /// 200 MiB more for a window of seven dates (`journal/deduplication.md`).
+    /// 20 halves the files, and needs about 200 MiB more than the default of 19 for a window of seven
+    /// dates (`journal/deduplication.md`).
     pub run_bits: u32,
 }
 
@@ -60,6 +64,7 @@ struct Shared {
     store: SnapshotStore,
     failure: FailureLatch,
     spare: SpareBuffers,
+    is_format_2_enabled: AtomicBool,
     dates: RwLock<BTreeMap<TradeDate, Arc<DateIndex>>>,
     /// Freeing a date takes milliseconds, so the worker does it.
     dropped_dates: Mutex<Vec<Arc<DateIndex>>>,
@@ -176,6 +181,7 @@ impl TradeIndex {
             store: store.clone(),
             failure: FailureLatch::default(),
             spare: SpareBuffers::default(),
+            is_format_2_enabled: AtomicBool::new(false),
             dates: RwLock::new(dates),
             dropped_dates: Mutex::default(),
         });
@@ -221,8 +227,11 @@ impl TradeIndex {
     }
 
     fn create_date(&self, date: TradeDate) -> Arc<DateIndex> {
-        let layout =
-            Layout { salt: self.environment.generate_u64(), run_bits: self.options.run_bits };
+        let layout = Layout {
+            salt: self.environment.generate_u64(),
+            run_bits: self.options.run_bits,
+            is_packed: self.shared.is_format_2_enabled.load(Ordering::Relaxed),
+        };
         let index = Arc::new(DateIndex::new(date, layout));
         self.shared.dates.write().insert(date, Arc::clone(&index));
         index
@@ -284,6 +293,11 @@ fn open_dates(
 pub struct TradeIndexReader(Arc<Shared>);
 
 impl TradeIndexReader {
+    /// Gives each date that starts from now on the smaller runs that release 0.4.0 cannot read.
+    pub fn enable_format_2(&self) {
+        self.0.is_format_2_enabled.store(true, Ordering::Relaxed);
+    }
+
     pub fn get(&self, date: TradeDate, key: TradeKey) -> Result<Option<TradeRecord>> {
         Ok(self.0.finish_lookup(&[(date, key)], PartialLookup::default())?[0])
     }

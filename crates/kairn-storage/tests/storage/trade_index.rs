@@ -63,18 +63,22 @@ pub fn open_latest(environment: &Environment) -> Result<(SnapshotStore, TradeInd
     let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
     let (trade_count, files) = latest.unwrap_or_default();
     let index = TradeIndex::open(environment, &store, SMALL_RUNS, &files)?;
+    index.get_reader().enable_format_2();
     Ok((store, index, trade_count))
 }
 
 #[tokio::test]
 async fn lookups_are_exact_across_memtables_runs_and_locators() {
-    for (run_bits, trade_count) in [(6, 70_000), (9, 100_000), (17, 400_000)] {
+    for (run_bits, trade_count) in [(6, 70_000), (7, 140_000), (9, 100_000), (17, 400_000)] {
         let environment = create_environment(0).1;
         let store = open_store(&environment).unwrap();
         let options = TradeIndexOptions { run_bits };
         let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
         for start in (0..trade_count).step_by(1000) {
-            insert_trades(&mut index, start..start + 1000).unwrap();
+            // The first date has format 1, and the second format 2.
+            insert_trades(&mut index, start..start + 100).unwrap();
+            index.get_reader().enable_format_2();
+            insert_trades(&mut index, start + 100..start + 1000).unwrap();
             check_lookups(&index, start..start + 2000, start + 1000).unwrap();
             tokio::task::yield_now().await;
         }
@@ -149,6 +153,49 @@ async fn crash_keeps_the_published_checkpoint_and_replay_restores_the_rest() {
             publish_checkpoint(&store, index.checkpoint(), *published_count).unwrap();
         },
     );
+}
+
+#[tokio::test]
+async fn date_of_format_1_continues_beside_format_2_after_a_crash_at_any_step() {
+    crash_at_every_operation(
+        2,
+        |environment, _, published_count: &mut u64| {
+            let store = open_store(environment)?;
+            let mut index = TradeIndex::open(environment, &store, SMALL_RUNS, &[])?;
+            for trade_count in [90, 400] {
+                insert_trades(&mut index, *published_count..trade_count)?;
+                publish_checkpoint(&store, index.checkpoint(), trade_count)?;
+                *published_count = trade_count;
+                index.get_reader().enable_format_2();
+            }
+            Ok(())
+        },
+        |environment, published_count| {
+            let (_store, mut index, trade_count) = open_latest(environment).unwrap();
+            assert!(trade_count >= *published_count);
+            insert_trades(&mut index, trade_count..700).unwrap();
+            index.checkpoint().persist().unwrap();
+            check_contents(&index, 700).unwrap();
+        },
+    );
+}
+
+#[tokio::test]
+async fn packed_run_distinguishes_keys_that_differ_in_any_one_bit() {
+    let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
+    let build_record = |bit: u32| TradeRecord {
+        number: TradeNumber(u64::MAX >> (bit / 2)),
+        terms_hash: bit.into(),
+        buyer: MemberId(u16::MAX),
+        seller: MemberId(0),
+    };
+    let trades: Vec<_> =
+        (0..128).map(|bit| (TradeDate(0), TradeKey(1 << bit), build_record(bit))).collect();
+    index.insert(&Vec::from_iter(trades.iter().copied().step_by(2))).unwrap();
+    index.checkpoint().persist().unwrap();
+    for (bit, (date, key, record)) in trades.into_iter().enumerate() {
+        assert_eq!(index.get_reader().get(date, key).unwrap(), (bit % 2 == 0).then_some(record));
+    }
 }
 
 #[tokio::test]

@@ -91,7 +91,14 @@ fn unpack_fixture(version: u32) -> Workspace {
 }
 
 /// Starts the fixture's nodes, and checks each kind of stored file through what only it holds.
-fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
+fn check_fixture_network(version: u32, is_restored: bool) {
+    let mut workspace = unpack_fixture(version);
+    if is_restored {
+        std::fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
+        workspace.get_text(
+            "restore backup --config network/replicas/1/replica.toml --allow-lost-majority",
+        );
+    }
     let summary: Value = serde_json::from_str(&workspace.read_file("summary.json")).unwrap();
     workspace.start_replica(1);
     workspace.wait_for_replicas(1);
@@ -121,8 +128,10 @@ fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
     assert_eq!([&report["duplicate"], &report["accepted"]], [102, 1]);
 
     workspace.get_text(&format!("funding resume --as {SELLER}"));
-    // The fixture has rules 1, under which a node refuses new commands.
-    workspace.wait_until("operator activate-rules 3", |_| true);
+    if version == 1 {
+        // The fixture has rules 1, under which a node refuses new commands.
+        workspace.wait_until("operator activate-rules 3", |_| true);
+    }
     if is_restored {
         workspace.get_text("operator resume");
     }
@@ -134,14 +143,20 @@ fn check_fixture_network(mut workspace: Workspace, is_restored: bool) {
 
 #[test]
 fn data_directories_of_format_1_open_whole() {
-    check_fixture_network(unpack_fixture(1), false);
+    check_fixture_network(1, false);
 }
 
 #[test]
 fn a_backup_of_format_1_restores() {
-    let workspace = unpack_fixture(1);
-    std::fs::remove_dir_all(workspace.get_path("network/replicas/1/data")).unwrap();
-    workspace
-        .get_text("restore backup --config network/replicas/1/replica.toml --allow-lost-majority");
-    check_fixture_network(workspace, true);
+    check_fixture_network(1, true);
+}
+
+#[test]
+fn data_directories_of_format_2_open_whole() {
+    check_fixture_network(2, false);
+}
+
+#[test]
+fn a_backup_of_format_2_restores() {
+    check_fixture_network(2, true);
 }

@@ -1,0 +1,212 @@
+//! Bit fields and varints, without a branch on their length.
+//!
+//! The lengths of a trade's numbers are unpredictable, and postcard mispredicts most of them.
+
+use kairn_protocol::{decode_next, encode, encode_into};
+
+/// The widest field that one unaligned word holds at any bit position.
+pub(crate) const MAX_FIELD_BITS: u32 = 56;
+/// A [`BitWriter`] may clear this many bytes after its last bit.
+pub(crate) const WRITER_SLACK_BYTES: usize = 8;
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
+/// Returns the width of the smallest field that holds `value`.
+#[inline]
+pub(crate) fn count_bits(value: u64) -> u32 {
+    u64::BITS - value.leading_zeros()
+}
+
+/// Returns the low `width` bits of `value`. `width` is below 64.
+#[inline]
+pub(crate) fn mask_bits(value: u64, width: u32) -> u64 {
+    value & !(u64::MAX << width)
+}
+
+/// Writes consecutive little-endian fields. The bits from its start on must be zero.
+pub(crate) struct BitWriter<'a> {
+    /// Starts with the byte that holds `pending`.
+    bytes: &'a mut [u8],
+    pending: u64,
+    pending_bits: u32,
+}
+
+impl<'a> BitWriter<'a> {
+    #[inline]
+    pub fn new(bytes: &'a mut [u8], bit_position: usize) -> Self {
+        let bytes = &mut bytes[bit_position / 8..];
+        Self { pending: bytes[0].into(), pending_bits: bit_position as u32 % 8, bytes }
+    }
+
+    /// `value` must fit `width`, which is at most 64.
+    #[inline(always)]
+    pub fn write_field(&mut self, value: u64, width: u32) {
+        debug_assert!(count_bits(value) <= width);
+        if width > MAX_FIELD_BITS {
+            self.write_word(mask_bits(value, 32), 32);
+            self.write_word(value >> 32, width - 32);
+        } else {
+            self.write_word(value, width);
+        }
+    }
+
+    #[inline(always)]
+    fn write_word(&mut self, value: u64, width: u32) {
+        let word = self.pending | value << (self.pending_bits % 8);
+        let bit_count = self.pending_bits.wrapping_add(width) % 64;
+        self.bytes[..8].copy_from_slice(&word.to_le_bytes());
+        self.bytes = &mut std::mem::take(&mut self.bytes)[bit_count as usize / 8..];
+        (self.pending, self.pending_bits) = (word >> (bit_count & !7), bit_count % 8);
+    }
+}
+
+/// Reads what a [`BitWriter`] wrote. The bits after the end of `bytes` are zero.
+pub(crate) struct BitReader<'a> {
+    pub bytes: &'a [u8],
+    pub bit_position: usize,
+}
+
+impl BitReader<'_> {
+    /// `width` is at most 64.
+    #[inline(always)]
+    pub fn read_field(&mut self, width: u32) -> u64 {
+        if width > MAX_FIELD_BITS {
+            self.read_word(32) | self.read_word(width - 32) << 32
+        } else {
+            self.read_word(width)
+        }
+    }
+
+    #[inline(always)]
+    fn read_word(&mut self, width: u32) -> u64 {
+        let bytes = self.bytes.get(self.bit_position / 8..).unwrap_or_default();
+        let word = match bytes.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word),
+            None => bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+        };
+        let value = mask_bits(word >> (self.bit_position % 8), width);
+        self.bit_position += width as usize;
+        value
+    }
+}
+
+#[inline]
+pub(crate) fn count_varint_bytes(value: u64) -> usize {
+    // Equals the division by 7 for every width.
+    ((value | 1).ilog2() as usize * 37 / 256) + 1
+}
+
+/// Returns the little-endian bytes and the length of the varint of `value`, which is below 2^56.
+#[inline(always)]
+fn spread_varint(value: u64) -> (u64, usize) {
+    let groups = (value & 0x0fff_ffff) | (value >> 28 << 32);
+    let groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x0fff_c000_0fff_c000) << 2;
+    let groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x3f80_3f80_3f80_3f80) << 1;
+    let last_index = (groups | 1).ilog2() / 8;
+    (groups | mask_bits(CONTINUATION_BITS, 8 * last_index), last_index as usize + 1)
+}
+
+/// Appends the first `length` of `bytes`. A copy of fixed size needs no call of `memcpy`.
+#[inline(always)]
+pub(crate) fn write_truncated<const N: usize>(
+    bytes: &[u8; N],
+    length: usize,
+    output: &mut Vec<u8>,
+) {
+    let end = output.len() + length;
+    output.extend_from_slice(bytes);
+    output.truncate(end);
+}
+
+/// Appends the same bytes as postcard.
+#[inline(always)]
+pub(crate) fn write_varint(value: u64, output: &mut Vec<u8>) {
+    if value >> 56 != 0 {
+        return encode_into(&value, output);
+    }
+    let (word, length) = spread_varint(value);
+    write_truncated(&word.to_le_bytes(), length, output);
+}
+
+/// Advances `input` past `expected`, if it starts with that.
+#[inline(always)]
+pub(crate) fn strip_bytes(input: &mut &[u8], expected: &[u8]) -> Option<()> {
+    (input.split_off(..expected.len())? == expected).then_some(())
+}
+
+/// Advances `input` past the shortest varint of `value`, if it starts with that.
+#[inline(always)]
+pub(crate) fn strip_varint(input: &mut &[u8], value: u64) -> Option<()> {
+    let (expected, length) = spread_varint(value);
+    let Some(word) = input.first_chunk().filter(|_| value >> 56 == 0) else {
+        return strip_bytes(input, &encode(&value));
+    };
+    *input = &input[length..];
+    ((u64::from_le_bytes(*word) ^ expected) << (64 - 8 * length) == 0).then_some(())
+}
+
+/// Reads a varint of postcard from the start of `input`, and advances `input` past it.
+#[inline(always)]
+pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let word = input.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word));
+    let last_byte_flags = !word & CONTINUATION_BITS;
+    if last_byte_flags == 0 {
+        return decode_next(input).ok();
+    }
+    *input = &input[last_byte_flags.trailing_zeros() as usize / 8 + 1..];
+    let groups = word & (last_byte_flags ^ (last_byte_flags - 1));
+    let groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+    let groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x3fff_0000_3fff_0000) >> 2;
+    Some((groups & 0x0fff_ffff) | (groups >> 32 << 28))
+}
+
+/// Appends `bytes` after their length.
+#[inline(always)]
+pub(crate) fn write_bytes(bytes: &[u8], output: &mut Vec<u8>) {
+    match bytes.len() {
+        length @ ..0x80 => output.push(length as u8),
+        length => write_varint(length as u64, output),
+    }
+    output.extend_from_slice(bytes);
+}
+
+/// Reads what [`write_bytes`] wrote.
+#[inline(always)]
+pub(crate) fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    // Unlike an amount, a length is predictable, and the next field's address depends on it.
+    let length = match input.first()? {
+        ..0x80 => u64::from(*input.split_off_first()?),
+        _ => read_varint(input)?,
+    };
+    input.split_off(..length as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn iter_boundaries() -> impl Iterator<Item = u64> + Clone {
+        (0..64).flat_map(|shift| [(1 << shift) - 1, 1 << shift, u64::MAX >> shift])
+    }
+
+    #[test]
+    fn varints_have_the_bytes_of_postcard() {
+        let (mut actual, mut expected) = (Vec::new(), Vec::new());
+        for value in iter_boundaries() {
+            write_varint(value, &mut actual);
+            encode_into(&value, &mut expected);
+        }
+        assert_eq!(actual, expected);
+        let mut input = &actual[..];
+        assert!(std::iter::from_fn(|| read_varint(&mut input)).eq(iter_boundaries()));
+    }
+
+    #[test]
+    fn fields_of_every_width_are_read_back() {
+        let mut bytes = vec![0; 2000];
+        let mut writer = BitWriter::new(&mut bytes, 3);
+        iter_boundaries().for_each(|value| writer.write_field(value, count_bits(value)));
+        let bit_count = 3 + iter_boundaries().map(count_bits).sum::<u32>() as usize;
+        let mut reader = BitReader { bytes: &bytes[..bit_count.div_ceil(8)], bit_position: 3 };
+        assert!(iter_boundaries().all(|value| reader.read_field(count_bits(value)) == value));
+    }
+}
