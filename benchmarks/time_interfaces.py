@@ -2,7 +2,7 @@
 """Time a member's daily work through each interface, on a new local cluster.
 
 Each interface has its own pair of members. The buyer stops funding, so that all its trades are
-pending while they are read, and then resumes. Prints the seconds of each step as one line of JSON.
+pending while they are read, held and released. Prints the seconds of each step as one line of JSON.
 With --submit-runs, the buyers keep funding, and it times only the submissions and an audit of them.
 """
 
@@ -87,9 +87,12 @@ def read_by_command_line(session: Session, client: kairn.MemberClient, rows: lis
         session.run_kairn("trade", rows[-1]["trade_id"], member)
     with session.measure("cli pending"):
         output = session.run_kairn("pending", f"--limit={len(rows)}", member)
-    session.check_count(output.count(b"rolled: own_cash"))
+    session.check_count(output.count(b"rolled: own_not_authorised"))
     with session.measure("cli balances"):
         session.run_kairn("balances", member)
+    with session.measure("cli projection"):
+        output = session.run_kairn("funding", "--json", member)
+    session.check_count(json.loads(output)["projection"]["trade_count"])
     with session.measure("cli events"):
         output = session.run_kairn("events", "--json", member)
     session.check_count(output.count(b'"trade_accepted"'))
@@ -97,6 +100,16 @@ def read_by_command_line(session: Session, client: kairn.MemberClient, rows: lis
         session.run_kairn("statement", "--json", member, output_name="statement.json")
     with session.measure("cli verify"):
         session.run_kairn("verify", "statement.json")
+    for instruction, selection in [
+        ("hold", f"--counterparty={rows[0]['seller']}"),
+        ("release", "--file=trades.csv"),
+    ]:
+        with session.measure(f"cli {instruction}"):
+            output = session.run_kairn(instruction, selection, "--json", member)
+        session.check_count(json.loads(output)["applied_count"])
+    for command in ["operator backlog", "supply", "movements", "status"]:
+        with session.measure(f"cli {command}"):
+            session.run_kairn(*command.split())
 
 
 def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
@@ -127,7 +140,7 @@ def read_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) 
         run_curl(f"trade?trade_id={rows[-1]['trade_id']}")
     with session.measure("http pending"):
         output = run_curl(f"pending?limit={len(rows)}")
-    session.check_count(output.count(b'"own_cash"'))
+    session.check_count(output.count(b'"own_not_authorised"'))
     with session.measure("http balances"):
         run_curl("balances")
     cursor, end_cursor, accepted_count = 0, client.get_status().cursor, 0
@@ -139,6 +152,13 @@ def read_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) 
     session.check_count(accepted_count)
     with session.measure("http statement"):
         run_curl(f"statements/{session.today}")
+    with session.measure("http projection"):
+        session.check_count(json.loads(run_curl("projection"))["trade_count"])
+    for instruction in ["hold", "release"]:
+        body = json.dumps({"instruction": instruction, "counterparty": rows[0]["seller"]})
+        with session.measure(f"http {instruction}"):
+            output = run_curl("instructions", "--json", body)
+        session.check_count(json.loads(output)["applied_count"])
 
 
 def submit_by_python(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
@@ -179,6 +199,16 @@ def read_by_python(session: Session, client: kairn.MemberClient, rows: list[Row]
             document, session.directory / "network", session.executable
         )
     session.check_count(len(verified.statement.pending or []))
+    with session.measure("python projection"):
+        session.check_count(client.get_projection().trade_count)
+    with session.measure("python hold"):
+        report = client.instruct_counterparty_trades("hold", rows[0]["seller"])
+    session.check_count(report.applied_count)
+    with session.measure("python release"):
+        report = client.instruct_trades(
+            "release", ((row["trade_id"], session.today) for row in rows)
+        )
+    session.check_count(report.applied_count)
 
 
 def generate_rows(session: Session, buyer: str, seller: str) -> list[Row]:

@@ -1,5 +1,6 @@
 """The client of one member node."""
 
+import functools
 import itertools
 import ssl
 import time
@@ -15,6 +16,7 @@ from typing import Any, Literal, Self
 
 import msgspec
 
+from .combiner import RequestCombiner
 from .errors import (
     ApiError,
     OutcomeUnknownError,
@@ -122,6 +124,12 @@ class MemberClient:
             raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
+        self._combiners = {
+            flag: RequestCombiner(
+                functools.partial(self._submit_until_answered, holds_conflicts=flag)
+            )
+            for flag in (None, False, True)
+        }
 
     @classmethod
     def from_config(cls, path: str | PathLike[str], *, timeout_seconds: float = 60.0) -> Self:
@@ -164,7 +172,7 @@ class MemberClient:
         encoded = map(_encode_trade, trades)
         request = _take_request(encoded)
         if len(request) < REQUEST_TRADES:
-            return self._submit_until_answered(request, holds_conflicts) if request else []
+            return self._combiners[holds_conflicts].send_items(request) if request else []
         # This thread builds the next request while the node handles the current one. Only one is
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
