@@ -33,6 +33,15 @@ impl Environment {
             _ => (0, 0),
         }
     }
+
+    /// Returns the bytes that the process has written to disks; 0 in a simulation.
+    pub fn measure_written_bytes(&self) -> u64 {
+        const BLOCK_BYTES: u64 = 512;
+        match (self.threading, getrusage(UsageWho::RUSAGE_SELF)) {
+            (Threading::Threads, Ok(usage)) => usage.block_writes() as u64 * BLOCK_BYTES,
+            _ => 0,
+        }
+    }
 }
 
 /// On Linux, `getrusage` also counts the resident size of the parent at the time of the fork.

@@ -39,6 +39,8 @@ pub struct StorageStatus {
     pub archive_error: Option<String>,
     /// Why the replica could not start from its snapshot.
     pub snapshot_error: Option<String>,
+    /// The bytes that the process has written to disks since it started.
+    pub written_bytes: u64,
 }
 
 impl StorageStatus {

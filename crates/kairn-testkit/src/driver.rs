@@ -7,7 +7,7 @@ use futures::{FutureExt, future::LocalBoxFuture};
 use kairn_api::{Connector, NetworkConfig};
 use kairn_client::Client;
 use kairn_platform::Environment;
-use kairn_protocol::{MemberId, ReplicaId, SecretKey};
+use kairn_protocol::{GatewayId, GatewayInfo, MemberId, ReplicaId, SecretKey};
 use kairn_replica::{Faults, ReplicaConfig};
 
 use crate::{clock::RunClock, faults::Fault, run::Admissions};
@@ -23,6 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Host {
     Replica(ReplicaId),
+    Gateway(GatewayId),
     /// A member's machine, by its index. Each has its own disk.
     Member(MemberId, u32),
     /// [`OPERATOR`], [`CENTRAL_BANK`], [`DEPOSITORY`] or [`AUDITOR`].
@@ -33,6 +34,7 @@ impl fmt::Display for Host {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Replica(replica) => write!(formatter, "replica-{replica}"),
+            Self::Gateway(gateway) => write!(formatter, "gateway-{gateway}"),
             Self::Member(member, index) => write!(formatter, "member-{member}-{index}"),
             Self::Role(role) => formatter.write_str(role),
         }
@@ -86,13 +88,18 @@ pub trait Driver {
     fn stop_replica(&self, replica: ReplicaId, stop: Stop) -> LocalBoxFuture<'_, Result<()>>;
     /// Returns, once, the cause and the description of an exit that nobody requested.
     fn take_exit(&self, replica: ReplicaId) -> Option<(ExitCause, String)>;
+    /// Creates the key and the machine of a further gateway.
+    fn create_gateway(&self, gateway: GatewayId) -> Result<GatewayInfo>;
+    /// Does nothing if the gateway runs, and fails if it has exited by itself.
+    fn start_gateway(&self, gateway: GatewayId) -> Result<()>;
+    fn kill_gateway(&self, gateway: GatewayId);
     /// Replaces the contents of the replica's fault control file.
     fn set_faults(&self, replica: ReplicaId, faults: &Faults) -> Result<()>;
     /// The process driver blocks both directions, and only between replicas.
     fn set_link_blocked(&self, from: Host, to: Host, is_blocked: bool) -> Result<()>;
     /// Returns the longest time that a change of a link needs to take effect.
     fn get_link_delay(&self) -> Duration;
-    /// The process driver pauses only replicas, because its members share one process.
+    /// The process driver pauses no member, because its members share one process.
     fn set_paused(&self, host: Host, is_paused: bool) -> Result<()>;
     /// The process driver shifts only a replica's clock, and only ahead.
     fn set_clock_offset(&self, host: Host, offset_ms: i64) -> Result<()>;

@@ -5,9 +5,9 @@ use std::fmt;
 use kairn_protocol::{BatchId, BatchReport, BatchTimings};
 use serde::Serialize;
 
-use crate::{Evidence, FaultRecord, member::AckTimeline};
+use crate::{Evidence, FaultRecord, RunPlan, check::MemberSummary, member::AckTimeline};
 
-/// The keys through `replica_peak_rss_bytes` are a fixed contract of the scenario format.
+/// The keys through `gateway_cpu_seconds` are a fixed contract of the scenario format.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub accepted: u64,
@@ -21,6 +21,13 @@ pub struct Report {
     pub faults: Vec<FaultRecord>,
     pub replica_cpu_seconds: Vec<f64>,
     pub replica_peak_rss_bytes: Vec<u64>,
+    pub replica_written_bytes: Vec<u64>,
+    pub gateway_cpu_seconds: Vec<f64>,
+    /// The rate in the batches that closed while the load was offered. Under overload it is the capacity.
+    pub accepted_per_second: f64,
+    /// The members that offered at least their max-min fair share of that rate, and all others.
+    pub heavy_members: MemberClass,
+    pub light_members: MemberClass,
     /// Raft's term at the end. It is 1 if the first leader stayed.
     pub term_count: u64,
     pub cancelled: u64,
@@ -41,6 +48,40 @@ pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct MemberClass {
+    pub member_count: usize,
+    pub trade_count: u64,
+    pub ack_ms: Percentiles,
+}
+
+fn count_answers(summary: &MemberSummary) -> u64 {
+    summary.ack_latencies.iter().map(|(_, count)| count).sum()
+}
+
+impl MemberClass {
+    fn from_summaries(summaries: &[&MemberSummary]) -> Self {
+        let samples = summaries.iter().flat_map(|it| it.ack_latencies.iter().copied());
+        let trade_count = summaries.iter().copied().map(count_answers).sum();
+        Self {
+            member_count: summaries.len(),
+            trade_count,
+            ack_ms: Percentiles::from_samples(samples),
+        }
+    }
+}
+
+/// Returns how many of the ascending `demands` are below the max-min fair share of `capacity`. The
+/// highest demand never is.
+fn count_light_demands(demands: &[u64], mut capacity: u64) -> usize {
+    let is_light = |&(demand, remaining_count): &(&u64, u64)| {
+        let is_light = demand * remaining_count < capacity;
+        capacity = capacity.saturating_sub(*demand);
+        is_light
+    };
+    demands.iter().zip((2..=demands.len() as u64).rev()).take_while(is_light).count()
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -78,6 +119,21 @@ impl Percentiles {
 }
 
 impl Report {
+    pub(crate) fn split_members(&mut self, summaries: &[MemberSummary], plan: &RunPlan) {
+        let duration_ms = plan.compute_load_duration_ms().max(1);
+        let end_ms = duration_ms.saturating_add(plan.parameters.batch_interval_ms / 2);
+        let batches = summaries.iter().flat_map(|summary| &summary.batches);
+        let batches =
+            batches.filter(|it| it.final_time_us.saturating_sub(it.finality_us) / 1000 <= end_ms);
+        let accepted_count: u64 = batches.map(|batch| batch.acknowledged.count).sum();
+        self.accepted_per_second = accepted_count as f64 * 1000.0 / duration_ms as f64;
+        let mut summaries = Vec::from_iter(summaries);
+        summaries.sort_by_cached_key(|summary| count_answers(summary));
+        let demands = Vec::from_iter(summaries.iter().copied().map(count_answers));
+        let (light, heavy) = summaries.split_at(count_light_demands(&demands, accepted_count));
+        [self.light_members, self.heavy_members] = [light, heavy].map(MemberClass::from_summaries);
+    }
+
     /// Fills in what the members' summaries show. `timings` has one item per batch.
     pub(crate) fn from_evidence(
         evidence: &Evidence,
@@ -152,6 +208,9 @@ impl fmt::Display for Report {
             "ack       {}; longest gap {} ms",
             self.ack_ms, self.longest_ack_gap_ms
         )?;
+        for (name, class) in [("heavy", &self.heavy_members), ("light", &self.light_members)] {
+            writeln!(formatter, "  {name}   {}; members: {}", class.ack_ms, class.member_count)?;
+        }
         writeln!(formatter, "finality  {}", self.finality_ms)?;
         let audit = if self.is_audited { ", and a full audit" } else { "" };
         match self.failures.len() {
@@ -185,6 +244,12 @@ impl BatchRow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn light_demands_are_those_below_the_fair_share() {
+        let counts = [4, 30, 32, 131, 1000].map(|it| count_light_demands(&[1, 10, 20, 100], it));
+        assert_eq!(counts, [0, 1, 2, 3, 3]);
+    }
 
     #[test]
     fn percentiles_weigh_each_sample_by_its_count() {

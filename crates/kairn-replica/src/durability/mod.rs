@@ -70,6 +70,7 @@ pub(crate) fn get_storage_status(node: &Node) -> StorageStatus {
         is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
         archive_error: node.durability.archive_error.lock().clone(),
         snapshot_error: node.durability.snapshot_error.lock().clone(),
+        written_bytes: node.environment.measure_written_bytes(),
     }
 }
 

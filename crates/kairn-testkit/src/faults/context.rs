@@ -76,6 +76,8 @@ impl Fault<'_> {
         let Some(record) = self.record.take() else { return Ok(()) };
         if !self.is_overlapping {
             self.monitor.wait_until_healthy().await?;
+            self.monitor.wait_for_gateways().await?;
+            self.monitor.update_usage().await;
             for member in &self.group.members {
                 member.wait_for_start().await?;
             }

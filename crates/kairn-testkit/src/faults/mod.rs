@@ -4,6 +4,7 @@
 mod clock;
 pub mod context;
 mod disk;
+mod gateway;
 mod history_reads;
 mod member;
 mod partition;
@@ -19,7 +20,7 @@ pub use context::{Claim, Fault};
 pub use report::FaultRecord;
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 
-use crate::RunPlan;
+use crate::{LocalRunOptions, RunPlan};
 
 /// The runs that can have a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub enum FaultScope {
     Default,
     /// Any run.
     Extra,
+    /// A run with gateways, in which `--faults all` includes it.
+    Gateway,
     /// A run of the mixed workload.
     Mixed,
     /// The simulation, because it acts on the in-memory network, disks or threads.
@@ -85,6 +88,16 @@ define_faults! {
     RestartAll(Default, 1) => replica::kill_replicas,
     /// Member nodes crash, and restart from their disks.
     KillMember(Default, 1) => member::restart_members,
+    /// SIGKILL for one gateway.
+    KillGateway(Gateway, 1) => gateway::kill_gateways,
+    /// SIGSTOP for one gateway.
+    PauseGateway(Gateway, 1) => gateway::pause_gateway,
+    /// SIGKILL for every gateway.
+    KillAllGateways(Gateway, 1) => gateway::kill_gateways,
+    /// A new gateway is admitted, and another one is drained and removed.
+    ReplaceGateway(Gateway, 1) => gateway::replace_gateway,
+    /// Every replica is stopped for 18 batch intervals.
+    Outage(Extra, 1) => replica::stop_network,
     /// SIGTERM and a restart for each replica in turn, as in an upgrade.
     RollingRestart(Extra, 3) => replica::restart_in_turn,
     /// Each sync of the leader's log takes 500 ms, and the leader must hand over.
@@ -137,6 +150,8 @@ define_faults! {
     Replacement(Simulated, 3) => inject_hardware_fault,
     /// One machine's disk and worker threads stall repeatedly.
     SlowThreads(Simulated, 3) => inject_hardware_fault,
+    /// A gateway delays, drops, reorders, repeats or forges commands, replies and pages.
+    FaultyGateway(Simulated, 3) => inject_hardware_fault,
     /// A member's disk fails within a write.
     FailedMemberDisk(Simulated, 3) => inject_hardware_fault,
 }
@@ -150,9 +165,27 @@ impl FaultKind {
         Self::ALL.iter().copied().filter(|kind| kind.get_requirements().0 == scope).collect()
     }
 
-    /// Fails unless the fault can strike `replica_count` processes that play `plan`.
-    pub(crate) fn check_requirements(self, plan: &RunPlan, replica_count: usize) -> Result<()> {
-        let (scope, min_count) = self.get_requirements();
+    pub fn needs_gateways(self) -> bool {
+        self.get_requirements().0 == FaultScope::Gateway || self == Self::FaultyGateway
+    }
+
+    /// Returns whether the simulation injects the fault among others. The reads of `history-reads`
+    /// must all succeed, and an `outage` is longer than a seed's load.
+    pub fn can_overlap(self) -> bool {
+        !matches!(self, Self::HistoryReads | Self::Outage)
+    }
+
+    /// Fails unless the fault can strike the processes of `options` while they play `plan`.
+    pub(crate) fn check_requirements(
+        self,
+        plan: &RunPlan,
+        options: &LocalRunOptions,
+    ) -> Result<()> {
+        let ((scope, min_count), replica_count) = (self.get_requirements(), options.replica_count);
+        ensure!(
+            !self.needs_gateways() || options.gateway_count > 0,
+            "fault {self} needs --gateways of at least 1"
+        );
         ensure!(scope != FaultScope::Simulated, "fault {self} runs only in the simulation");
         ensure!(
             scope != FaultScope::Mixed || plan.is_mixed(),

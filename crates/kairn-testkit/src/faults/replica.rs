@@ -7,7 +7,7 @@ use kairn_protocol::{ReplicaId, ReplicaStatus, limits::MAX_BATCHES_IN_FLIGHT};
 use kairn_replica::{CrashPoint, Faults};
 use tokio::time::Instant;
 
-use super::{Claim, Fault, FaultKind, context::format_replicas};
+use super::{Claim, Fault, FaultKind, context::format_replicas, schedule::OUTAGE_BATCHES};
 use crate::{clock::sleep_ms, driver::*};
 
 /// The time that a fault may take to strike, beyond the batch intervals that it waits for.
@@ -30,6 +30,14 @@ pub async fn kill_replicas(fault: &Fault<'_>) -> Result<String> {
     let restarts = groups.map(|group| fault.restart_replicas(group, Stop::Kill, wait()));
     let outage = futures::future::try_join_all(restarts).await?[0];
     Ok(format!("{} killed for {outage:?}", format_replicas(&replicas)))
+}
+
+pub async fn stop_network(fault: &Fault<'_>) -> Result<String> {
+    let replicas = fault.monitor.list_replicas();
+    let outage_ms = OUTAGE_BATCHES * fault.get_batch_interval_ms();
+    fault.record_start(&replicas);
+    fault.restart_replicas(&replicas, Stop::Kill, sleep_ms(outage_ms)).await?;
+    Ok(format!("every replica was stopped for {outage_ms} ms"))
 }
 
 pub async fn restart_in_turn(fault: &Fault<'_>) -> Result<String> {

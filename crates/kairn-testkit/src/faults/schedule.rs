@@ -10,6 +10,8 @@ use crate::Cluster;
 
 /// The duration of [`FaultKind::HistoryReads`], in batch intervals.
 pub(super) const HISTORY_READ_BATCHES: u64 = 3;
+/// The duration of [`FaultKind::Outage`]: 180 s at the default interval.
+pub(super) const OUTAGE_BATCHES: u64 = 18;
 
 /// A typical time from a fault until its repair, for those that do not wait for batches.
 const TYPICAL_FAULT_DURATION_MS: u64 = 4000;
@@ -20,6 +22,9 @@ impl Cluster<'_> {
     /// Returns once the fault has been injected and repaired.
     pub async fn inject_fault(&self, kind: FaultKind, is_overlapping: bool) -> Result<()> {
         let fault = Fault { cluster: self, kind, is_overlapping, record: None.into() };
+        if !is_overlapping {
+            self.monitor.update_usage().await;
+        }
         let inject = async { fault.record_end(kind.inject_fault(&fault).await?).await };
         inject.await.with_context(|| format!("fault {kind} failed"))
     }
@@ -79,6 +84,7 @@ fn schedule_faults(
         FaultKind::KillLeaderAtFreeze => 3 * batch_interval_ms + TYPICAL_FAULT_DURATION_MS,
         FaultKind::DelaySettle => 2 * batch_interval_ms,
         FaultKind::HistoryReads => HISTORY_READ_BATCHES * batch_interval_ms,
+        FaultKind::Outage => 2 * OUTAGE_BATCHES * batch_interval_ms,
         _ => TYPICAL_FAULT_DURATION_MS,
     };
     let mut kinds = kinds.to_vec();

@@ -21,6 +21,11 @@ const TICK_US: u64 = 2000;
 /// Bounds the work between two awaits of a member that has fallen behind.
 const MAX_SUBMISSION_TRADES: usize = 4096;
 
+/// Bound the memory under overload. While a process has the first number of unanswered trades, each
+/// member may have only the second. The others are generated later, and keep their scheduled times.
+const MAX_PROCESS_TRADES: u64 = 4 << 20;
+const MAX_MEMBER_TRADES: usize = 16 << 10;
+
 /// Totals over all members of a process.
 #[derive(Default)]
 pub struct LoadCounters {
@@ -38,8 +43,14 @@ impl Member {
             ..it
         };
         let trades = self.plan.iter_trades(self.id).map(scale_time).peekable();
-        let mut load =
-            OpenLoop { member: self, trades, clock, counters, unanswered: VecDeque::new() };
+        let mut load = OpenLoop {
+            member: self,
+            trades,
+            clock,
+            counters,
+            unanswered: VecDeque::new(),
+            unanswered_count: 0,
+        };
         loop {
             let incarnation = self.wait_for_incarnation().await;
             if let Some(result) = incarnation.call_node(|node| load.drive_node(node)).await {
@@ -121,6 +132,7 @@ struct OpenLoop<'a, Trades: Iterator> {
     counters: &'a LoadCounters,
     /// The submissions without an answer, oldest first.
     unanswered: VecDeque<Vec<ScheduledTrade>>,
+    unanswered_count: usize,
 }
 
 impl<Trades: Iterator<Item = ScheduledTrade>> OpenLoop<'_, Trades> {
@@ -134,6 +146,7 @@ impl<Trades: Iterator<Item = ScheduledTrade>> OpenLoop<'_, Trades> {
                 answers.push_back(node.submit_trades(trades).await?.wait_for_acks());
             }
             let next_tick_us = self.trades.peek().map(|it| it.time_us.next_multiple_of(TICK_US));
+            let next_tick_us = next_tick_us.filter(|_| self.has_capacity());
             tokio::select! {
                 biased;
                 Some(acks) = answers.next() => {
@@ -149,15 +162,23 @@ impl<Trades: Iterator<Item = ScheduledTrade>> OpenLoop<'_, Trades> {
         }
     }
 
+    fn has_capacity(&self) -> bool {
+        let LoadCounters { submitted_count, answered_count, .. } = self.counters;
+        self.unanswered_count < MAX_MEMBER_TRADES
+            || submitted_count.load(Relaxed) < answered_count.load(Relaxed) + MAX_PROCESS_TRADES
+    }
+
     fn queue_due_trades(&mut self, time_us: u64) {
         let due = std::iter::from_fn(|| self.trades.next_if(|trade| trade.time_us <= time_us));
         let trades: Vec<_> = due.take(MAX_SUBMISSION_TRADES).collect();
         self.counters.submitted_count.fetch_add(trades.len() as u64, Relaxed);
+        self.unanswered_count += trades.len();
         self.unanswered.push_back(trades);
     }
 
     fn record_answer(&mut self, acks: Vec<TradeAck>, is_resubmission: bool) {
         let trades = self.unanswered.pop_front().expect("each answer has a submission");
+        self.unanswered_count -= trades.len();
         assert_eq!(acks.len(), trades.len(), "each trade must get one answer");
         let (time_us, scheduled_us) = (self.clock.get_time_us(), trades[0].time_us);
         self.counters.answered_count.fetch_add(acks.len() as u64, Relaxed);

@@ -1,4 +1,4 @@
-//! The replica processes of a network on this machine.
+//! The replica and gateway processes of a network on this machine.
 
 use std::{
     cell::RefCell,
@@ -10,13 +10,15 @@ use std::{
 
 use anyhow::Result;
 use futures::{FutureExt, future::LocalBoxFuture};
-use kairn_protocol::ReplicaId;
+use kairn_protocol::{GatewayId, GatewayInfo, ReplicaId};
 use kairn_replica::{Faults, ReplicaConfig};
 use rustix::process::Signal;
 
 use super::{
     CoreAssignment, NetworkLayout, NodeProcess,
+    create::write_gateway,
     layout::{load_endpoint, load_member_endpoint},
+    ports,
 };
 use crate::{
     RunPlan,
@@ -28,11 +30,11 @@ use crate::{
 
 pub(super) const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Dropping it kills the replicas.
+/// Dropping it kills the processes.
 pub struct LocalCluster {
     pub layout: NetworkLayout,
     /// The processes that must be running.
-    pub processes: RefCell<BTreeMap<ReplicaId, NodeProcess>>,
+    pub processes: RefCell<BTreeMap<Host, NodeProcess>>,
     executable: PathBuf,
     cores: CoreAssignment,
     bics: Vec<String>,
@@ -72,6 +74,19 @@ impl LocalCluster {
         }
     }
 
+    fn start_process(
+        &self,
+        host: Host,
+        role: &str,
+        directory: &Path,
+        cores: &[usize],
+    ) -> Result<()> {
+        if let Entry::Vacant(entry) = self.processes.borrow_mut().entry(host) {
+            entry.insert(NodeProcess::start(&self.executable, role, directory, cores)?);
+        }
+        Ok(())
+    }
+
     fn update_faults(&self, host: Host, update: impl FnOnce(&mut Faults)) -> Result<()> {
         let Host::Replica(replica) = host else { return Ok(()) };
         let contents = std::fs::read(self.layout.get_fault_control_file(replica));
@@ -97,6 +112,7 @@ impl Driver for LocalCluster {
     fn create_endpoint(&self, host: Host) -> Result<Endpoint> {
         match host {
             Host::Replica(replica) => load_endpoint(&self.layout.get_replica_directory(replica)),
+            Host::Gateway(gateway) => load_endpoint(&self.layout.get_gateway_directory(gateway)),
             Host::Role(role) => load_endpoint(&self.layout.get_root().join(role)),
             Host::Member(member, index) => {
                 let directory = self.layout.get_member_directory(&self.bics[member.to_index()]);
@@ -110,24 +126,37 @@ impl Driver for LocalCluster {
     }
 
     fn start_replica(&self, replica: ReplicaId) -> Result<()> {
-        if let Entry::Vacant(entry) = self.processes.borrow_mut().entry(replica) {
-            let directory = self.layout.get_replica_directory(replica);
-            let cores = self.cores.get_replica_cores(replica.to_index() - 1);
-            entry.insert(NodeProcess::start(&self.executable, "replica", &directory, cores)?);
-        }
-        Ok(())
+        let directory = self.layout.get_replica_directory(replica);
+        let cores = self.cores.get_replica_cores(replica.to_index() - 1);
+        self.start_process(Host::Replica(replica), "replica", &directory, cores)
+    }
+
+    fn create_gateway(&self, gateway: GatewayId) -> Result<GatewayInfo> {
+        let address = ports::find_free_addresses(ports::choose_first_port(), 1)?[0].to_string();
+        write_gateway(&self.layout, &self.layout.load_network()?, gateway, &address, &address)
+    }
+
+    fn start_gateway(&self, gateway: GatewayId) -> Result<()> {
+        let host = Host::Gateway(gateway);
+        self.start_process(host, "gateway", &self.layout.get_gateway_directory(gateway), &[])?;
+        self.processes.borrow_mut().get_mut(&host).map_or(Ok(()), NodeProcess::ensure_running)
+    }
+
+    fn kill_gateway(&self, gateway: GatewayId) {
+        self.processes.borrow_mut().remove(&Host::Gateway(gateway));
     }
 
     fn stop_replica(&self, replica: ReplicaId, stop: Stop) -> LocalBoxFuture<'_, Result<()>> {
-        let processes = Vec::from_iter(self.processes.borrow_mut().remove(&replica));
+        let processes = Vec::from_iter(self.processes.borrow_mut().remove(&Host::Replica(replica)));
         let signal = if stop == Stop::Terminate { Signal::TERM } else { Signal::KILL };
         NodeProcess::stop_all(processes, signal).boxed_local()
     }
 
     /// A process restarts itself after a disk error or a wrong result, so those are no exits.
     fn take_exit(&self, replica: ReplicaId) -> Option<(ExitCause, String)> {
-        let error = self.processes.borrow_mut().get_mut(&replica)?.ensure_running().err()?;
-        self.processes.borrow_mut().remove(&replica);
+        let error =
+            self.processes.borrow_mut().get_mut(&Host::Replica(replica))?.ensure_running().err()?;
+        self.processes.borrow_mut().remove(&Host::Replica(replica));
         let marker = self.layout.get_fault_control_file(replica).with_added_extension("fired");
         Some((
             if marker.exists() { ExitCause::InjectedCrash } else { ExitCause::Other },
@@ -143,8 +172,8 @@ impl Driver for LocalCluster {
     }
 
     fn set_link_blocked(&self, from: Host, to: Host, is_blocked: bool) -> Result<()> {
-        let (Host::Replica(replica), Host::Replica(peer)) = (from, to) else { return Ok(()) };
-        if !self.processes.borrow().contains_key(&replica) {
+        let (Host::Replica(_), Host::Replica(peer)) = (from, to) else { return Ok(()) };
+        if !self.processes.borrow().contains_key(&from) {
             return Ok(());
         }
         self.update_faults(from, |faults| {
@@ -158,9 +187,8 @@ impl Driver for LocalCluster {
     }
 
     fn set_paused(&self, host: Host, is_paused: bool) -> Result<()> {
-        let Host::Replica(replica) = host else { return Ok(()) };
         let signal = if is_paused { Signal::STOP } else { Signal::CONT };
-        self.processes.borrow_mut().get_mut(&replica).map_or(Ok(()), |it| it.send_signal(signal))
+        self.processes.borrow_mut().get_mut(&host).map_or(Ok(()), |it| it.send_signal(signal))
     }
 
     fn set_clock_offset(&self, host: Host, offset_ms: i64) -> Result<()> {

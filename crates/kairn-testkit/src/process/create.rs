@@ -4,9 +4,11 @@ use std::{collections::BTreeSet, fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kairn_api::{NetworkConfig, generate_key_file, save_toml, validate_address};
+use kairn_gateway::GatewayConfig;
 use kairn_member::{ApiConfig, MemberConfig};
 use kairn_protocol::{
-    Genesis, MemberAdmission, ReplicaId, ReplicaInfo, ReplicaKey, limits::MAX_REPLICAS,
+    GatewayId, GatewayInfo, Genesis, MemberAdmission, ReplicaId, ReplicaInfo, ReplicaKey,
+    limits::{MAX_GATEWAYS, MAX_REPLICAS},
 };
 use kairn_replica::{ConsoleConfig, FaultInjection, ReplicaConfig};
 use kairn_scenario::ScenarioMember;
@@ -18,58 +20,76 @@ use crate::{
 };
 
 const DEFAULT_REPLICA_PORT: u16 = 7400;
+const DEFAULT_GATEWAY_PORT: u16 = 7600;
 /// A replica's memory for each trade of a batch.
 const HEAP_BYTES_PER_TRADE: u64 = 300;
+/// About what one core fills. An offered rate above its capacity needs no more.
+const MAX_HEAP_BYTES_PER_CORE: u64 = 512 << 20;
 
 /// Where the nodes of a new network listen.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Topology {
     /// `host:port`, for replica 1 and so on.
     replica_addresses: Vec<String>,
-    /// Whether each replica listens on every interface of a machine of its own.
+    gateway_addresses: Vec<String>,
+    /// Whether each of those listens on every interface of a machine of its own.
     is_remote: bool,
     /// The address of each member's back-office API. Members beyond the list have none.
     member_addresses: Vec<SocketAddr>,
     /// The address of each replica's console. Replicas beyond the list have none.
     console_addresses: Vec<SocketAddr>,
     has_fault_injection: bool,
+    cores_per_replica: Option<usize>,
 }
 
 impl Topology {
-    /// Puts the replicas, the members' APIs and the consoles on the free loopback ports from
-    /// `first_port` on.
-    pub fn on_loopback(replica_count: usize, member_count: usize, first_port: u16) -> Result<Self> {
-        check_replica_count(replica_count)?;
-        let mut addresses =
-            ports::find_free_addresses(first_port, 2 * replica_count + member_count)?;
-        let console_addresses = addresses.split_off(replica_count + member_count);
-        let member_addresses = addresses.split_off(replica_count);
-        let replica_addresses = addresses.iter().map(SocketAddr::to_string).collect();
+    /// Puts the replicas, the members' APIs, the consoles and the gateways on the free loopback ports
+    /// from `first_port` on.
+    pub fn on_loopback(
+        replica_count: usize,
+        gateway_count: usize,
+        member_count: usize,
+        first_port: u16,
+    ) -> Result<Self> {
+        check_counts(replica_count, gateway_count)?;
+        let port_count = 2 * replica_count + member_count + gateway_count;
+        let addresses = &mut ports::find_free_addresses(first_port, port_count)?.into_iter();
         Ok(Self {
-            replica_addresses,
-            is_remote: false,
-            console_addresses,
-            member_addresses,
-            has_fault_injection: false,
+            replica_addresses: addresses.take(replica_count).map(|it| it.to_string()).collect(),
+            member_addresses: addresses.take(member_count).collect(),
+            console_addresses: addresses.take(replica_count).collect(),
+            gateway_addresses: addresses.map(|it| it.to_string()).collect(),
+            ..Self::default()
         })
     }
 
-    /// Puts one replica at each `host:port`.
-    pub fn on_hosts(replica_addresses: Vec<String>) -> Result<Self> {
-        check_replica_count(replica_addresses.len())?;
-        let member_addresses = Vec::new();
+    /// Puts a gateway on each of the last `gateway_count` hosts in `hosts_file`, and a replica on each
+    /// of the others.
+    pub fn on_hosts(hosts_file: &Path, gateway_count: usize) -> Result<Self> {
+        let mut replica_addresses = read_addresses(hosts_file, gateway_count)?;
+        let replica_count = replica_addresses.len().saturating_sub(gateway_count);
+        check_counts(replica_count, gateway_count)?;
+        let gateway_addresses = replica_addresses.split_off(replica_count);
         // Replicas on different ports may share a machine, where their consoles would collide.
         let ports = replica_addresses.iter().filter_map(|address| address.rsplit(':').next());
         let has_one_port = ports.collect::<BTreeSet<_>>().len() == 1;
-        let console_count = if has_one_port { replica_addresses.len() } else { 0 };
+        let console_count = if has_one_port { replica_count } else { 0 };
         let console_addresses = vec![ConsoleConfig::get_default_address(); console_count];
         Ok(Self {
             replica_addresses,
+            gateway_addresses,
             is_remote: true,
             console_addresses,
-            member_addresses,
-            has_fault_injection: false,
+            ..Self::default()
         })
+    }
+
+    fn get_listen_address(&self, address: &str) -> String {
+        match address.rsplit_once(':') {
+            Some((host, port)) if self.is_remote && host.starts_with('[') => format!("[::]:{port}"),
+            Some((_, port)) if self.is_remote => format!("0.0.0.0:{port}"),
+            _ => address.to_owned(),
+        }
     }
 
     pub(crate) fn with_fault_injection(self) -> Self {
@@ -77,32 +97,42 @@ impl Topology {
     }
 
     pub(crate) fn for_local_run(options: &LocalRunOptions) -> Result<Self> {
-        let mut topology = Self::on_loopback(options.replica_count, 0, ports::choose_first_port())?;
+        let mut topology = Self::on_loopback(
+            options.replica_count,
+            options.gateway_count,
+            0,
+            ports::choose_first_port(),
+        )?;
         topology.console_addresses.truncate(options.has_console.into());
+        topology.cores_per_replica = options.cores_per_replica;
         Ok(Self { has_fault_injection: !options.faults.is_empty(), ..topology })
     }
 }
 
-fn check_replica_count(count: usize) -> Result<()> {
+fn check_counts(replica_count: usize, gateway_count: usize) -> Result<()> {
     ensure!(
-        (1..=MAX_REPLICAS).contains(&count),
-        "the replica count is {count}, but must be from 1 to {MAX_REPLICAS}"
+        (1..=MAX_REPLICAS).contains(&replica_count),
+        "the replica count is {replica_count}, but must be from 1 to {MAX_REPLICAS}"
+    );
+    ensure!(
+        gateway_count <= MAX_GATEWAYS,
+        "the gateway count is {gateway_count}, but must be at most {MAX_GATEWAYS}"
     );
     Ok(())
 }
 
 /// Reads one `host` or `host:port` per line. `#` starts a comment.
-pub fn read_replica_addresses(hosts_file: &Path) -> Result<Vec<String>> {
+fn read_addresses(hosts_file: &Path, gateway_count: usize) -> Result<Vec<String>> {
     let name = hosts_file.display();
     let text = fs::read_to_string(hosts_file).with_context(|| format!("cannot read {name}"))?;
     let mut addresses = Vec::new();
-    for (line_number, line) in (1..).zip(text.lines()) {
-        let host = line.split('#').next().unwrap_or_default().trim();
-        if host.is_empty() {
-            continue;
-        }
+    let hosts = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+    let hosts = Vec::from_iter((1..).zip(hosts).filter(|(_, host)| !host.is_empty()));
+    for &(line_number, host) in &hosts {
+        let is_replica = hosts.len() - addresses.len() > gateway_count;
+        let port = if is_replica { DEFAULT_REPLICA_PORT } else { DEFAULT_GATEWAY_PORT };
         let has_port = host.contains(':') && !host.ends_with(']');
-        let address = if has_port { host.into() } else { format!("{host}:{DEFAULT_REPLICA_PORT}") };
+        let address = if has_port { host.into() } else { format!("{host}:{port}") };
         validate_address(&address)
             .map_err(|cause| anyhow!("{name}, line {line_number}: {cause}"))?;
         ensure!(!addresses.contains(&address), "{name}, line {line_number}: {address} is repeated");
@@ -168,7 +198,11 @@ impl Topology {
         let members = plan.scenario.members.par_iter().enumerate().map(|(index, member)| {
             write_member(layout, &network, member, self.member_addresses.get(index).copied())
         });
+        let gateways = (1..).map(GatewayId).zip(&self.gateway_addresses).map(|(id, address)| {
+            write_gateway(layout, &network, id, address, &self.get_listen_address(address))
+        });
         let admissions = Admissions {
+            gateways: gateways.collect::<Result<_>>()?,
             depository_key: generate_key(&root.join(DEPOSITORY))?,
             auditor_key: generate_key(&root.join(AUDITOR))?,
             members: members.collect::<Result<_>>()?,
@@ -188,11 +222,7 @@ impl Topology {
         replica: &ReplicaInfo,
         plan: &RunPlan,
     ) -> Result<()> {
-        let listen_address = match replica.address.rsplit_once(':') {
-            Some((host, port)) if self.is_remote && host.starts_with('[') => format!("[::]:{port}"),
-            Some((_, port)) if self.is_remote => format!("0.0.0.0:{port}"),
-            _ => replica.address.clone(),
-        };
+        let listen_address = self.get_listen_address(&replica.address);
         let mut config = ReplicaConfig::new(
             replica.id.0,
             NETWORK_FILE,
@@ -202,7 +232,8 @@ impl Topology {
         );
         let spec = plan.get_workload().map(|workload| workload.get_spec());
         let batch_trade_count = spec.map_or(0, |spec| spec.rate * spec.batch_interval_ms / 1000);
-        let heap_bytes = batch_trade_count * HEAP_BYTES_PER_TRADE;
+        let max_heap_bytes = MAX_HEAP_BYTES_PER_CORE * self.cores_per_replica.unwrap_or(8) as u64;
+        let heap_bytes = max_heap_bytes.min(batch_trade_count * HEAP_BYTES_PER_TRADE);
         if heap_bytes > config.tuning.prefault_bytes {
             config.tuning.min_prefault_bytes = heap_bytes;
         }
@@ -219,6 +250,21 @@ impl Topology {
         network.save(&directory.join(NETWORK_FILE))?;
         Ok(save_toml(&directory.join(REPLICA_CONFIG_FILE), &config)?)
     }
+}
+
+pub(super) fn write_gateway(
+    layout: &NetworkLayout,
+    network: &NetworkConfig,
+    id: GatewayId,
+    address: &str,
+    listen_address: &str,
+) -> Result<GatewayInfo> {
+    let directory = layout.get_gateway_directory(id);
+    let key = generate_key_file(&directory.join(KEY_FILE))?.public_key();
+    network.save(&directory.join(NETWORK_FILE))?;
+    let config = GatewayConfig::new(NETWORK_FILE, KEY_FILE, listen_address);
+    save_toml(&directory.join("gateway.toml"), &config)?;
+    Ok(GatewayInfo { id, key, address: address.to_owned(), is_draining: false })
 }
 
 fn write_member(

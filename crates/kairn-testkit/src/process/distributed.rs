@@ -54,11 +54,12 @@ pub async fn provision_network(
     let authorities = cluster.provision_ledger(plan).await?;
     let member_count = plan.scenario.members.len();
     progress(&Progress::Step(format!("waiting for the agreements of {member_count} members")));
-    let auditor = layout.create_monitor(Sink::Discard)?.client;
+    let monitor = layout.create_monitor(Sink::Discard)?;
+    monitor.wait_for_gateways().await?;
     let poller = Poller::new("every member has started", timeout);
     let mut last_report = Instant::now();
     for (id, member) in plan.scenario.iter_member_ids().zip(&plan.scenario.members) {
-        while auditor.get_account(id).await?.agreements.len() + 1 < member_count {
+        while monitor.client.get_account(id).await?.agreements.len() + 1 < member_count {
             if last_report.elapsed() >= WAIT_REPORT_INTERVAL {
                 last_report = Instant::now();
                 let bic = &member.bic;
@@ -231,6 +232,7 @@ pub async fn merge_run(
     summary_directory: &Path,
     output_directory: &Path,
     audit_mode: AuditMode,
+    allows_rolls: bool,
     progress: &ProgressSink,
 ) -> Result<Report> {
     let summaries = read_summaries(summary_directory)?;
@@ -247,6 +249,7 @@ pub async fn merge_run(
         Err(error) = network.record_stream(None, None) => return Err(error),
     };
     let options = RunOptions {
+        allows_rolls,
         audit_mode,
         output_directory: Some(output_directory),
         ..RunOptions::new(progress.clone())

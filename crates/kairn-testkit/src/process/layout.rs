@@ -11,7 +11,7 @@ use kairn_api::{NetworkConfig, TlsConnector, load_key, load_secret};
 use kairn_client::Client;
 use kairn_member::MemberConfig;
 use kairn_platform::Environment;
-use kairn_protocol::ReplicaId;
+use kairn_protocol::{GatewayId, ReplicaId};
 use kairn_replica::ReplicaConfig;
 use tokio::sync::Semaphore;
 
@@ -69,6 +69,10 @@ impl NetworkLayout {
 
     pub(crate) fn get_replica_directory(&self, replica: ReplicaId) -> PathBuf {
         self.root.join("replicas").join(replica.to_string())
+    }
+
+    pub(crate) fn get_gateway_directory(&self, gateway: GatewayId) -> PathBuf {
+        self.root.join("gateways").join(gateway.to_string())
     }
 
     pub(crate) fn get_replica_config_file(&self, replica: ReplicaId) -> PathBuf {

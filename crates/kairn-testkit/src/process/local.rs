@@ -13,6 +13,7 @@ pub struct LocalRunOptions {
     /// The `kairn` binary that runs the replicas.
     pub executable: PathBuf,
     pub replica_count: usize,
+    pub gateway_count: usize,
     pub cores_per_replica: Option<usize>,
     pub faults: Vec<FaultKind>,
     pub fault_seed: u64,
@@ -33,7 +34,7 @@ pub struct LocalRunOptions {
 ///
 /// A failed check is not an error: it is listed in [`Report::failures`].
 pub fn run_locally(plan: RunPlan, options: &LocalRunOptions) -> Result<Report> {
-    options.faults.iter().try_for_each(|it| it.check_requirements(&plan, options.replica_count))?;
+    options.faults.iter().try_for_each(|it| it.check_requirements(&plan, options))?;
     let has_output = options.output_directory.is_some();
     ensure!(
         !(plan.is_mixed() && has_output),
@@ -54,11 +55,12 @@ async fn run_cluster(
 ) -> Result<Report> {
     let output_directory = options.output_directory.as_deref();
     let files = output_directory.map(|it| ResultFiles::create(it, &plan)).transpose()?;
-    options.report_step(format!("starting {} replicas", options.replica_count));
+    options.report_step(describe_start(options.replica_count, options.gateway_count));
     topology.write_network(&layout, &plan)?;
     let run_options = RunOptions {
         seed: options.fault_seed,
         has_faults: !options.faults.is_empty(),
+        allows_rolls: options.faults.iter().any(|kind| *kind != FaultKind::Outage),
         audit_mode: options.audit_mode,
         output_directory,
         events: files.as_ref().map(|files| files.get_sender().clone()),
@@ -85,6 +87,13 @@ async fn run_cluster(
         kairn_scenario::write_report(directory, &report)?;
     }
     Ok(report)
+}
+
+pub(super) fn describe_start(replica_count: usize, gateway_count: usize) -> String {
+    match gateway_count {
+        0 => format!("starting {replica_count} replicas"),
+        _ => format!("starting {replica_count} replicas and {gateway_count} gateways"),
+    }
 }
 
 /// Gives `run` an empty directory and a runtime on the driver's cores. A signal ends it.
@@ -143,6 +152,7 @@ impl LocalRunOptions {
         Self {
             executable,
             replica_count: 5,
+            gateway_count: 0,
             cores_per_replica: None,
             faults: Vec::new(),
             fault_seed: 0,

@@ -18,7 +18,7 @@ mod verify;
 
 use cluster::LocalCluster;
 use cores::{CoreAssignment, pin_thread};
-pub use create::{Topology, create_network, read_replica_addresses};
+pub use create::{Topology, create_network};
 pub use distributed::{MemberRunOptions, merge_run, provision_network, run_members};
 pub use history::{HistoryPlan, HistoryReport, run_history};
 pub use layout::NetworkLayout;

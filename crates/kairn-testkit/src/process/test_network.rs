@@ -6,12 +6,14 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_member::{MemberConfig, api::ApiClient};
 use kairn_platform::{FileSystem, LocalFileSystem};
-use kairn_protocol::{MemberId, ReplicaInfo};
+use kairn_protocol::{GatewayInfo, MemberId, ReplicaInfo};
 use rustix::process::Signal;
 use serde::Serialize;
 
 use super::{cluster::SUPERVISION_INTERVAL, layout::MEMBER_CONFIG_FILE, *};
-use crate::{Progress, ProgressSink, RunPlan, clock::Poller, run::wait_for_replicas};
+use crate::{
+    Progress, ProgressSink, RunPlan, clock::Poller, driver::Driver, run::wait_for_replicas,
+};
 
 const MEMBER_START_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONCURRENT_AGREEMENTS: usize = 64;
@@ -20,6 +22,7 @@ const MAX_CONCURRENT_AGREEMENTS: usize = 64;
 #[derive(Clone, Debug, Serialize)]
 pub struct RunningNetwork {
     pub replicas: Vec<ReplicaInfo>,
+    pub gateways: Vec<GatewayInfo>,
     pub members: Vec<RunningMember>,
     pub isins: Vec<String>,
     /// The URL of each replica's console, with its read-only token.
@@ -50,8 +53,10 @@ pub async fn run_test_network(
     let mut nodes = Vec::new();
     let cluster = LocalCluster::new(executable, layout, &plan, CoreAssignment::default());
     let replica_ids = cluster.start_replicas()?;
+    let gateways = cluster.load_admissions()?.gateways;
+    gateways.iter().try_for_each(|gateway| cluster.start_gateway(gateway.id))?;
     let run = async {
-        progress(&Progress::Step(format!("starting {} replicas", replica_ids.len())));
+        progress(&Progress::Step(local::describe_start(replica_ids.len(), gateways.len())));
         let start = async {
             provision_once(&cluster, &plan, progress).await?;
             progress(&Progress::Step(format!(
@@ -67,7 +72,7 @@ pub async fn run_test_network(
         let (replicas, isins) = (layout.load_network()?.replicas, plan.scenario.isins.clone());
         let console_urls =
             replica_ids.iter().filter_map(|id| layout.find_console_url(*id)).collect();
-        report_ready(&RunningNetwork { replicas, members, isins, console_urls })?;
+        report_ready(&RunningNetwork { replicas, gateways, members, isins, console_urls })?;
         nodes.extend(cluster.processes.take().into_values());
         report_exits(&mut nodes, progress).await
     };

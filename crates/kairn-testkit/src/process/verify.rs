@@ -81,8 +81,11 @@ pub async fn verify_run(
 ) -> Result<Verdict> {
     let files = find_files(record_directory, RECORD_PREFIX, RECORD_SUFFIX)?;
     let kind = plan.get_workload().context("the plan is not a generated workload")?.get_spec().kind;
-    // The members of these two keep their cash scarce to the end.
-    let is_drained = !matches!(kind, WorkloadKind::DeliveryFails | WorkloadKind::Mixed);
+    // Some members of these keep their cash scarce to the end.
+    let is_drained = !matches!(
+        kind,
+        WorkloadKind::DeliveryFails | WorkloadKind::UnpayableFlood | WorkloadKind::Mixed
+    );
     let records = Vec::from_iter(isolations.iter().map(|isolation| isolation.0.clone()));
     let monitor = layout.create_monitor(Sink::Memory(Arc::new(records.into())))?;
     // Fails clearly if the replicas have been stopped.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use kairn_protocol::{MemberId, ReplicaId};
+use kairn_protocol::{GatewayId, GatewayInfo, MemberId, ReplicaId};
 use tokio_util::sync::CancellationToken;
 
 use super::{Authorities, ReplicaMonitor, RunOptions};
@@ -46,6 +46,9 @@ pub struct Cluster<'a> {
 pub(crate) struct FaultState {
     /// The number of faults that keep each replica stopped.
     stop_counts: BTreeMap<ReplicaId, i32>,
+    /// The admitted gateways that no fault owns.
+    pub gateways: BTreeMap<GatewayId, GatewayInfo>,
+    pub last_gateway: GatewayId,
     /// The number of faults that block each one-way link.
     block_counts: BTreeMap<(Host, Host), i32>,
     /// The replicas whose disk and control file a fault owns, with the exit that it explains.
@@ -73,6 +76,12 @@ impl<'a> Cluster<'a> {
             member.ack_record.lock().latency_timeline = options.has_faults.then(Default::default);
             Ok(member)
         });
+        let gateways = driver.load_admissions()?.gateways;
+        let state = FaultState {
+            last_gateway: GatewayId(gateways.len() as u16),
+            gateways: gateways.into_iter().map(|gateway| (gateway.id, gateway)).collect(),
+            ..FaultState::default()
+        };
         Ok(Self {
             driver,
             monitor: ReplicaMonitor::new(
@@ -84,17 +93,22 @@ impl<'a> Cluster<'a> {
             random: Random::new(options.seed),
             recorder,
             options,
-            state: RefCell::default(),
+            state: state.into(),
             fault_records: RefCell::default(),
             counts: RefCell::default(),
             restored: CancellationToken::new(),
         })
     }
 
-    /// Starts every replica that no fault keeps stopped. It returns only if one exits for a reason
-    /// that no fault explains.
-    pub(super) async fn supervise_replicas(&self) -> Result<Infallible> {
+    /// Starts every replica and gateway that no fault keeps stopped. It returns only if one exits for
+    /// a reason that no fault explains.
+    pub(super) async fn supervise_servers(&self) -> Result<Infallible> {
         loop {
+            self.state
+                .borrow()
+                .gateways
+                .keys()
+                .try_for_each(|id| self.driver.start_gateway(*id))?;
             self.monitor
                 .list_replicas()
                 .into_iter()

@@ -45,7 +45,8 @@ pub async fn check_run(
     options: &RunOptions<'_>,
 ) -> Result<RunResult> {
     let term_count = monitor.fetch_statuses().await.iter().map(|status| status.term).max();
-    let (replicas, usage) = (monitor.list_replicas(), monitor.list_usage());
+    monitor.update_usage().await;
+    let replicas = monitor.list_replicas();
     let views = replicas.iter().map(|replica| fetch_views(monitor, *replica, reports.len()));
     let evidence = Evidence {
         genesis: monitor.endpoint.network.genesis.clone(),
@@ -63,12 +64,21 @@ pub async fn check_run(
     let mut verdict = evidence.check_summaries();
     let mut report = Report {
         max_batches_in_flight: max_batches_in_flight.max(1),
-        replica_cpu_seconds: usage.iter().map(|usage| usage.get_cpu_seconds()).collect(),
-        replica_peak_rss_bytes: usage.iter().map(|usage| usage.peak_rss_bytes).collect(),
         term_count: term_count.unwrap_or(0),
         offered_rate: plan.compute_offered_rate(),
         ..Report::from_evidence(&evidence, &timings, faults)
     };
+    monitor.report_usage(&mut report);
+    report.split_members(&evidence.summaries, plan);
+    if let Some(expected) = count_funded_trades(plan).filter(|_| !options.allows_rolls) {
+        let count = report.settled_in_first_batch;
+        check!(
+            verdict,
+            Exclusion,
+            count == expected,
+            "{count} trades settled in their first batch, but {expected} were funded"
+        );
+    }
     report.is_audited = options.audit_mode == AuditMode::Always
         || (options.audit_mode == AuditMode::Auto && report.accepted <= MAX_AUTO_AUDIT_TRADES);
     if report.is_audited {
@@ -92,14 +102,19 @@ pub async fn check_run(
     Ok(RunResult { report, verdict, evidence, timings, records: Vec::new(), acks: Vec::new() })
 }
 
-/// Members may miss funding calls under faults or overload, but the drain then settles what rolled.
+/// Returns `None` unless the plan determines which trades both parties fund in every batch.
+fn count_funded_trades(plan: &RunPlan) -> Option<u64> {
+    use WorkloadKind::*;
+    let spec = plan.get_workload()?.get_spec();
+    matches!(spec.kind, Peak | Ordinary | UnpayableFlood)
+        .then(|| plan.count_trades() - spec.count_flood_through(spec.batch_count))
+}
+
+/// Members may miss funding calls under faults, but the drain then settles what rolled.
 fn compute_expected_counts(plan: &RunPlan) -> (Option<u64>, u64) {
-    let trade_count = plan.count_trades();
-    match plan.get_workload().map(|workload| workload.get_spec().kind) {
-        None => (None, 0),
-        Some(WorkloadKind::Peak | WorkloadKind::Ordinary) => (Some(trade_count), trade_count),
-        Some(kind) => ((kind != WorkloadKind::Mixed).then_some(trade_count), trade_count.min(1)),
-    }
+    let trade_count = plan.get_workload().map(|workload| workload.count_trades());
+    let min_settled = count_funded_trades(plan).unwrap_or(trade_count.unwrap_or(0).min(1));
+    (trade_count.filter(|_| !plan.is_mixed()), min_settled)
 }
 
 /// Returns `replica`'s own view of each batch, as far as it answers within the timeout.

@@ -37,6 +37,8 @@ pub struct RunOptions<'a> {
     /// Of the faults.
     pub seed: u64,
     pub has_faults: bool,
+    /// Whether a fault may make a funded member miss a funding call.
+    pub allows_rolls: bool,
     pub audit_mode: AuditMode,
     /// Where `replica_digests.csv` goes.
     pub output_directory: Option<&'a Path>,
@@ -51,23 +53,15 @@ pub struct RunOptions<'a> {
 
 impl RunOptions<'_> {
     pub fn new(progress: ProgressSink) -> Self {
-        let (
-            seed,
-            has_faults,
-            audit_mode,
-            output_directory,
-            events,
-            max_ack_latency,
-            phase_timeout,
-        ) = Default::default();
         Self {
-            seed,
-            has_faults,
-            audit_mode,
-            output_directory,
-            events,
-            max_ack_latency,
-            phase_timeout,
+            seed: 0,
+            has_faults: false,
+            allows_rolls: false,
+            audit_mode: AuditMode::Auto,
+            output_directory: None,
+            events: None,
+            max_ack_latency: None,
+            phase_timeout: None,
             progress,
         }
     }
@@ -113,7 +107,7 @@ impl Cluster<'_> {
         };
         tokio::select! {
             biased;
-            Err(error) = self.supervise_replicas() => Err(error),
+            Err(error) = self.supervise_servers() => Err(error),
             result = self.group.supervise_members(options, Box::pin(run_phases)) => result,
         }
     }
@@ -123,6 +117,7 @@ impl Cluster<'_> {
         wait_for_replicas(self.driver).await?;
         options.report_step(plan.describe_provisioning());
         self.authorities.provision_ledger(plan, self.driver.load_admissions()?).await?;
+        self.monitor.wait_for_gateways().await?;
         options.report_step(format!("starting {} member nodes", self.group.members.len()));
         self.group.start_members(|member| self.start_member(member)).await?;
         self.group.set_clock(self.authorities.start_schedule(plan, START_DELAY).await?);

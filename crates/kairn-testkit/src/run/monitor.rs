@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use kairn_client::Client;
-use kairn_protocol::{ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus};
+use kairn_protocol::*;
 use parking_lot::Mutex;
 
 use crate::{
+    Report,
     clock::Poller,
     driver::*,
     record::{Recorder, Sink},
@@ -21,18 +22,25 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 /// New replicas also leave term 0 one by one, but within far less than this many seconds.
 const MIXED_DATA_SECONDS: u32 = 10;
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ReplicaUsage {
-    /// The CPU time of the replica's earlier processes, as last seen.
-    earlier_cpu_time_ms: u64,
-    current_cpu_time_ms: u64,
-    pub peak_rss_bytes: u64,
+/// The total of a counter that each restart of its process resets.
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    total: u64,
+    last_value: u64,
 }
 
-impl ReplicaUsage {
-    pub fn get_cpu_seconds(&self) -> f64 {
-        (self.earlier_cpu_time_ms + self.current_cpu_time_ms) as f64 / 1000.0
+impl Counter {
+    fn record_value(&mut self, value: u64) {
+        self.total += value.checked_sub(self.last_value).unwrap_or(value);
+        self.last_value = value;
     }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    cpu_time_ms: Counter,
+    written_bytes: Counter,
+    peak_rss_bytes: u64,
 }
 
 pub struct ReplicaMonitor {
@@ -41,7 +49,7 @@ pub struct ReplicaMonitor {
     pub recorder: Recorder,
     /// A client that knows the current replicas.
     probe: Mutex<Client>,
-    usage: Mutex<BTreeMap<ReplicaId, ReplicaUsage>>,
+    usage: Mutex<BTreeMap<Host, Usage>>,
 }
 
 impl ReplicaMonitor {
@@ -81,20 +89,59 @@ impl ReplicaMonitor {
         let statuses: Vec<_> = answers.into_iter().flatten().collect();
         let mut usage_by_replica = self.usage.lock();
         for status in &statuses {
-            let usage = usage_by_replica.entry(status.replica).or_default();
-            if status.cpu_time_ms < usage.current_cpu_time_ms {
-                usage.earlier_cpu_time_ms += usage.current_cpu_time_ms;
-            }
-            usage.current_cpu_time_ms = status.cpu_time_ms;
+            let usage = usage_by_replica.entry(Host::Replica(status.replica)).or_default();
+            usage.cpu_time_ms.record_value(status.cpu_time_ms);
             usage.peak_rss_bytes = usage.peak_rss_bytes.max(status.peak_rss_bytes);
         }
         statuses
     }
 
-    /// Returns each replica's resource use as last fetched, in order of id.
-    pub fn list_usage(&self) -> Vec<ReplicaUsage> {
-        let usage = self.usage.lock();
-        self.list_replicas().iter().map(|id| usage.get(id).copied().unwrap_or_default()).collect()
+    pub async fn fetch_gateways(&self) -> Result<Vec<GatewayView>> {
+        match self.client.query(&Query::Gateways).await? {
+            Answer::Gateways(gateways) => Ok(gateways),
+            answer => anyhow::bail!("the answer is {answer:?}, expected Gateways"),
+        }
+    }
+
+    /// Returns once every admitted gateway serves.
+    pub async fn wait_for_gateways(&self) -> Result<()> {
+        let poller = Poller::new("every gateway serves", RECOVERY_TIMEOUT);
+        let is_serving = |it: &GatewayView| it.status.as_ref().is_some_and(|it| it.is_serving);
+        while !self.fetch_gateways().await?.iter().all(is_serving) {
+            poller.wait_for_retry().await?;
+        }
+        Ok(())
+    }
+
+    /// Fetches the resource use of each replica and gateway that answers.
+    pub(crate) async fn update_usage(&self) {
+        for status in self.fetch_statuses().await {
+            if let Ok(Answer::Storage(storage)) =
+                self.get_probe(status.replica).query(&Query::Storage).await
+            {
+                let (host, mut usage) = (Host::Replica(status.replica), self.usage.lock());
+                usage.entry(host).or_default().written_bytes.record_value(storage.written_bytes);
+            }
+        }
+        for GatewayView { info, status } in self.fetch_gateways().await.unwrap_or_default() {
+            let mut usage = self.usage.lock();
+            let usage = usage.entry(Host::Gateway(info.id)).or_default();
+            status.inspect(|status| usage.cpu_time_ms.record_value(status.cpu_time_ms));
+        }
+    }
+
+    /// Adds the resource use as last fetched to `report`, in order of id.
+    pub(crate) fn report_usage(&self, report: &mut Report) {
+        for (host, usage) in self.usage.lock().iter() {
+            let cpu_seconds = usage.cpu_time_ms.total as f64 / 1000.0;
+            if let Host::Gateway(_) = host {
+                report.gateway_cpu_seconds.push(cpu_seconds);
+            } else {
+                report.replica_cpu_seconds.push(cpu_seconds);
+                report.replica_peak_rss_bytes.push(usage.peak_rss_bytes);
+                report.replica_written_bytes.push(usage.written_bytes.total);
+            }
+        }
     }
 
     /// Polls until `select` returns a value. `condition` completes the phrase "waiting until".

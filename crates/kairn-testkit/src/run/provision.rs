@@ -23,6 +23,8 @@ pub struct Admissions {
     pub depository_key: PublicKey,
     pub auditor_key: PublicKey,
     pub members: Vec<MemberAdmission>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<GatewayInfo>,
 }
 
 impl kairn_api::Validate for Admissions {
@@ -90,8 +92,10 @@ impl Authorities {
             Command::SetParameters(plan.parameters.clone()),
             Command::AdmitIssuer { key: admissions.depository_key },
             Command::AdmitAuditor { key: admissions.auditor_key },
-            Command::AdmitMembers(admissions.members),
         ];
+        // A member then finds the gateways at its first connection.
+        commands.extend(admissions.gateways.into_iter().map(Command::SetGateway));
+        commands.push(Command::AdmitMembers(admissions.members));
         commands.extend(plan.scenario.build_listing_commands());
         self.execute_first_commands(commands, 1).await?;
         let mut deposits = [Vec::new(), Vec::new()];

@@ -4,10 +4,13 @@ use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{FutureExt, future::LocalBoxFuture};
+use kairn_gateway::{GatewaySetup, Misbehavior, run_gateway};
 use kairn_platform::{MemoryFileSystem, ThreadDelay, WallClock};
-use kairn_protocol::{MemberAdmission, ReplicaId};
+use kairn_protocol::{GatewayId, GatewayInfo, MemberAdmission, ReplicaId};
 use kairn_replica::{Faults, ReplicaConfig, ReplicaError, testing::*};
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Settings, faults, logging::run_on_host, settings::randomize_tuning};
 use crate::{RunPlan, clock::RunClock, driver::*, faults::Fault, random::Random, run::Admissions};
@@ -20,9 +23,17 @@ pub(super) struct Timing {
     pub stall: Option<(&'static str, u64)>,
 }
 
+pub(super) struct RunningGateway {
+    pub misbehavior: watch::Sender<Misbehavior>,
+    _task: AbortOnDropHandle<()>,
+}
+
 pub(super) struct Simulation {
     pub cluster: RefCell<MemoryCluster>,
     pub timings: Arc<Mutex<BTreeMap<Host, Timing>>>,
+    pub gateways: RefCell<BTreeMap<GatewayId, RunningGateway>>,
+    /// The number of gateways that provisioning admits.
+    gateway_count: u16,
     /// Of every host but the replicas.
     disks: RefCell<BTreeMap<Host, MemoryFileSystem>>,
     bics: Vec<String>,
@@ -41,6 +52,8 @@ impl Simulation {
         let simulation = Self {
             cluster: cluster.into(),
             timings: Arc::default(),
+            gateways: RefCell::default(),
+            gateway_count: settings.gateway_count,
             disks: RefCell::default(),
             bics: plan.scenario.members.iter().map(|member| member.bic.clone()).collect(),
             random,
@@ -99,7 +112,9 @@ impl Driver for Simulation {
             recovery_key: get_key(&format!("{bic}-recovery")),
         });
         let (depository_key, auditor_key) = (get_key(DEPOSITORY), get_key(AUDITOR));
-        Ok(Admissions { depository_key, auditor_key, members: members.collect() })
+        let gateways = (1..=self.gateway_count).map(|id| self.create_gateway(GatewayId(id)));
+        let gateways = gateways.collect::<Result<_>>()?;
+        Ok(Admissions { gateways, depository_key, auditor_key, members: members.collect() })
     }
 
     fn load_replica_config(&self, replica: ReplicaId) -> Result<ReplicaConfig> {
@@ -133,6 +148,33 @@ impl Driver for Simulation {
             Stop::Kill | Stop::Terminate => self.cluster.borrow_mut().kill_replica(replica),
         }
         async { Ok(()) }.boxed_local()
+    }
+
+    fn create_gateway(&self, id: GatewayId) -> Result<GatewayInfo> {
+        let host = Host::Gateway(id).to_string();
+        let (key, address) = (derive_key(&host).public_key(), format!("{host}:7600"));
+        Ok(GatewayInfo { id, key, address, is_draining: false })
+    }
+
+    fn start_gateway(&self, gateway: GatewayId) -> Result<()> {
+        if self.gateways.borrow().contains_key(&gateway) {
+            return Ok(());
+        }
+        let host = Host::Gateway(gateway);
+        let Endpoint { network, key, environment, connector, .. } = self.create_endpoint(host)?;
+        let listener = self.cluster.borrow().network.listen(&self.create_gateway(gateway)?.address);
+        let mut setup = GatewaySetup::new(network, key, environment, connector, listener);
+        let misbehavior = watch::Sender::default();
+        setup.misbehavior = misbehavior.subscribe();
+        let spawn_task = || tokio::spawn(run_gateway(setup, Default::default()));
+        let _task = AbortOnDropHandle::new(run_on_host(&host.to_string(), spawn_task));
+        self.gateways.borrow_mut().insert(gateway, RunningGateway { misbehavior, _task });
+        Ok(())
+    }
+
+    fn kill_gateway(&self, gateway: GatewayId) {
+        self.gateways.borrow_mut().remove(&gateway);
+        self.cluster.borrow().network.reset_connections(&Host::Gateway(gateway).to_string());
     }
 
     fn take_exit(&self, replica: ReplicaId) -> Option<(ExitCause, String)> {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
+use kairn_gateway::Misbehavior;
 use kairn_platform::FileSystem;
+use kairn_protocol::GatewayInfo;
 use kairn_replica::{Faults, testing::DATA_DIRECTORY};
 
 use super::{driver::Simulation, replacement::replace_replica};
@@ -26,7 +28,8 @@ pub(super) async fn inject_fault(simulation: &Simulation, fault: &Fault<'_>) -> 
     let replicas =
         Vec::from_iter(fault.shuffle_replicas(true).await?.into_iter().map(Host::Replica));
     let members = fault.group.iter_traders().map(|member| fault.get_member_host(member, 0));
-    let hosts = random.shuffle_items(members.chain(replicas.clone()).collect());
+    let gateways = Vec::from_iter(simulation.gateways.borrow().keys().copied().map(Host::Gateway));
+    let hosts = random.shuffle_items(members.chain(gateways).chain(replicas.clone()).collect());
     let block_links = async |links: Vec<_>| {
         fault.record_start(&[]);
         tracing::info!(?links);
@@ -85,6 +88,21 @@ pub(super) async fn inject_fault(simulation: &Simulation, fault: &Fault<'_>) -> 
                 fault.restart_member(member, false).await
             };
             fault.strike_members(strike).await?;
+        }
+        FaultKind::FaultyGateway => {
+            use Misbehavior::{Delay, Drop, Lie, Reorder, Repeat};
+            let strike = async |gateways: &mut [GatewayInfo]| {
+                let sender = simulation.gateways.borrow()[&gateways[0].id].misbehavior.clone();
+                let misbehavior = random.choose_item([Delay, Drop, Reorder, Repeat, Lie, Lie]);
+                tracing::info!(?misbehavior);
+                fault.counts.borrow_mut().add_count(&format!("misbehavior.{misbehavior:?}"), 1);
+                sender.send_replace(misbehavior);
+                sleep_ms(fault.get_batch_interval_ms()).await;
+                fault.wait_for_outage().await;
+                sender.send_replace(Misbehavior::None);
+                Ok(String::new())
+            };
+            fault.strike_gateways(1, strike).await?;
         }
         FaultKind::PowerLoss => cut_power(simulation, fault).await?,
         FaultKind::FullDisk => fill_disk(simulation, fault).await?,

@@ -24,6 +24,7 @@ pub struct Settings {
     /// Of the genesis.
     pub rules_version: u32,
     pub replica_count: u64,
+    pub gateway_count: u16,
     pub max_network_delay_ms: u64,
     /// The probability that one step of a thread is delayed, also without a fault.
     pub thread_delay_probability: f64,
@@ -37,11 +38,13 @@ impl Settings {
         let (random, defaults) = (Random::new(!seed), Parameters::default());
         let batch_interval_ms = random.choose_item([500, 800, 1_200]);
         let mut fault_kinds = random.shuffle_items(FaultKind::ALL.to_vec());
-        // Its reads must all succeed, which holds only without other faults.
-        fault_kinds.retain(|kind| *kind != FaultKind::HistoryReads);
+        fault_kinds.retain(|kind| kind.can_overlap());
         // A network runs the rules before 4 until its operator activates the new ones.
         let rules_version = if random.draw_bool(0.15) { RULES_4 - 1 } else { RULES_VERSION };
         fault_kinds.retain(|kind| rules_version >= RULES_4 || !FAULTS_OF_RULES_4.contains(kind));
+        let gateway_count =
+            if rules_version >= RULES_4 { random.choose_item([0, 0, 1, 2, 3]) } else { 0 };
+        fault_kinds.retain(|kind| gateway_count > 0 || !kind.needs_gateways());
         fault_kinds.truncate(random.draw_from(2..=fault_kinds.len()));
         Self {
             workload: WorkloadSpec {
@@ -62,6 +65,7 @@ impl Settings {
                 ..defaults
             },
             rules_version,
+            gateway_count,
             replica_count: random.choose_item([3, 5]),
             max_network_delay_ms: random.choose_item([1, 3, 10, 25]),
             thread_delay_probability: random.choose_item([0.0, 0.1, 0.5]),

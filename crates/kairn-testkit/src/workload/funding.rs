@@ -19,8 +19,8 @@ impl Workload {
         let cash = call.positions.first().filter(|position| position.asset == AssetId::CASH);
         let net_debit = cash.map_or(0, |position| position.net.min(0).unsigned_abs());
         let spare_percent = match self.spec.kind {
-            WorkloadKind::Peak | WorkloadKind::Ordinary | WorkloadKind::Mixed => 100,
             WorkloadKind::DealerDefault | WorkloadKind::DeliveryFails => SPARE_CASH_PERCENT,
+            _ => 100,
         };
         let spare_cash = call.worst_case_cash.saturating_sub(net_debit) * spare_percent / 100;
         let outage_end =
@@ -31,6 +31,7 @@ impl Workload {
             (net_debit + spare_cash, self.select_short_deliveries(member, call));
         match self.get_profile(member).funding {
             _ if is_outage => return None,
+            _ if self.spec.is_flooder(member) => cash_cap = 0,
             FundingStyle::Defaulting if matches!(call.batch_id.0 % 6, 2 | 3) => return None,
             FundingStyle::StandingCap => return None,
             FundingStyle::TightCap => cash_cap = net_debit / 10 * 9,

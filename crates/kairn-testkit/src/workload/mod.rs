@@ -54,6 +54,7 @@ impl Workload {
     /// Returns the number of trades of all submitters in the whole run.
     pub fn count_trades(&self) -> u64 {
         self.spec.count_trades_through(self.spec.batch_count)
+            + self.spec.count_flood_through(self.spec.batch_count)
     }
 
     /// Returns `submitter`'s trades of the whole run, in time order.

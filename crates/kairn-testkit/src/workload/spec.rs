@@ -1,8 +1,10 @@
 //! The parameters of a workload.
 
 use anyhow::ensure;
-use kairn_protocol::{DAY_MS, Parameters, limits::*};
+use kairn_protocol::{DAY_MS, MemberId, Parameters, limits::*};
 use serde::{Deserialize, Serialize};
+
+const DEFAULT_FLOOD_TRADES: u32 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -15,6 +17,8 @@ pub enum WorkloadKind {
     DealerDefault,
     /// 2% of each batch's net deliveries are short.
     DeliveryFails,
+    /// As `Peak`, while the last member submits purchases that it never pays for.
+    UnpayableFlood,
     /// Low balances and caps, with holds, cancellations, withdrawals and every other command.
     Mixed,
 }
@@ -42,6 +46,8 @@ pub struct WorkloadSpec {
     /// The number of batches, from batch 2, that the dealer of `DealerDefault` does not fund.
     /// Without it, the dealer funds again in the first batch that has no new trades.
     pub outage_batches: Option<u64>,
+    /// The number of unpayable trades of `UnpayableFlood`.
+    pub flood_trades: Option<u32>,
 }
 
 impl WorkloadSpec {
@@ -56,12 +62,13 @@ impl WorkloadSpec {
             instrument_count: 60_000,
             batch_interval_ms: Parameters::default().batch_interval_ms,
             outage_batches: None,
+            flood_trades: None,
         }
     }
 
     pub(super) fn validate(&self) -> anyhow::Result<()> {
         let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
-        let min_members = 2 + u64::from(self.kind == WorkloadKind::Mixed);
+        let min_members = 2 + u64::from(self.reserves_last_member());
         for (parameter, value, range) in [
             ("batch_interval_ms", self.batch_interval_ms, 1..=DAY_MS),
             ("rate", self.rate, 1..=max_rate),
@@ -78,9 +85,28 @@ impl WorkloadSpec {
         Ok(())
     }
 
-    /// Returns the number of members that have generated trades.
+    fn reserves_last_member(&self) -> bool {
+        matches!(self.kind, WorkloadKind::Mixed | WorkloadKind::UnpayableFlood)
+    }
+
+    pub(super) fn is_flooder(&self, member: MemberId) -> bool {
+        self.kind == WorkloadKind::UnpayableFlood && member.to_index() == self.count_traders()
+    }
+
+    /// Returns the number of unpayable trades in the first `batch_count` batches. The flood takes the
+    /// first half of the run, so that the second shows the cost of an unchanged backlog.
+    pub(crate) fn count_flood_through(&self, batch_count: u64) -> u64 {
+        if self.kind != WorkloadKind::UnpayableFlood {
+            return 0;
+        }
+        let flood_batches = self.batch_count.div_ceil(2);
+        let trade_count = u64::from(self.flood_trades.unwrap_or(DEFAULT_FLOOD_TRADES));
+        trade_count * batch_count.min(flood_batches) / flood_batches
+    }
+
+    /// Returns the number of members that trade in the market.
     pub(super) fn count_traders(&self) -> usize {
-        self.member_count - usize::from(self.kind == WorkloadKind::Mixed)
+        self.member_count - usize::from(self.reserves_last_member())
     }
 
     /// Returns the number of trades in the first `batch_count` batches.

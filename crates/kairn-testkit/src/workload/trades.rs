@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use kairn_protocol::{MemberId, TradeId};
+use kairn_protocol::{MemberId, Side, TradeId, TradeTerms};
 use kairn_scenario::ScheduledTrade;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -61,6 +61,10 @@ impl SubmitterTrades {
         self.trade_index = 0;
         self.trade_count =
             market.count_submissions(self.submitter, total, hash(Purpose::Rounding, 0));
+        if spec.is_flooder(self.submitter) {
+            self.trade_count =
+                spec.count_flood_through(batch) - spec.count_flood_through(batch - 1);
+        }
         self.rng =
             Xoshiro256PlusPlus::seed_from_u64(hash(Purpose::Trades, self.submitter.0.into()));
         let slot_us = spec.batch_interval_ms * 1000 / SLOT_COUNT;
@@ -84,6 +88,16 @@ impl SubmitterTrades {
         let position = self.trade_index * self.step + jitter as u64;
         let (start_us, length_us) = self.periods[(position >> 32) as usize];
         start_us + ((u64::from(position as u32) * length_us) >> 32)
+    }
+
+    #[inline]
+    fn draw_terms(&mut self) -> TradeTerms {
+        loop {
+            let terms = self.workload.market.draw_terms(self.submitter, &mut self.rng);
+            if !self.workload.spec.is_flooder(self.submitter) || terms.side == Side::Buy {
+                return terms;
+            }
+        }
     }
 
     #[inline]
@@ -113,7 +127,7 @@ impl Iterator for SubmitterTrades {
             time_us: self.draw_time_us(),
             trade_id: self.draw_trade_id(),
             submitter: self.submitter,
-            terms: self.workload.market.draw_terms(self.submitter, &mut self.rng),
+            terms: self.draw_terms(),
         };
         self.trade_index += 1;
         Some(trade)

@@ -35,6 +35,7 @@ pub fn build_settings(seed: u64, seconds: u64) -> Settings {
     Settings {
         rules_version: RULES_VERSION,
         replica_count: 5,
+        gateway_count: 0,
         max_network_delay_ms: 3,
         thread_delay_probability: 0.0,
         ..settings
@@ -42,13 +43,23 @@ pub fn build_settings(seed: u64, seconds: u64) -> Settings {
 }
 
 /// Runs `inject_faults` from the third second, with the replicas' ids, the leader's first. No check
-/// may fail, and the load must meet the cases that the checks are for.
+/// may fail, and the load must meet the cases that the checks are for. It runs with gateways, and
+/// returns the result of a second run without them.
 pub fn check_faults(
     seed: u64,
     seconds: u64,
-    inject_faults: impl AsyncFnOnce(&Cluster, &[ReplicaId]) -> Result<()> + Send,
+    inject_faults: impl AsyncFn(&Cluster, &[ReplicaId]) -> Result<()> + Sync,
 ) -> RunResult {
-    let result = simulate(&build_settings(seed, seconds), async |cluster| {
+    let settings = build_settings(seed, seconds);
+    check_settings(&Settings { gateway_count: 2, ..settings.clone() }, &inject_faults);
+    check_settings(&settings, &inject_faults)
+}
+
+fn check_settings(
+    settings: &Settings,
+    inject_faults: &(impl AsyncFn(&Cluster, &[ReplicaId]) -> Result<()> + Sync),
+) -> RunResult {
+    let result = simulate(settings, async |cluster| {
         sleep(Duration::from_secs(3)).await;
         let mut replicas = cluster.monitor.list_replicas();
         replicas.swap(0, cluster.monitor.wait_for_leader().await?.replica.to_index() - 1);
@@ -65,14 +76,20 @@ pub fn check_faults(
 /// That is how `kairn bench` injects them.
 #[test]
 fn each_fault_of_the_process_driver_runs_alone_in_the_simulation() {
-    let kinds = [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed];
+    let kinds = [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed, FaultScope::Gateway];
     for (seed, kind) in (0..).zip(kinds.into_iter().flat_map(FaultKind::list_in_scope)) {
-        let result = simulate(
-            &Settings { rules_version: RULES_VERSION, ..Settings::generate(seed) },
-            async |it| it.inject_in_turn(&[kind]).await,
-        );
-        let report = result.unwrap_or_else(|error| panic!("{kind}: {error:#}")).report;
-        assert_eq!((report.faults[0].kind, report.failures), (kind, Vec::new()));
+        for gateway_count in [kind.needs_gateways().into(), 2] {
+            let settings = Settings {
+                rules_version: RULES_VERSION,
+                gateway_count,
+                ..Settings::generate(seed)
+            };
+            let result = simulate(&settings, async |it| it.inject_in_turn(&[kind]).await);
+            let report = result
+                .unwrap_or_else(|error| panic!("{kind}, {gateway_count} gateways: {error:#}"))
+                .report;
+            assert_eq!((report.faults[0].kind, report.failures), (kind, Vec::new()));
+        }
     }
 }
 
@@ -153,7 +170,13 @@ fn random_faults_violate_no_guarantee() {
         let counts = &result.as_ref().unwrap().counts;
         assert!(REQUIRED_COUNTS.iter().all(|name| counts[*name] > 0), "seed {seed}: {counts:?}");
     };
-    run_seeds(0..3, |seed| build_settings(seed, 35), check_counts);
+    for gateway_count in [0, 2] {
+        run_seeds(
+            0..3,
+            |seed| Settings { gateway_count, ..build_settings(seed, 35) },
+            check_counts,
+        );
+    }
 }
 
 /// The control: a restore that the record does not mention has lost acknowledged trades.

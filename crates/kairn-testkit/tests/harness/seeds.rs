@@ -13,14 +13,15 @@ fn promises_hold_under_every_kind_of_fault() {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 
     // A run in which nothing happens proves nothing.
-    let kinds = FaultKind::ALL.iter().filter(|kind| **kind != FaultKind::HistoryReads);
+    let kinds = FaultKind::ALL.iter().filter(|kind| kind.can_overlap());
     let faults = kinds.map(|kind| format!("faults.{kind}"));
     let outcomes = "trades_settled trades_cancelled duplicates shared_ids withdrawals_rejected \
         revocations withdrawals repeated_deposits superseded_commands \
         rolled.OwnCash rolled.OwnSecurities rolled.OwnHold rolled.OwnUnmatched rolled.Suspended \
         rejected.AgreementLimitExceeded rejected.ConflictingTerms rejected.ConflictingTermsHeld \
         rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
-        replica_exits.Disk replicas_replaced member_disk_errors refusals";
+        replica_exits.Disk replicas_replaced member_disk_errors refusals \
+        misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie";
     for name in faults.chain(outcomes.split_whitespace().map(String::from)) {
         assert!(summary.counts.get(&name) > Some(&0), "no seed reached {name}");
     }

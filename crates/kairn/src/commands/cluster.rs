@@ -23,11 +23,15 @@ pub struct ClusterArgs {
 enum Action {
     /// Run every replica and member node until Ctrl-C. The first start provisions the network, and
     /// creates it if its directory does not exist
-    Up,
+    Up {
+        /// The number of gateways of a network that this command creates [default: 0]
+        #[arg(long, value_name = "N")]
+        gateways: Option<usize>,
+    },
 }
 
 pub fn run(
-    ClusterArgs { action: Action::Up, network }: ClusterArgs,
+    ClusterArgs { action: Action::Up { gateways }, network }: ClusterArgs,
     output: Output,
 ) -> anyhow::Result<()> {
     let progress = create_progress_sink();
@@ -37,7 +41,14 @@ pub fn run(
             "creating a test network in {}",
             layout.get_root().display()
         )));
-        InitArgs::with_defaults(layout.get_root().to_owned())?.create_network()?;
+        InitArgs::with_defaults(layout.get_root().to_owned(), gateways.unwrap_or(0))?
+            .create_network()?;
+    } else if let Some(expected) = gateways {
+        let count = layout.get_root().join("gateways").read_dir().map_or(0, Iterator::count);
+        anyhow::ensure!(
+            count == expected,
+            "--gateways is {expected}, but the network was created with {count}"
+        );
     }
     network.load_network()?;
     let report_ready =
@@ -50,6 +61,8 @@ fn describe_network(network: &RunningNetwork) -> String {
         .replicas
         .iter()
         .map(|replica| [format!("replica {}", replica.id), replica.address.clone()]);
+    let gateways =
+        network.gateways.iter().map(|it| [format!("gateway {}", it.id), it.address.clone()]);
     let members = network.members.iter().map(|RunningMember { bic, address }| {
         [
             format!("member {bic}"),
@@ -65,7 +78,7 @@ fn describe_network(network: &RunningNetwork) -> String {
     format!(
         "{}\nThe {} instruments start with {}.\n{console}The network is ready. Try `kairn status` in another \
          terminal. Ctrl-C stops every node.",
-        format_table(["node", "address"], replicas.chain(members)),
+        format_table(["node", "address"], replicas.chain(gateways).chain(members)),
         isins.len(),
         isins[..isins.len().min(LISTED_ISIN_COUNT)].join(", "),
     )

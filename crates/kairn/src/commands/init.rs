@@ -3,9 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, FromArgMatches};
-use kairn_testkit::{
-    NetworkLayout, Topology, WorkloadPlan, WorkloadSpec, create_network, read_replica_addresses,
-};
+use kairn_testkit::{NetworkLayout, Topology, WorkloadPlan, WorkloadSpec, create_network};
 
 use super::run::WorkloadArgs;
 use crate::output::Output;
@@ -18,10 +16,13 @@ pub struct InitArgs {
     /// The number of replicas, on this machine
     #[arg(long, default_value_t = 5, value_name = "N")]
     replicas: usize,
+    /// The number of gateways. With --hosts, they take the last lines of the file
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    gateways: usize,
     /// Put one replica on each `host` or `host:port` in this file, instead of this machine
     #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "first_port"])]
     hosts: Option<PathBuf>,
-    /// The replicas, the members' APIs and the consoles take the free ports from this one on
+    /// The replicas, the members' APIs, the consoles and the gateways take the free ports from this one on
     #[arg(long, default_value_t = 7400, value_name = "PORT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..32768))]
     first_port: u16,
@@ -46,17 +47,19 @@ pub struct InitArgs {
 }
 
 impl InitArgs {
-    /// Returns the arguments of `kairn init` without options, for `directory`.
-    pub fn with_defaults(directory: PathBuf) -> anyhow::Result<Self> {
+    /// Returns the arguments of `kairn init` with only `directory` and `gateways`.
+    pub fn with_defaults(directory: PathBuf, gateways: usize) -> anyhow::Result<Self> {
         let matches =
             Self::augment_args(clap::Command::new("init")).try_get_matches_from(["init"])?;
-        Ok(Self { directory, ..Self::from_arg_matches(&matches)? })
+        Ok(Self { directory, gateways, ..Self::from_arg_matches(&matches)? })
     }
 
     pub fn create_network(&self) -> anyhow::Result<kairn_api::NetworkConfig> {
         let topology = match &self.hosts {
-            Some(file) => Topology::on_hosts(read_replica_addresses(file)?)?,
-            None => Topology::on_loopback(self.replicas, self.members, self.first_port)?,
+            Some(file) => Topology::on_hosts(file, self.gateways)?,
+            None => {
+                Topology::on_loopback(self.replicas, self.gateways, self.members, self.first_port)?
+            }
         };
         let spec = self.workload.build_spec();
         let workload = WorkloadSpec {
@@ -82,7 +85,7 @@ pub fn run(args: InitArgs, output: Output) -> anyhow::Result<()> {
     });
     output.print(&description, || {
         let next_step = match args.hosts {
-            Some(_) => "Copy each directory under replicas/ and members/ to its machine; see `kairn load --help`".to_owned(),
+            Some(_) => "Copy each directory under replicas/, gateways/ and members/ to its machine; see `kairn load --help`".to_owned(),
             None => format!("Start it with `kairn cluster up --network {directory}`"),
         };
         format!(

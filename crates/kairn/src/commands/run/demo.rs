@@ -24,6 +24,9 @@ pub struct DemoArgs {
     /// Run this many times faster
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     speed: f64,
+    /// The number of gateway processes
+    #[arg(long, default_value_t = 2, value_name = "N")]
+    gateways: usize,
 }
 
 pub fn run(args: DemoArgs, output: Output) -> anyhow::Result<()> {
@@ -52,6 +55,7 @@ pub fn run(args: DemoArgs, output: Output) -> anyhow::Result<()> {
     });
     let options = LocalRunOptions {
         has_console: true,
+        gateway_count: args.gateways,
         ..LocalRunOptions::new(std::env::current_exe()?, progress)
     };
     let plan = plan.with_speed(args.speed)?;

@@ -64,6 +64,9 @@ enum Step {
         /// When to recompute the whole history, on top of the members' checks
         #[arg(long, default_value = "auto", value_name = "WHEN")]
         audit: kairn_testkit::AuditMode,
+        /// Pass even if funded trades rolled, as they may when nodes fail during the run
+        #[arg(long)]
+        allow_rolls: bool,
     },
     /// Auditor: read from each replica during the run, and write the answers to a record
     Probe {
@@ -118,10 +121,18 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
                 format!("wrote {} summaries to {}", files.len(), options.output_directory.display())
             })
         }
-        Step::Merge { summaries, output: output_directory, network, audit } => {
+        Step::Merge { summaries, output: output_directory, network, audit, allow_rolls } => {
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let merge = merge_run(&layout, &plan, &summaries, &output_directory, audit, &progress);
+            let merge = merge_run(
+                &layout,
+                &plan,
+                &summaries,
+                &output_directory,
+                audit,
+                allow_rolls,
+                &progress,
+            );
             print_report(&block_on(merge)?)
         }
         Step::Probe { output: output_directory, network, seconds } => {

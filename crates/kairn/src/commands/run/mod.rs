@@ -34,6 +34,9 @@ pub struct WorkloadArgs {
     /// rest of those with new trades]
     #[arg(long, value_name = "N")]
     outage_batches: Option<u64>,
+    /// For unpayable-flood: the trades that the last member never pays for [default: 10000000]
+    #[arg(long, value_name = "N")]
+    flood_trades: Option<u32>,
 }
 
 impl WorkloadArgs {
@@ -43,6 +46,7 @@ impl WorkloadArgs {
             batch_count: self.batches,
             batch_interval_ms: self.batch_interval_ms,
             outage_batches: self.outage_batches,
+            flood_trades: self.flood_trades,
             ..WorkloadSpec::new(self.workload)
         }
     }
@@ -55,6 +59,9 @@ pub struct LocalRunArgs {
     /// The number of replica processes
     #[arg(long, default_value_t = 5, value_name = "N")]
     replicas: usize,
+    /// The number of gateway processes [default: 0, or 2 if a named fault needs gateways]
+    #[arg(long, value_name = "N")]
+    gateways: Option<usize>,
     /// Pin each replica to this many cores, and the members to the rest
     #[arg(long, value_name = "N")]
     replica_cores: Option<usize>,
@@ -82,35 +89,50 @@ pub struct LocalRunArgs {
 }
 
 #[derive(Clone, Debug)]
-struct FaultList(Vec<FaultKind>);
+enum FaultList {
+    All,
+    Named(Vec<FaultKind>),
+}
 
 fn describe_faults() -> String {
-    let [all, extra, mixed] =
-        [FaultScope::Default, FaultScope::Extra, FaultScope::Mixed].map(|scope| {
-            Vec::from_iter(FaultKind::list_in_scope(scope).iter().map(ToString::to_string))
-                .join(", ")
-        });
+    let [all, gateway, extra, mixed] =
+        [FaultScope::Default, FaultScope::Gateway, FaultScope::Extra, FaultScope::Mixed].map(
+            |scope| {
+                Vec::from_iter(FaultKind::list_in_scope(scope).iter().map(ToString::to_string))
+                    .join(", ")
+            },
+        );
     format!(
-        "Inject and repair these faults, separated by commas: {all}; or all. Also, outside all: \
-         {extra}. With the mixed workload, also: {mixed}"
+        "Inject and repair these faults, separated by commas: {all}; with gateways, \
+         {gateway}; or all. Also, outside all: {extra}. With the mixed workload, also: {mixed}"
     )
 }
 
 fn parse_faults(list: &str) -> anyhow::Result<FaultList> {
     if list == "all" {
-        return Ok(FaultList(FaultKind::list_in_scope(FaultScope::Default)));
+        return Ok(FaultList::All);
     }
     let names = list.split(',').filter(|name| !name.trim().is_empty());
-    Ok(FaultList(names.map(str::parse).collect::<Result<_, _>>()?))
+    Ok(FaultList::Named(names.map(str::parse).collect::<Result<_, _>>()?))
 }
 
 impl LocalRunArgs {
     fn build_options(&self, output_directory: Option<PathBuf>) -> anyhow::Result<LocalRunOptions> {
         let defaults = LocalRunOptions::new(std::env::current_exe()?, create_progress_sink());
+        let mut all = FaultKind::list_in_scope(FaultScope::Default);
+        if self.gateways > Some(0) {
+            all.extend(FaultKind::list_in_scope(FaultScope::Gateway));
+        }
+        let faults = Vec::from_iter(self.faults.iter().flat_map(|list| match list {
+            FaultList::All => all.clone(),
+            FaultList::Named(kinds) => kinds.clone(),
+        }));
+        let needs_gateways = faults.iter().any(|kind| kind.needs_gateways());
         Ok(LocalRunOptions {
+            gateway_count: self.gateways.unwrap_or(if needs_gateways { 2 } else { 0 }),
             replica_count: self.replicas,
             cores_per_replica: self.replica_cores,
-            faults: self.faults.iter().flat_map(|list| list.0.clone()).collect(),
+            faults,
             fault_seed: self.seed,
             audit_mode: self.audit,
             output_directory,
