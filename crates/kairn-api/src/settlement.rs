@@ -29,3 +29,6 @@ pub fn create_settlement_client(channel: Channel) -> SettlementClient<Channel> {
         .max_encoding_message_size(MAX_REQUEST_BYTES)
         .max_decoding_message_size(MAX_RESPONSE_BYTES)
 }
+
+/// The largest checkpoint that a replica keeps for a member.
+pub const MAX_CHECKPOINT_BYTES: usize = 64 << 20;

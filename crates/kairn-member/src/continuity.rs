@@ -78,7 +78,7 @@ pub(crate) fn check_identity(
     }
 }
 
-async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certificate> {
+pub(crate) async fn get_certificate(client: &Client, batch_id: BatchId) -> Option<Certificate> {
     let certificate = client.get_batch(batch_id).await.ok()??.certificate?;
     (certificate.result.batch_id == batch_id).then_some(certificate)
 }

@@ -31,6 +31,7 @@ mod observer;
 mod outbox;
 mod process;
 mod rebuild;
+mod remote_checkpoint;
 mod role;
 mod signers;
 mod statement;

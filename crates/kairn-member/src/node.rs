@@ -30,6 +30,7 @@ use crate::{
     metrics::Metrics,
     migration::migrate_directory,
     outbox::{Outbox, RecoveredOutbox, Signer, send_commands},
+    remote_checkpoint::restore_checkpoint,
     role::{NodeRole, PromotionReply, RoleManager, report_rules},
 };
 
@@ -96,7 +97,7 @@ impl MemberNode {
     ) -> Result<Self, MemberError> {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
         let client = Client::new(&config.network, key, environment, connector);
-        let identity = wait_for_identity(&client).await?;
+        let mut identity = wait_for_identity(&client).await?;
         let Principal::Member(member) = identity.principal else {
             return Err(MemberError::NotMember(identity.principal));
         };
@@ -109,10 +110,17 @@ impl MemberNode {
         let recovery = disk.run(|disk| Ok((disk.open_archive()?, FundingSwitch::load(disk)?)));
         let ((checkpoint, held), funding_switch) = recovery.await?;
         // The answers to the groups of an older outbox may be in the stream before the checkpoint.
-        let checkpoint = checkpoint.filter(|checkpoint| {
+        let mut checkpoint = checkpoint.filter(|checkpoint| {
             checkpoint.extension.outbox_end_index <= recovered.get_end_index()
                 || !recovered.has_unanswered_trades()
         });
+        let has_had_node = NodeEpoch::from_sequence(identity.next_sequence) > NodeEpoch(0);
+        // Stored certificates and trades must be compared with the whole stream.
+        let has_evidence = held.is_some() || recovered.get_end_index() > 0;
+        if checkpoint.is_none() && has_had_node && !has_evidence {
+            checkpoint = restore_checkpoint(&disk, &client).await?;
+            identity = wait_for_identity(&client).await?;
+        }
         let books = checkpoint
             .map_or_else(|| Books::new(&config.network.genesis, member), Books::from_checkpoint);
         let checkpoint = books.checkpoint();
@@ -338,6 +346,7 @@ async fn maintain_books(
     let result = tokio::try_join!(
         consume_events(&context, &genesis, &archive),
         archive.store_batches(&context, &backfill),
+        archive.uploader.upload_checkpoints(&context),
         backfill.fill_gaps(&context, &genesis),
         monitor_continuity(&context),
         context.outbox.flush_periodically(&context.metrics),

@@ -7,7 +7,7 @@ use crate::{BookedTrade, SettledBatch};
 /// Receives what a member sees. No method may block or call back into the node.
 ///
 /// The methods with a `log_index` are called in stream order. After a restart or a rewind they
-/// repeat from the last checkpoint, and from the start of the stream on an empty disk.
+/// repeat from the last checkpoint, which on an empty disk is the replicas' copy, if they have one.
 pub trait Observer: Send + Sync {
     /// Called once per group and process, also for a group that was resent from the outbox.
     fn on_trades_acknowledged(&self, _group: &TradeGroup, _acks: &TradeAcks) {}

@@ -244,6 +244,7 @@ pub(crate) async fn run_replica_with_console(
     }
     let service = SettlementService::new(node.clone());
     let routes = Routes::new(create_settlement_server(service.clone()))
+        .add_service(kairn_api::proto::checkpoints_server::CheckpointsServer::new(service.clone()))
         .add_service(service.to_relay_server())
         .add_service(peer::proto::backup_server::BackupServer::new(service))
         .add_service(peer::create_server(node.clone()));

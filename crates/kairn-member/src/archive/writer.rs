@@ -9,6 +9,7 @@ use crate::{
     MemberError,
     books::{Checkpoint, DayOpening, StatementRecord},
     context::Context,
+    remote_checkpoint::CheckpointUploader,
 };
 
 /// Beyond this, the statements that wait for the disk are dropped, and later read again from the stream.
@@ -30,6 +31,7 @@ struct UnstoredBatches {
 pub(crate) struct ArchiveWriter {
     unstored: Mutex<UnstoredBatches>,
     batches_added: Notify,
+    pub uploader: CheckpointUploader,
 }
 
 impl StatementRecord {
@@ -102,9 +104,10 @@ impl ArchiveWriter {
                 // A restart does not read the stream before the checkpoint, so the outbox must already
                 // know the outcome of every command recorded there.
                 checkpoint.extension.outbox_end_index = context.outbox.flush().await?;
-                checkpoint_bytes =
-                    context.disk.run(move |disk| disk.write_checkpoint(&checkpoint)).await?;
-                unsaved_bytes = 0;
+                let write =
+                    context.disk.run(|disk| Ok((disk.write_checkpoint(&checkpoint)?, checkpoint)));
+                (checkpoint_bytes, checkpoint) = write.await?;
+                self.uploader.offer_checkpoint(checkpoint, std::mem::take(&mut unsaved_bytes));
             }
         }
     }

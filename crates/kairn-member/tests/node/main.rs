@@ -4,6 +4,8 @@ mod api;
 mod exactly_once;
 mod fixture;
 mod funding;
+mod gateways;
+mod lost_disk;
 mod matching;
 mod outbox;
 mod process_fixture;

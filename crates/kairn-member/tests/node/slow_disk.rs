@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use kairn_member::{MemberNode, NodeConfig, NodeOptions};
+use kairn_member::{MemberNode, NodeConfig};
 use kairn_platform::FileSystem;
 use kairn_protocol::*;
 use kairn_replica::testing::{START_TIME_MS, derive_key};
@@ -11,7 +11,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use crate::fixture::*;
 
 /// Starts the buyer. Its disk jobs wait while the caller holds the semaphore's only permit.
-async fn start_buyer(fixture: &mut Fixture, options: NodeOptions) -> (MemberNode, Arc<Semaphore>) {
+async fn start_buyer(fixture: &mut Fixture) -> (MemberNode, Arc<Semaphore>) {
     let (key, disk_permits) = (derive_key(&get_bic(BUYER)), Arc::new(Semaphore::new(1)));
     let connector = fixture.cluster.create_connector(&get_bic(BUYER), &key);
     let mut environment = fixture.cluster.create_environment(&fixture.disks[0]);
@@ -22,7 +22,7 @@ async fn start_buyer(fixture: &mut Fixture, options: NodeOptions) -> (MemberNode
         funding: UNLIMITED_FUNDING,
         funding_rule: None,
     };
-    let node = MemberNode::start_with_options(config, options, key, environment, connector, None);
+    let node = MemberNode::start(config, key, environment, connector, None);
     (node.await.unwrap(), disk_permits)
 }
 
@@ -61,9 +61,40 @@ async fn settle_without_disk(buyer: &MemberNode, disk_permits: &Semaphore) -> Ba
 async fn funds_every_batch_while_the_disk_stalls_and_then_stores_them_in_one_file() {
     let mut fixture = Fixture::start(1, create_parameters()).await;
     let _seller = fixture.start_node(SELLER).await;
-    let (buyer, disk_permits) = start_buyer(&mut fixture, NodeOptions::default()).await;
+    let (buyer, disk_permits) = start_buyer(&mut fixture).await;
     let last_batch = settle_without_disk(&buyer, &disk_permits).await;
     sleep(BATCH_INTERVAL / 2).await;
     assert_statements_stored(&fixture, last_batch);
     assert!(list_statement_files(&fixture).len() <= 4, "{:?}", list_statement_files(&fixture));
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_that_overflow_memory_during_a_stall_are_read_again() {
+    let mut fixture = Fixture::start(2, create_parameters()).await;
+    let (buyer, disk_permits) = start_buyer(&mut fixture).await;
+    wait_for_batches(&buyer, 2).await;
+    let (permit, central_bank) = (disk_permits.acquire().await, fixture.connect("central-bank"));
+    let deposit = Deposit { member: BUYER, asset: AssetId::CASH, amount: 1 };
+    // Each command adds 256 KiB to a statement.
+    for _ in 0..12 {
+        for _ in 0..16 {
+            let deposits = vec![deposit; limits::MAX_COMMAND_ITEMS];
+            central_bank.execute(&Command::Deposit(deposits)).await.unwrap();
+        }
+        wait_for_batches(&buyer, 1).await;
+    }
+    let last_batch = buyer.read_books(|books| books.settled_batch()).await;
+    fixture.set_isolated(BUYER, true);
+    drop(permit);
+    sleep(BATCH_INTERVAL).await;
+    let has_gap = |fixture: &Fixture| {
+        fixture.disks[0].read_file(Path::new("/member/backfill")).unwrap().is_some()
+    };
+    assert!(has_gap(&fixture));
+    fixture.cut_power(buyer);
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 20).await;
+    assert!(!has_gap(&fixture));
+    assert_statements_stored(&fixture, last_batch);
 }

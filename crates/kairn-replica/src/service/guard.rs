@@ -19,10 +19,14 @@ use tonic::{Status, service::Routes};
 use super::{to_invalid_argument, to_unavailable};
 use crate::peer::PeerTable;
 
-const CLIENT_PATH_PREFIXES: [&str; 3] =
-    ["/kairn.v1.Settlement/", RELAY_PATH_PREFIX, "/kairn.peer.v1.Backup/"];
+const CLIENT_PATH_PREFIXES: [&str; 4] = [
+    "/kairn.v1.Settlement/",
+    "/kairn.v1.Checkpoints/",
+    RELAY_PATH_PREFIX,
+    "/kairn.peer.v1.Backup/",
+];
 /// These calls read their streams of messages only after they have authenticated the caller.
-const SUBMIT_PATH: &str = "/kairn.v1.Settlement/Submit";
+const STREAM_PATHS: [&str; 2] = ["/kairn.v1.Settlement/Submit", "/kairn.v1.Checkpoints/Store"];
 const RELAY_PATH_PREFIX: &str = "/kairn.relay.v1.Relay/";
 /// The limits of the one message of any other call of a client.
 const MAX_READ_REQUEST_BYTES: usize = 16 << 10;
@@ -59,7 +63,7 @@ impl Guard {
         let _permit = permit.transpose().map_err(|_| {
             to_unavailable(format!("{MAX_UNREGISTERED_CALLS} calls of unregistered keys are open"))
         })?;
-        let is_stream = path == SUBMIT_PATH || path.starts_with(RELAY_PATH_PREFIX);
+        let is_stream = STREAM_PATHS.contains(&path) || path.starts_with(RELAY_PATH_PREFIX);
         let request = if is_stream { request } else { buffer_body(request).await? };
         Ok(next.run(request).await)
     }

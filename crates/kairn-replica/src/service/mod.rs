@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod checkpoints;
 mod gateway;
 mod guard;
 mod history;
