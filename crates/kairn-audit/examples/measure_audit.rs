@@ -80,7 +80,7 @@ impl Recorder {
             {
                 let command = Command::AuthoriseBatch(BatchAuthorisation {
                     batch_id,
-                    call_digest: compute_call_digest(batch_id, member, &call.positions),
+                    call_digest: call.compute_digest(member),
                     cash_cap: decision.cash_cap,
                     delivery_caps: decision.delivery_caps,
                 });

@@ -1,7 +1,7 @@
 //! One member's balances and standing caps, and the netting of its trades.
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, Digest, MemberId, Position, Trade};
+use kairn_protocol::{AssetId, BacklogSummary, Digest, MemberId, Position, Trade};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holding {
@@ -17,6 +17,8 @@ pub(crate) struct Account {
     pub(crate) is_absent: bool,
     /// The funding switch. Only a command under rules 4 changes it.
     pub(crate) is_funding_enabled: bool,
+    /// The member's trades that have rolled.
+    pub(crate) backlog: BacklogSummary,
 }
 
 impl Account {
@@ -26,6 +28,7 @@ impl Account {
             movements_digest: Digest::ZERO,
             is_absent: false,
             is_funding_enabled: true,
+            backlog: BacklogSummary::default(),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::{
     account::Account,
     chunk::{DecodedCommand, Input, InputKind, Streams, split_chunk},
     clock::Clock,
-    close::ClosedBatch,
+    close::{BacklogTotal, ClosedBatch},
     deferred::{DeferredChecks, DeferredCommand, run_jobs},
     deposits::DepositReferences,
     directory::Directory,
@@ -118,7 +118,7 @@ pub struct Auditor {
     pub(crate) accounts: Vec<Account>,
     pub(crate) supplies: HashMap<AssetId, u64>,
     /// The count and value of the trades that have rolled, by submitter and counterparty.
-    pub(crate) backlog: HashMap<(MemberId, MemberId), (u64, u128)>,
+    pub(crate) backlog: HashMap<(MemberId, MemberId), BacklogTotal>,
     pub(crate) summary: AuditSummary,
     pub(crate) trace: Trace,
 }

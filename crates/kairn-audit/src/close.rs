@@ -18,13 +18,31 @@ use crate::{
     violation::{Check, find_mismatch, require},
 };
 
+/// What the parties of a trade that rolls were told.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Roll {
+    /// The reasons, by party index.
+    Listed([RollReason; 2]),
+    /// Nothing: the trade is carried, and still lacks cover.
+    Unlisted,
+}
+
+impl Roll {
+    pub(crate) fn is_for_cover(self) -> bool {
+        match self {
+            Self::Listed(reasons) => reasons.into_iter().all(is_shortage),
+            Self::Unlisted => true,
+        }
+    }
+}
+
 /// A batch between `CloseFunding` and `Settle`. Its debits are reserved.
 pub(crate) struct ClosedBatch {
     batch: FrozenBatch,
     /// By member id.
     outcomes: Vec<MemberOutcome>,
-    /// For each trade of `batch` that rolls, the reasons by party index.
-    roll_reasons: Vec<Option<[RollReason; 2]>>,
+    /// By index in `batch`. A trade with `None` settles.
+    roll_reasons: Vec<Option<Roll>>,
     /// Rolled trades that both parties cancelled, and that end with this batch.
     cancelled: Vec<PendingTrade>,
     batch_salt: Digest,
@@ -32,9 +50,13 @@ pub(crate) struct ClosedBatch {
 
 impl ClosedBatch {
     pub(crate) fn get_reserved(&self, member: MemberId, asset: AssetId) -> u128 {
-        let net = self.outcomes.get(member.to_index()).map_or(&[][..], |outcome| &outcome.net);
-        let index = net.binary_search_by_key(&asset, |position| position.asset);
-        index.map_or(0, |index| net[index].net.min(0).unsigned_abs())
+        self.outcomes
+            .get(member.to_index())
+            .map_or(0, |outcome| outcome.get_net(asset).min(0).unsigned_abs())
+    }
+
+    pub(crate) fn is_carrying(&self) -> bool {
+        self.batch.is_carrying()
     }
 
     pub(crate) fn get_trades(&self) -> &[PendingTrade] {
@@ -45,6 +67,15 @@ impl ClosedBatch {
         let index = self.batch.find_trade_index(number)?;
         self.roll_reasons[index].map(|_| &self.batch.trades[index])
     }
+}
+
+/// The rolled trades under one agreement.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BacklogTotal {
+    trade_count: u64,
+    value: u128,
+    /// Whether the batch that is settling adds or removes one.
+    is_changed: bool,
 }
 
 impl Auditor {
@@ -110,6 +141,9 @@ impl Auditor {
             self.mark_absent_members(&batch);
         }
         check_transfers_match(&outcomes, &self.workers)?;
+        if rules_version >= RULES_4 {
+            self.check_covered_trades_settled(&batch, &roll_reasons, &outcomes, report)?;
+        }
         for (account, outcome) in self.accounts.iter_mut().zip(&outcomes) {
             for draw in &outcome.standing_draws {
                 account.get_holding_mut(draw.asset).standing_cap -= draw.amount;
@@ -142,15 +176,25 @@ impl Auditor {
         self.trace_outcomes(&closed, report);
         let summary = self.retire_trades(&closed, report);
         self.check_report(&closed, report)?;
+        self.backlog.retain(|_, total| {
+            total.is_changed = false;
+            total.trade_count > 0
+        });
         Ok(summary)
     }
 
     fn take_cancelled_trades(&mut self) -> Vec<PendingTrade> {
+        if self.is_backlog_carried() {
+            return Vec::new();
+        }
         let cancelled = self.pending.instructions.iter().filter(|(_, it)| it.is_cancelled());
         let rolled = &mut self.pending.rolled;
         let numbers = cancelled.map(|(number, _)| *number);
+        let is_withdrawn = |PendingTrade { trade, .. }: &PendingTrade| {
+            self.pending.announced[trade.buyer.to_index()].binary_search(&trade.number).is_err()
+        };
         let numbers: Vec<_> =
-            numbers.filter(|number| rolled.find_trade(*number).is_some()).collect();
+            numbers.filter(|number| rolled.find_trade(*number).is_some_and(is_withdrawn)).collect();
         rolled.take_trades(&numbers).expect("each trade was found")
     }
 
@@ -159,7 +203,7 @@ impl Auditor {
         &self,
         batch: &FrozenBatch,
         outcomes: &[MemberOutcome],
-    ) -> Check<Vec<Option<[RollReason; 2]>>> {
+    ) -> Check<Vec<Option<Roll>>> {
         let mut stated = vec![[None; 2]; batch.trades.len()];
         for (member, outcome) in iter_member_ids(outcomes.len()).zip(outcomes) {
             for (index, reason) in &outcome.rolled {
@@ -171,22 +215,29 @@ impl Auditor {
         let mut roll_reasons = Vec::with_capacity(stated.len());
         for (PendingTrade { trade, .. }, [for_buyer, for_seller]) in batch.trades.iter().zip(stated)
         {
-            let is_agreed = for_buyer.is_some() == for_seller.is_some();
-            require(is_agreed, ViolationKind::PartiesDisagree(trade.number))?;
-            let reasons = for_buyer.zip(for_seller).map(<[RollReason; 2]>::from);
+            let roll = match (for_buyer, for_seller) {
+                (None, None) => None,
+                (Some(None), Some(None)) => Some(Roll::Unlisted),
+                (Some(Some(for_buyer)), Some(Some(for_seller))) => {
+                    Some(Roll::Listed([for_buyer, for_seller]))
+                }
+                _ => return Err(ViolationKind::PartiesDisagree(trade.number)),
+            };
             let withholding = self.pending.find_withholding(trade, &self.directory);
             let is_allowed = match withholding {
-                Some(_) => reasons == withholding,
-                None => reasons.iter().flatten().all(|reason| is_shortage(*reason)),
+                Some(reasons) => roll == Some(Roll::Listed(reasons)),
+                None => roll.is_none_or(Roll::is_for_cover),
             };
             require(is_allowed, ViolationKind::WrongWithholding(trade.number))?;
             if withholding.is_none()
-                && let Some(reasons) = reasons
+                && let Some(roll) = roll
             {
                 require(is_anybody_short, ViolationKind::UnjustifiedRoll(trade.number))?;
-                check_shortage_reasons(trade, reasons, outcomes)?;
+                if let Roll::Listed(reasons) = roll {
+                    check_shortage_reasons(trade, reasons, outcomes)?;
+                }
             }
-            roll_reasons.push(reasons);
+            roll_reasons.push(roll);
         }
         Ok(roll_reasons)
     }
@@ -208,14 +259,22 @@ impl Auditor {
             }
             rolled.push(*pending);
             if is_new {
-                let (trade_count, value) = self.backlog.entry(pending.get_agreement()).or_default();
-                *trade_count += 1;
-                *value += u128::from(pending.trade.amount);
+                self.add_to_backlog(pending, 1);
             }
         }
         self.pending.rolled.insert_trades(&rolled);
+        if closed.is_carrying() {
+            self.pending.announced.iter_mut().for_each(Vec::clear);
+            for PendingTrade { trade, .. } in
+                rolled.iter().take_while(|it| it.trade.number.batch_id() < closed.batch.batch_id)
+            {
+                for party in get_parties(trade) {
+                    self.pending.announced[party.to_index()].push(trade.number);
+                }
+            }
+        }
         closed.cancelled.iter().for_each(|pending| self.forget_trade(pending, true));
-        self.backlog.retain(|_, (trade_count, _)| *trade_count > 0);
+
         self.summary.cancelled += closed.cancelled.len() as u64;
         self.summary.first_batch_settled += summary.new_settled_count;
         summary
@@ -231,21 +290,43 @@ impl Auditor {
             // An unmatched trade ends only by cancellation, which is an instruction.
             self.pending.unmatched.remove(&pending.trade.number);
         }
-        if is_in_backlog && let Some((trade_count, value)) = self.backlog.get_mut(&agreement) {
-            *trade_count -= 1;
-            *value -= amount;
+        if is_in_backlog {
+            self.add_to_backlog(pending, -1);
+        }
+    }
+
+    /// Adds the trade if `sign` is 1, or removes it if `sign` is -1.
+    fn add_to_backlog(&mut self, pending: &PendingTrade, sign: i64) {
+        let total = self.backlog.entry(pending.get_agreement()).or_default();
+        total.trade_count = total.trade_count.strict_add_signed(sign);
+        total.value =
+            total.value.strict_add_signed(i128::from(sign) * i128::from(pending.trade.amount));
+        total.is_changed = true;
+        for party in get_parties(&pending.trade) {
+            self.accounts[party.to_index()].backlog.add_trade(pending.trade.number, sign);
         }
     }
 
     fn check_report(&self, closed: &ClosedBatch, report: &BatchReport) -> Check {
         let ClosedBatch { batch, outcomes, roll_reasons, cancelled, batch_salt } = closed;
         let BatchReport { certificate, counts, .. } = report;
+        for ((member, outcome), account) in
+            iter_member_ids(outcomes.len()).zip(outcomes).zip(&self.accounts)
+        {
+            let expected = (certificate.result.rules_version >= RULES_4).then_some(account.backlog);
+            require(
+                outcome.backlog == expected.unwrap_or_default(),
+                ViolationKind::WrongStatement { member, field: "backlog" },
+            )?;
+        }
+        let lists_changes =
+            self.schedule.get_rules_version(BatchId(batch.batch_id.0 - 1)) >= RULES_4;
         let mut backlog: Vec<_> = (self.backlog.iter())
-            .map(|(&(submitter, counterparty), &(trade_count, value))| AgreementBacklog {
-                submitter,
-                counterparty,
-                trade_count,
-                value,
+            .filter(
+                |(_, total)| if lists_changes { total.is_changed } else { total.trade_count > 0 },
+            )
+            .map(|(&(submitter, counterparty), &BacklogTotal { trade_count, value, .. })| {
+                AgreementBacklog { submitter, counterparty, trade_count, value }
             })
             .collect();
         backlog.sort_unstable_by_key(|agreement| (agreement.submitter, agreement.counterparty));
@@ -253,7 +334,7 @@ impl Auditor {
         let settled = amounts.clone().zip(roll_reasons).filter(|(_, reasons)| reasons.is_none());
         let rolled_count = roll_reasons.iter().flatten().count();
         let transfer_count = outcomes.iter().map(|it| it.transfers.len()).sum::<usize>() / 2;
-        let backlog_count: u64 = backlog.iter().map(|agreement| agreement.trade_count).sum();
+        let backlog_count: u64 = self.backlog.values().map(|total| total.trade_count).sum();
         find_mismatch(&[
             (
                 "backlog_digest",
@@ -281,9 +362,10 @@ impl Auditor {
         };
         self.trace.record_batch(log_index, &closed.batch, |index| {
             match closed.roll_reasons[index] {
-                Some([buyer_reason, seller_reason]) => {
+                Some(Roll::Listed([buyer_reason, seller_reason])) => {
                     TradeStep::Rolled { batch_id, buyer_reason, seller_reason }
                 }
+                Some(Roll::Unlisted) => TradeStep::Carried { batch_id },
                 None => build_settled(false),
             }
         });

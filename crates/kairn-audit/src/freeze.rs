@@ -2,13 +2,14 @@
 
 use hashbrown::HashMap;
 use kairn_protocol::{
-    BatchId, Event, FundingCall, MemberId, RULES_4, Trade, TradeNumberSet, compute_call_digest,
-    decode, limits::MAX_BATCHES_IN_FLIGHT,
+    BatchId, Event, FundingCall, MemberId, RULES_4, Trade, TradeNumber, TradeNumberSet, decode,
+    limits::MAX_BATCHES_IN_FLIGHT,
 };
 
 use crate::{
     Auditor, TradeStep, ViolationKind,
     account::net_trades,
+    carried::announce_carried_trades,
     chunk::Streams,
     pending::{FrozenBatch, MemberCall, get_parties},
     violation::{Check, find_mismatch, require},
@@ -49,7 +50,12 @@ impl Auditor {
             Event::FundingCalled(call) => Ok(call),
             _ => Err(ViolationKind::MissingEvent { stream: member.into(), event: "FundingCalled" }),
         })?;
-        let mut trades = self.take_retried_trades(batch_id, &calls)?;
+        let may_carry = version >= RULES_4 && !self.is_backlog_carried();
+        let mut trades = match version {
+            ..RULES_4 => self.take_retried_trades(batch_id, &calls)?,
+            _ if may_carry => self.take_carried_trades(),
+            _ => Vec::new(),
+        };
         let retried_count = trades.len();
         if trades.is_empty() {
             let next_trades = Vec::with_capacity(self.pending.collecting.len());
@@ -66,39 +72,53 @@ impl Auditor {
         }
         let mut batch =
             FrozenBatch { batch_id, close_time_ms, trades, retried_count, calls: Vec::new() };
-        let jobs = iter_member_ids(calls.len()).zip(calls).zip(trade_indexes);
-        batch.calls = self.workers.try_map_items(jobs, |((member, call), trade_indexes)| {
-            check_call(&batch, member, *call, trade_indexes)
-        })?;
+        self.pending.announced.resize(calls.len(), Vec::new());
+        let announced =
+            self.pending.announced.iter_mut().map(|numbers| may_carry.then_some(numbers));
+        let jobs =
+            iter_member_ids(calls.len()).zip(calls).zip(trade_indexes.into_iter().zip(announced));
+        batch.calls =
+            self.workers.try_map_items(jobs, |((member, call), (trade_indexes, announced))| {
+                check_call(&batch, member, *call, trade_indexes, announced)
+            })?;
         self.trace.record_batch(self.log_position.0, &batch, |_| TradeStep::Frozen { batch_id });
         self.pending.frozen.push_back(batch);
         Ok(())
     }
 }
 
+/// `announced` is present if the batch may carry trades.
 fn check_call(
     batch: &FrozenBatch,
     member: MemberId,
     call: FundingCall,
     trade_indexes: Vec<u32>,
+    announced: Option<&mut Vec<TradeNumber>>,
 ) -> Check<MemberCall> {
     let trades: Vec<Trade> =
         trade_indexes.iter().map(|index| batch.trades[*index as usize].trade).collect();
-    let numbers = trades.iter().map(|trade| trade.number);
-    let retried: TradeNumberSet = numbers.take_while(|it| it.batch_id() < batch.batch_id).collect();
+    let (earlier, new) =
+        trades.split_at(trades.partition_point(|it| it.number.batch_id() < batch.batch_id));
+    let (retried, carried) = match announced {
+        Some(announced) => announce_carried_trades(member, announced, earlier),
+        None => (earlier.iter().map(|trade| trade.number).collect::<TradeNumberSet>(), None),
+    };
     let positions = net_trades(member, trades.iter());
+    let new_positions = carried.as_ref().map(|_| net_trades(member, new.iter()));
     find_mismatch(&[
         ("batch_id", call.batch_id == batch.batch_id),
         ("close_time_ms", call.close_time_ms == batch.close_time_ms),
         ("retried", call.retried == retried),
-        ("positions", call.positions == positions),
+        ("carried", call.carried == carried),
+        ("positions", call.positions == *new_positions.as_ref().unwrap_or(&positions)),
         ("worst_case_cash", call.worst_case_cash == sum_debit_edges(member, &trades)),
     ])
     .map_err(|field| ViolationKind::WrongFundingCall { member, field })?;
     Ok(MemberCall {
         trade_indexes,
         retried,
-        digest: compute_call_digest(batch.batch_id, member, &positions),
+        is_carrying: carried.is_some(),
+        digest: call.compute_digest(member),
         positions,
         authorisation: None,
         is_automatic: false,

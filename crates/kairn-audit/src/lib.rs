@@ -7,11 +7,13 @@
 
 mod account;
 mod auditor;
+mod carried;
 mod chunk;
 mod claim;
 mod clock;
 mod close;
 mod commands;
+mod covered;
 mod deferred;
 mod deposits;
 mod directory;

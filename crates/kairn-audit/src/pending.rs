@@ -8,8 +8,8 @@ use std::{
 
 use hashbrown::{DefaultHashBuilder, HashMap};
 use kairn_protocol::{
-    BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeDate, TradeId,
-    TradeNumber, TradeNumberSet,
+    AssetId, BatchAuthorisation, BatchId, Digest, MemberId, Position, RollReason, Trade, TradeDate,
+    TradeId, TradeNumber, TradeNumberSet,
 };
 
 use crate::{directory::Directory, rolled::RolledTrades};
@@ -72,6 +72,9 @@ pub(crate) struct MemberCall {
     /// The member's trades, as ascending indexes into [`FrozenBatch::trades`].
     pub(crate) trade_indexes: Vec<u32>,
     pub(crate) retried: TradeNumberSet,
+    /// Whether the call has carried or withdrawn trades.
+    pub(crate) is_carrying: bool,
+    /// With the carried trades.
     pub(crate) positions: Vec<Position>,
     pub(crate) digest: Digest,
     pub(crate) authorisation: Option<BatchAuthorisation>,
@@ -81,7 +84,24 @@ pub(crate) struct MemberCall {
     pub(crate) answer_sequence: u64,
 }
 
+impl MemberCall {
+    pub(crate) fn get_batch_cap(&self, asset: AssetId) -> u64 {
+        let Some(authorisation) = &self.authorisation else { return 0 };
+        let caps = &authorisation.delivery_caps;
+        match caps.binary_search_by_key(&asset, |cap| cap.asset) {
+            _ if asset == AssetId::CASH => authorisation.cash_cap,
+            Ok(index) => caps[index].amount,
+            // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
+            Err(_) => u64::MAX,
+        }
+    }
+}
+
 impl FrozenBatch {
+    pub(crate) fn is_carrying(&self) -> bool {
+        self.calls.iter().any(|call| call.is_carrying)
+    }
+
     pub(crate) fn find_trade_index(&self, number: TradeNumber) -> Option<usize> {
         self.trades.binary_search_by_key(&number, |pending| pending.trade.number).ok()
     }
@@ -93,6 +113,9 @@ pub(crate) struct PendingTrades {
     /// The batches whose funding is open, oldest first.
     pub(crate) frozen: VecDeque<FrozenBatch>,
     pub(crate) rolled: RolledTrades,
+    /// By member: the ascending trades that its funding calls have listed as carried, and that have
+    /// neither settled nor been withdrawn.
+    pub(crate) announced: Vec<Vec<TradeNumber>>,
     pub(crate) instructions: BTreeMap<TradeNumber, Instructions>,
     /// The party that has yet to submit each unmatched trade.
     pub(crate) unmatched: HashMap<TradeNumber, MemberId>,
@@ -115,6 +138,7 @@ impl PendingTrades {
             collecting: Vec::new(),
             frozen: VecDeque::new(),
             rolled: RolledTrades::default(),
+            announced: Vec::new(),
             instructions: BTreeMap::new(),
             unmatched: HashMap::new(),
             id_hasher: DefaultHashBuilder::default(),

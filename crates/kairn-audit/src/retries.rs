@@ -1,4 +1,4 @@
-//! Checks which rolled trades rejoin a batch.
+//! Checks which rolled trades rejoin a batch, before rules 4.
 //!
 //! The ledger chooses the slice of a backlog that exceeds `max_retry_trades`. A smaller backlog must
 //! rejoin whole, and from rules 3 the trades of absent members must not displace the others.
@@ -86,7 +86,7 @@ impl Auditor {
         Ok(omitted_count == 0)
     }
 
-    fn is_withheld(&self, pending: &PendingTrade) -> bool {
+    pub(crate) fn is_withheld(&self, pending: &PendingTrade) -> bool {
         self.pending.find_withholding(&pending.trade, &self.directory).is_some()
     }
 }

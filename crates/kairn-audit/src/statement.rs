@@ -1,8 +1,8 @@
 //! Checks one member's certified statement against its trades, account and authorisations.
 
 use kairn_protocol::{
-    AssetAmount, AssetId, Certificate, Digest, Event, MemberId, Position, RULES_4, RollReason,
-    StatementTransfer, TradeNumberSet, decode,
+    AssetAmount, AssetId, BacklogSummary, Certificate, Digest, Event, MemberId, Position, RULES_4,
+    RollReason, Statement, StatementTransfer, decode,
 };
 
 use crate::{
@@ -16,7 +16,8 @@ use crate::{
 /// What a batch does to one member.
 pub(crate) struct MemberOutcome {
     /// The member's rolled trades, as indexes into the batch, with the reasons that it was given.
-    pub(crate) rolled: Vec<(u32, RollReason)>,
+    /// A carried trade that the statement does not list has none.
+    pub(crate) rolled: Vec<(u32, Option<RollReason>)>,
     /// The net of the member's settled trades.
     pub(crate) net: Vec<Position>,
     /// In ascending order of [`get_sort_key`].
@@ -27,6 +28,14 @@ pub(crate) struct MemberOutcome {
     /// The reasons that the member must be given for its own lack of cash, and of securities.
     pub(crate) shortage_reasons: [RollReason; 2],
     pub(crate) salt: Digest,
+    pub(crate) backlog: BacklogSummary,
+}
+
+impl MemberOutcome {
+    pub(crate) fn get_net(&self, asset: AssetId) -> i128 {
+        let index = self.net.binary_search_by_key(&asset, |position| position.asset);
+        index.map_or(0, |index| self.net[index].net)
+    }
 }
 
 /// The state at `CloseFunding` that a member's statement must follow from.
@@ -47,7 +56,7 @@ impl StatementContext<'_> {
         };
         let statement = certified.open_statement(member)?;
 
-        let rolled = self.resolve_rolled_trades(&statement.rolled)?;
+        let rolled = self.resolve_rolled_trades(&statement)?;
         let net = self.net_trades_except(rolled.iter());
         let mut transfers = statement.transfers;
         transfers.sort_unstable_by_key(get_sort_key);
@@ -69,7 +78,7 @@ impl StatementContext<'_> {
             ("certificate", certified.certificate == *self.certificate),
             ("close_time_ms", self.certificate.result.close_time_ms == batch.close_time_ms),
             ("call_digest", statement.call_digest == call.digest),
-            ("retried", statement.retried == call.retried),
+            ("retried", call.is_carrying || statement.retried == call.retried),
             ("balances", stated_balances.eq(balances)),
             ("standing_draws", statement.standing_draws == standing_draws),
             ("cancelled", statement.cancelled.iter().eq(cancelled.map(|trade| trade.number))),
@@ -77,7 +86,7 @@ impl StatementContext<'_> {
         ])
         .map_err(|field| ViolationKind::WrongStatement { member, field })?;
 
-        let withheld = rolled.iter().filter(|(_, reason)| !is_shortage(*reason));
+        let withheld = rolled.iter().filter(|(_, reason)| !reason.is_none_or(is_shortage));
         let was_covered = withheld.clone().count() == rolled.len()
             || iter_debits(&self.net_trades_except(withheld))
                 .all(|(asset, debit)| self.compute_standing_draw(asset, debit).is_ok());
@@ -90,6 +99,7 @@ impl StatementContext<'_> {
             shortage_reasons: [RollReason::OwnCash, RollReason::OwnSecurities]
                 .map(|reason| self.refine_shortage(reason, &statement.shortfalls)),
             salt: statement.salt,
+            backlog: statement.backlog,
         })
     }
 
@@ -117,7 +127,7 @@ impl StatementContext<'_> {
     /// Returns the net of the member's trades without `omitted`, which are in ascending order.
     fn net_trades_except<'a>(
         &self,
-        omitted: impl Iterator<Item = &'a (u32, RollReason)>,
+        omitted: impl Iterator<Item = &'a (u32, Option<RollReason>)>,
     ) -> Vec<Position> {
         let mut omitted = omitted.map(|(index, _)| index).peekable();
         if omitted.peek().is_none() {
@@ -131,21 +141,35 @@ impl StatementContext<'_> {
     /// Each listed trade must be the member's, in this batch, and listed once.
     fn resolve_rolled_trades(
         &self,
-        sets: &[(RollReason, TradeNumberSet)],
-    ) -> Check<Vec<(u32, RollReason)>> {
-        let mut listed: Vec<_> = sets
+        statement: &Statement,
+    ) -> Check<Vec<(u32, Option<RollReason>)>> {
+        let mut listed: Vec<_> = statement
+            .rolled
             .iter()
             .flat_map(|(reason, set)| set.iter().map(|number| (number, *reason)))
             .collect();
         listed.sort();
-        let mut indexes = self.call.trade_indexes.iter().copied();
-        let resolve_trade = |(number, reason)| {
-            let index =
-                indexes.find(|index| self.batch.trades[*index as usize].trade.number == number);
-            let violation = ViolationKind::WrongStatement { member: self.member, field: "rolled" };
-            Ok((index.ok_or(violation)?, reason))
-        };
-        listed.into_iter().map(resolve_trade).collect()
+        let (mut listed, mut retried) =
+            (listed.into_iter().peekable(), statement.retried.iter().peekable());
+        let mut rolled = Vec::new();
+        for &index in &self.call.trade_indexes {
+            let is_earlier = (index as usize) < self.batch.retried_count;
+            if !is_earlier && listed.peek().is_none() {
+                break;
+            }
+            let number = self.batch.trades[index as usize].trade.number;
+            if is_earlier && retried.next_if_eq(&number).is_none() && self.call.is_carrying {
+                rolled.push((index, None));
+            } else if let Some((_, reason)) = listed.next_if(|it| it.0 == number) {
+                rolled.push((index, Some(reason)));
+            }
+        }
+        find_mismatch(&[
+            ("retried", retried.next().is_none()),
+            ("rolled", listed.next().is_none()),
+        ])
+        .map_err(|field| ViolationKind::WrongStatement { member: self.member, field })?;
+        Ok(rolled)
     }
 
     /// Returns the part of `debit` that the batch authorisation leaves to the standing cap.
@@ -153,7 +177,7 @@ impl StatementContext<'_> {
         let (member, holding) = (self.member, self.account.get_holding(asset));
         let available = holding.balance.into();
         require(debit <= available, ViolationKind::Overdraft { member, asset, debit, available })?;
-        let batch_cap = self.get_batch_cap(asset);
+        let batch_cap = self.call.get_batch_cap(asset);
         let standing_draw = (debit as u64).saturating_sub(batch_cap);
         if standing_draw > holding.standing_cap {
             let authorised = self.sum_caps(asset);
@@ -163,19 +187,8 @@ impl StatementContext<'_> {
     }
 
     fn sum_caps(&self, asset: AssetId) -> u128 {
-        u128::from(self.get_batch_cap(asset))
+        u128::from(self.call.get_batch_cap(asset))
             + u128::from(self.account.get_holding(asset).standing_cap)
-    }
-
-    fn get_batch_cap(&self, asset: AssetId) -> u64 {
-        let Some(authorisation) = &self.call.authorisation else { return 0 };
-        let caps = &authorisation.delivery_caps;
-        match caps.binary_search_by_key(&asset, |cap| cap.asset) {
-            _ if asset == AssetId::CASH => authorisation.cash_cap,
-            Ok(index) => caps[index].amount,
-            // The cap is the gross deliveries, which the net of any subset of the trades cannot exceed.
-            Err(_) => u64::MAX,
-        }
     }
 }
 

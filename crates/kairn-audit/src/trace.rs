@@ -42,6 +42,10 @@ pub enum TradeStep {
         buyer_reason: RollReason,
         seller_reason: RollReason,
     },
+    /// The trade rolled again without a retry, for the same reasons as before.
+    Carried {
+        batch_id: BatchId,
+    },
     /// A cancelled trade settles together with its linked opposite trade, with no movement.
     Settled {
         is_cancelled: bool,

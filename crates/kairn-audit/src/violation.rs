@@ -63,6 +63,12 @@ pub enum ViolationKind {
     WrongWithholding(TradeNumber),
     #[error("trade {0} rolled although every debit of the batch was covered")]
     UnjustifiedRoll(TradeNumber),
+    #[error("member {0} was excluded, but did not have the stated shortfall in the stated round")]
+    UnjustifiedExclusion(MemberId),
+    #[error("trade {0} rolled although neither party was excluded")]
+    SurvivorTradeRolled(TradeNumber),
+    #[error("trade {0} rolled although the cover that the batch left could pay for it")]
+    CoveredTradeRolled(TradeNumber),
     #[error(
         "member {member} was told that trade {trade} rolled for {actual:?}, expected {expected:?}"
     )]
@@ -146,6 +152,9 @@ impl ViolationKind {
             | Self::PartiesDisagree(_)
             | Self::WrongWithholding(_)
             | Self::WrongRollReason { .. }
+            | Self::UnjustifiedExclusion(_)
+            | Self::SurvivorTradeRolled(_)
+            | Self::CoveredTradeRolled(_)
             | Self::UnjustifiedRoll(_) => Promise::ExactlyOnce,
             Self::WrongFundingCall { .. } => Promise::FrozenPositions,
             Self::WrongPhase { .. }

@@ -61,12 +61,13 @@ pub(crate) struct AdmittedFreeze {
     pub batch_id: BatchId,
     pub time_ms: u64,
     pub close_time_ms: u64,
-    pub retry_rules: RetryRules,
+    /// `None` from rules 4, whose batches carry the backlog.
+    pub retry_rules: Option<RetryRules>,
     /// The rules that become active with this entry, if members are told of them.
     pub activated_rules: Option<u32>,
 }
 
-/// How one batch retries rolled trades.
+/// How one batch retries rolled trades before rules 4.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RetryRules {
     pub max_count: usize,
@@ -78,12 +79,12 @@ impl RetryRules {
     /// The first rules that limit the retries of absent members.
     const ABSENCE_RULES_VERSION: u32 = 3;
 
-    pub fn new(directory: &crate::Directory, batch_id: BatchId) -> Self {
-        Self {
+    pub fn new(directory: &crate::Directory, batch_id: BatchId) -> Option<Self> {
+        (directory.get_rules_version(batch_id) < RULES_4).then(|| Self {
             max_count: directory.parameters().max_retry_trades as usize,
             limits_absent_members: directory.get_rules_version(batch_id)
                 >= Self::ABSENCE_RULES_VERSION,
-        }
+        })
     }
 }
 
@@ -91,6 +92,8 @@ impl RetryRules {
 pub(crate) struct AdmittedClose {
     pub batch_id: BatchId,
     pub is_readmission_enabled: bool,
+    /// See [`kairn_protocol::SettleEntry::backlog`].
+    pub lists_backlog_changes: bool,
     pub rules_version: u32,
     pub next_signers: Vec<ReplicaKey>,
     pub context: Option<BatchContext>,

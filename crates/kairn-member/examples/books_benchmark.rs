@@ -3,7 +3,7 @@
 //! `cargo run --release -p kairn-member --example books_benchmark -- [TRADES_PER_BATCH]`
 //!
 //! The dealer sells in every trade. Batches 1 and 2 settle whole; the later ones roll whole, and
-//! retry a slice of the backlog.
+//! are carried.
 
 use std::{collections::BTreeMap, time::Instant};
 
@@ -16,7 +16,6 @@ const DEALER: MemberId = MemberId(0);
 const INSTRUMENT_COUNT: u32 = 60_000;
 const OPENING_BALANCE: u64 = 1 << 50;
 const PAGE_TRADES: usize = 50_000;
-const MAX_RETRY_TRADES: usize = 1_000_000;
 
 struct Stream {
     books: Books,
@@ -115,8 +114,8 @@ fn main() {
     let admission =
         Event::Admitted { member: DEALER, first_batch: BatchId::FIRST, key: key.public_key() };
     stream.apply_events([admission, Event::Deposited(balances.clone())]);
-    let (mut rng, mut backlog) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
-    println!("batch  retried  ns/trade  call_ms  statement_ms  pending  checkpoint_mb");
+    let (mut rng, mut backlog) = (ChaCha8Rng::seed_from_u64(1), Vec::<(TradeNumber, _)>::new());
+    println!("batch  carried  ns/trade  call_ms  statement_ms  pending  checkpoint_mb");
     for batch_id in (1..=5).map(BatchId) {
         let trades: Vec<_> = (0..trade_count)
             .map(|index| (TradeNumber::new(batch_id, index), generate_terms(&mut rng)))
@@ -129,15 +128,25 @@ fn main() {
             .chunks(PAGE_TRADES)
             .map(|page| stream.apply_events(page.iter().map(create_event)))
             .sum();
-        let slice = backlog.iter().step_by(backlog.len().div_ceil(MAX_RETRY_TRADES).max(1));
-        let retried: TradeNumberSet = slice.clone().map(|(number, _)| *number).collect();
-        let positions = compute_positions(slice.clone().chain(&trades));
-        let call_digest = compute_call_digest(batch_id, DEALER, &positions);
+        let joined = backlog.iter().map(|it| it.0).filter(|it| it.batch_id().next() == batch_id);
+        let totals =
+            CarriedTotals::from_positions(backlog.len() as u64, compute_positions(backlog.iter()));
+        let call = FundingCall {
+            batch_id,
+            close_time_ms: 0,
+            retried: joined.collect(),
+            positions: compute_positions(trades.iter()),
+            worst_case_cash: 0,
+            cash_headroom: 0,
+            standing_cash_headroom: 0,
+            carried: (!backlog.is_empty()).then(|| CarriedTrades { totals, ..Default::default() }),
+        };
+        let call_digest = call.compute_digest(DEALER);
         let mut statement = Statement {
             batch_id,
             member: DEALER,
             call_digest,
-            retried: retried.clone(),
+            retried: TradeNumberSet::default(),
             transfers: Vec::new(),
             balances: Vec::new(),
             standing_draws: Vec::new(),
@@ -146,9 +155,10 @@ fn main() {
             shortfalls: Vec::new(),
             movements_digest,
             salt: Digest::ZERO,
+            backlog: BacklogSummary::default(),
         };
         if batch_id.0 <= 2 {
-            for Position { asset, net } in positions.iter().copied() {
+            for Position { asset, net } in call.positions.iter().copied() {
                 let balance = &mut balances[asset.to_index()];
                 balance.amount = balance.amount.wrapping_add_signed(net as i64);
                 statement.balances.push(*balance);
@@ -161,19 +171,11 @@ fn main() {
         } else {
             statement.rolled.push((
                 RollReason::OwnSecurities,
-                slice.chain(&trades).map(|(number, _)| *number).collect(),
+                trades.iter().map(|(number, _)| *number).collect(),
             ));
             backlog.extend(trades);
+            backlog.iter().for_each(|(number, _)| statement.backlog.add_trade(*number, 1));
         }
-        let call = FundingCall {
-            batch_id,
-            close_time_ms: 0,
-            retried,
-            positions,
-            worst_case_cash: 0,
-            cash_headroom: 0,
-            standing_cash_headroom: 0,
-        };
         let call_ms = stream.apply_events([Event::FundingCalled(Box::new(call))]);
         let authorisation = Command::AuthoriseBatch(BatchAuthorisation {
             batch_id,
@@ -200,7 +202,7 @@ fn main() {
         let statement_ms = stream.apply_events([certify_statement(&statement, &mut chain, &key)]);
         println!(
             "{batch_id:>5} {:>8} {:>9.0} {call_ms:>8.1} {statement_ms:>13.1} {:>8} {:>14.1}",
-            statement.retried.len(),
+            totals.trade_count,
             fold_ms * 1e6 / f64::from(trade_count),
             stream.books.count_pending(),
             encode(stream.books.checkpoint()).len() as f64 / 1e6,

@@ -3,6 +3,7 @@
 //! ```text
 //! checkpoint                       the verified books
 //! statements/2027-01-08/opening    balances and backlog before the date's first batch
+//! statements/2027-01-08/backlog-date   the earlier date whose opening has that backlog instead
 //! statements/2027-01-08/000…042    the certified statement of batch 42, with its movements
 //! statements/2027-01-08/…043-…050  those of several batches that were stored together
 //! ```
@@ -36,6 +37,10 @@ fn get_day_directory(date: TradeDate) -> PathBuf {
 
 fn get_opening_file(date: TradeDate) -> ValueFile {
     ValueFile::new(get_day_directory(date).join("opening"), b"KAIRNMDO")
+}
+
+fn get_backlog_date_file(date: TradeDate) -> ValueFile {
+    ValueFile::new(get_day_directory(date).join("backlog-date"), b"KAIRNMBD")
 }
 
 /// The newest certificate that the member holds.
@@ -92,11 +97,28 @@ impl Disk {
     pub fn write_opening(&self, opening: &DayOpening) -> Result<(), MemberError> {
         let directory = self.resolve(get_day_directory(opening.date));
         self.environment.file_system.create_directory(&directory)?;
-        self.write(&get_opening_file(opening.date), opening)
+        let (date, file) = (opening.date, get_opening_file(opening.date));
+        let Some(backlog_date) = opening.backlog_date else { return self.write(&file, opening) };
+        self.write(&get_backlog_date_file(date), &backlog_date)?;
+        self.write(
+            &file,
+            &DayOpening {
+                balances: opening.balances.clone(),
+                backlog: Default::default(),
+                ..*opening
+            },
+        )
     }
 
     pub fn read_opening(&self, date: TradeDate) -> Result<Option<DayOpening>, MemberError> {
-        self.read(&get_opening_file(date))
+        let Some(opening) = self.read::<DayOpening>(&get_opening_file(date))? else {
+            return Ok(None);
+        };
+        let Some(backlog_date) = self.read(&get_backlog_date_file(date))? else {
+            return Ok(Some(opening));
+        };
+        let earlier = self.read::<DayOpening>(&get_opening_file(backlog_date))?;
+        Ok(earlier.map(|earlier| DayOpening { backlog: earlier.backlog, ..opening }))
     }
 
     /// Returns the dates that have statements, in ascending order.

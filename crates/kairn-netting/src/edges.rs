@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 
 use kairn_protocol::{MemberId, Trade};
 
-use crate::Parallelism;
+use crate::{FrozenBatch, Parallelism};
 
 /// A pair of members, with `low < high`.
 #[derive(Clone, Copy, Debug)]
@@ -110,4 +110,27 @@ pub(crate) fn compute_edges(
         totals.gross_purchases = matrices.iter().map(|part| part.gross_purchases[member]).sum();
     }
     (edges, totals)
+}
+
+/// Like [`compute_edges`], for `batch` with `added`, and without the trades that `opposites` reverse.
+pub(crate) fn amend_edges(
+    batch: &FrozenBatch,
+    added: &[Trade],
+    opposites: &[Trade],
+    parallelism: Parallelism,
+) -> (Vec<Edge>, Vec<CashTotals>) {
+    let mut matrix = CashMatrix::new(batch.member_count());
+    for edge in &batch.edges {
+        let pair = get_pair_index(edge.low, edge.high);
+        matrix.cash[pair] = edge.cash;
+        matrix.traded_bits[pair / 64] |= 1 << (pair % 64);
+    }
+    matrix.add_trades(opposites);
+    matrix.gross_purchases = batch.cash_totals.iter().map(|it| it.gross_purchases).collect();
+    for opposite in opposites {
+        matrix.gross_purchases[opposite.seller.to_index()] -= u128::from(opposite.amount);
+    }
+    let mut matrices = CashMatrices(vec![matrix]);
+    matrices.add_trades(added, batch.member_count(), parallelism.limit_to(added.len()));
+    compute_edges(&matrices, batch.member_count())
 }

@@ -15,6 +15,7 @@ use crate::{
     liquidity::{Exposure, Liquidity},
     slots::find_asset,
     trade_graph::TradeGraph,
+    waiting::WaitingExposure,
 };
 
 /// The most rounds before the closing round.
@@ -36,10 +37,11 @@ pub(crate) fn exclude_members(
     graph: &TradeGraph,
     liquidity: &mut Liquidity,
     exposure: &Exposure,
+    waiting: &WaitingExposure,
 ) -> ExclusionResult {
     let by_member = vec![None; batch.member_count()];
     let result = ExclusionResult { by_member, ..ExclusionResult::default() };
-    let mut cascade = Cascade { batch, graph, liquidity, exposure, result };
+    let mut cascade = Cascade { batch, graph, liquidity, exposure, waiting, result };
     let mut short_slots = cascade.select_lowest_slots(exposure.short_slots.iter().copied());
     for round in 1..=MAX_EXCLUSION_ROUNDS {
         if short_slots.is_empty() {
@@ -64,6 +66,7 @@ struct Cascade<'a> {
     graph: &'a TradeGraph,
     liquidity: &'a mut Liquidity,
     exposure: &'a Exposure,
+    waiting: &'a WaitingExposure,
     result: ExclusionResult,
 }
 
@@ -73,7 +76,10 @@ impl Cascade<'_> {
     }
 
     fn record_exclusion(&mut self, member: MemberId, round: u32, slot: u32, shortfall: u128) {
-        let asset = find_asset(&self.batch.shards, slot as usize);
+        let asset = match (slot as usize).checked_sub(self.graph.worst_cases.len()) {
+            Some(index) => self.waiting.extra_slots[index].1,
+            None => find_asset(&self.batch.shards, slot as usize),
+        };
         let exclusion = Exclusion { member, round, asset, shortfall };
         self.result.by_member[member.to_index()] = Some(exclusion);
         self.result.exclusions.push(exclusion);
@@ -99,6 +105,7 @@ impl Cascade<'_> {
         let mut candidates = Vec::new();
         let mut edges_with_legs = Vec::new();
         for &(_, member) in excluded {
+            self.subtract_waiting_trades(member, &mut candidates);
             for &edge_index in self.graph.edge_index.get_member_edges(member) {
                 let edge = &self.batch.edges[edge_index as usize];
                 let is_low = edge.high == member;
@@ -136,18 +143,43 @@ impl Cascade<'_> {
         candidates
     }
 
+    /// Like [`Self::subtract_edges`], for the waiting trades of one member.
+    fn subtract_waiting_trades(
+        &mut self,
+        excluded: MemberId,
+        candidates: &mut Vec<(u32, MemberId)>,
+    ) {
+        for receipt in self.waiting.receipts.get(excluded.to_index()).into_iter().flatten() {
+            if !self.is_survivor(receipt.member) {
+                continue;
+            }
+            let visits = match self.graph.is_cash_slot(receipt.slot as usize) {
+                true => &mut self.result.edge_visits,
+                false => &mut self.result.leg_visits,
+            };
+            *visits += u64::from(!receipt.is_shared);
+            let slack = &mut self.liquidity.slacks[receipt.slot as usize];
+            *slack -= receipt.size;
+            if *slack < 0 {
+                candidates.push((receipt.slot, receipt.member));
+            }
+        }
+    }
+
     fn run_closing_round(&mut self) {
-        let slots = self.batch.shards.iter().flat_map(|shard| {
-            shard.get_slot_range().map(|slot| slot as u32).zip(shard.members.iter().copied())
-        });
-        let get_shortfall = |liquidity: &Liquidity, slot: u32| {
-            self.graph.worst_cases[slot as usize].saturating_sub(liquidity.get_cover(slot as usize))
-        };
-        let uncovered_slots = self.select_lowest_slots(slots.filter(|&(slot, member)| {
-            get_shortfall(self.liquidity, slot) > 0 && self.is_survivor(member)
-        }));
+        let worst_cases = self.graph.worst_cases.iter().enumerate();
+        let margins = worst_cases
+            .map(|(slot, it)| i128::from(self.liquidity.get_cover(slot)) - i128::from(*it));
+        let mut margins: Vec<_> =
+            margins.chain(self.waiting.extra_slots.iter().map(|_| 0)).collect();
+        self.waiting.margins.iter().for_each(|(slot, margin)| margins[*slot as usize] = *margin);
+        let members = self.batch.shards.iter().flat_map(|shard| shard.members.iter().copied());
+        let slots = (0..).zip(members.chain(self.waiting.extra_slots.iter().map(|it| it.0)));
+        let uncovered_slots = self.select_lowest_slots(
+            slots.filter(|&(slot, member)| margins[slot as usize] < 0 && self.is_survivor(member)),
+        );
         for (slot, member) in uncovered_slots {
-            let shortfall = get_shortfall(self.liquidity, slot).into();
+            let shortfall = margins[slot as usize].unsigned_abs();
             self.record_exclusion(member, MAX_EXCLUSION_ROUNDS + 1, slot, shortfall);
         }
     }

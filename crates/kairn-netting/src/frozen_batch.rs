@@ -6,7 +6,7 @@ use kairn_protocol::{MemberId, Position, Trade, TradeNumber};
 
 use crate::{
     Cover, Parallelism,
-    deliveries::Deliveries,
+    amendment::BatchTrades,
     edges::{CashTotals, Edge},
     funding::get_capped_cover,
     grouping::{Grouped, group_by_member},
@@ -18,11 +18,11 @@ use crate::{
 /// The trades of one batch, netted. It is a function of its trades and its member count alone.
 #[derive(Debug)]
 pub struct FrozenBatch {
-    trades: Vec<Trade>,
+    pub(crate) trades: BatchTrades,
     positions: Vec<Vec<Position>>,
     pub(crate) cash_totals: Vec<CashTotals>,
     pub(crate) edges: Vec<Edge>,
-    pub(crate) deliveries: Deliveries,
+
     pub(crate) shards: Vec<Shard>,
     /// Only the report needs it, so it does not delay the funding calls.
     leg_count: OnceLock<usize>,
@@ -32,30 +32,24 @@ pub struct FrozenBatch {
 
 impl FrozenBatch {
     pub(crate) fn new(
-        trades: Vec<Trade>,
+        trades: BatchTrades,
         edges: Vec<Edge>,
         cash_totals: Vec<CashTotals>,
-        deliveries: Deliveries,
+
         shards: Vec<Shard>,
         parallelism: Parallelism,
     ) -> Self {
-        let positions =
-            group_by_member(&shards, cash_totals.len(), parallelism.limit_to(trades.len()));
+        let positions = group_by_member(
+            &shards,
+            cash_totals.len(),
+            parallelism.limit_to(trades.count_included()),
+        );
         let (leg_count, prepared_graph) = Default::default();
-        Self {
-            trades,
-            positions,
-            cash_totals,
-            edges,
-            deliveries,
-            shards,
-            leg_count,
-            prepared_graph,
-        }
+        Self { trades, positions, cash_totals, edges, shards, leg_count, prepared_graph }
     }
 
     pub fn trades(&self) -> &[Trade] {
-        &self.trades
+        &self.trades.netted
     }
 
     pub fn member_count(&self) -> usize {
@@ -79,6 +73,12 @@ impl FrozenBatch {
         self.cash_totals[member.to_index()].gross_purchases
     }
 
+    /// Returns whether `member` is a party to any trade.
+    pub fn has_trades(&self, member: MemberId) -> bool {
+        // A member that only sells has a position, and one that buys has purchases.
+        !self.positions(member).is_empty() || self.gross_purchases(member) > 0
+    }
+
     pub fn edge_count(&self) -> u64 {
         self.edges.len() as u64
     }
@@ -86,7 +86,7 @@ impl FrozenBatch {
     /// Returns the number of distinct (edge, instrument) pairs.
     pub fn count_legs(&self, parallelism: Parallelism) -> u64 {
         *self.leg_count.get_or_init(|| {
-            let parallelism = parallelism.limit_to(self.trades.len());
+            let parallelism = parallelism.limit_to(self.trades.count_included());
             parallelism.map(&self.shards[1..], |shard| count_legs(self, shard)).iter().sum()
         }) as u64
     }
@@ -97,7 +97,7 @@ impl FrozenBatch {
     }
 
     pub fn find_trade_index(&self, number: TradeNumber) -> Option<u32> {
-        let index = self.trades.binary_search_by_key(&number, |trade| trade.number).ok()?;
+        let index = self.trades().binary_search_by_key(&number, |trade| trade.number).ok()?;
         Some(index as u32)
     }
 
@@ -123,7 +123,7 @@ impl FrozenBatch {
     pub fn is_anybody_short(&self, cover: &impl Cover, parallelism: Parallelism) -> bool {
         let mut members = (0..self.member_count() as u16).map(MemberId);
         let is_short = |member| self.is_member_short(member, cover);
-        match parallelism.limit_to(self.trades.len()) {
+        match parallelism.limit_to(self.trades.count_included()) {
             Parallelism::Sequential => members.any(is_short),
             parallelism => parallelism.map(members, is_short).contains(&true),
         }
@@ -132,7 +132,7 @@ impl FrozenBatch {
     /// Builds the indexes of exclusion and readmission ahead of [`crate::resolve_batch`]. Call it
     /// while waiting for authorisations, if it is likely that somebody will be short.
     pub fn prepare_exclusion(&self, parallelism: Parallelism) {
-        let graph = self.take_graph(parallelism.limit_to(self.trades.len()));
+        let graph = self.take_graph(parallelism.limit_to(self.trades.count_included()));
         *self.prepared_graph.lock().expect("no holder panics") = Some(graph);
     }
 

@@ -57,3 +57,11 @@ pub struct Funding<'a, C> {
     pub withheld: &'a [u32],
     pub readmission: Readmission,
 }
+
+impl<C> Funding<'_, C> {
+    /// Returns whether no trade of `member` is readmitted if it is excluded.
+    pub(crate) fn is_staying_out(&self, member: MemberId) -> bool {
+        self.readmission == Readmission::Disabled
+            || self.statuses[member.to_index()] == MemberStatus::Unauthorised
+    }
+}

@@ -40,7 +40,7 @@ pub(crate) struct EdgeIndex {
 
 impl EdgeIndex {
     pub fn new(edges: &[Edge], member_count: usize) -> Self {
-        let mut edge_by_pair = vec![0; count_pairs(member_count)];
+        let mut edge_by_pair = vec![u32::MAX; count_pairs(member_count)];
         for (edge, index) in edges.iter().zip(0..) {
             edge_by_pair[get_pair_index(edge.low, edge.high)] = index;
         }
@@ -49,6 +49,11 @@ impl EdgeIndex {
         });
         let edges_by_member = Grouped::new(member_count, ends);
         Self { edge_by_pair, edges_by_member, edge_count: edges.len() }
+    }
+
+    /// Returns an index above all edges if the two members have none.
+    pub fn get_edge(&self, first: MemberId, second: MemberId) -> usize {
+        self.edge_by_pair[get_pair_index(first, second)] as usize
     }
 
     pub fn get_member_edges(&self, member: MemberId) -> &[u32] {
@@ -61,7 +66,7 @@ pub(crate) fn count_legs(batch: &FrozenBatch, shard: &Shard) -> usize {
     let mut last_asset_by_pair = vec![0u32; count_pairs(batch.member_count())];
     let mut leg_count = 0;
     for (asset, _) in shard.iter_assets() {
-        batch.deliveries.visit(asset, |delivery| {
+        batch.trades.visit_deliveries(asset, |delivery| {
             let last_asset =
                 &mut last_asset_by_pair[get_pair_index(delivery.buyer, delivery.seller)];
             leg_count += usize::from(std::mem::replace(last_asset, asset.0) != asset.0);

@@ -10,12 +10,15 @@
 //! 3. `readmit_trades` adds back whole trades of those members while every debit stays covered.
 //! 4. `build_transfers` pairs each asset's net debtors with its net creditors.
 //!
+//! From rules 4, [`resolve_carrying_batch`] does the same for a batch and the [`WaitingTrades`].
+//!
 //! Terms: an *edge* is a pair of members that traded, with its net cash. A *leg* is an edge's net
 //! in one instrument. A *slot* is the array index of a (member, asset) pair that the batch touches.
 //! A slot's *slack* is its cover plus its net, and the slot is *short* while that is negative.
 //!
 //! All sums are `i128`: fewer than 2^32 trades of less than 2^63 each cannot overflow one.
 
+mod amendment;
 mod deliveries;
 mod edges;
 mod exclusion;
@@ -32,6 +35,7 @@ mod rolled;
 mod slots;
 mod trade_graph;
 mod transfers;
+mod waiting;
 
 pub use exclusion::MAX_EXCLUSION_ROUNDS;
 pub use frozen_batch::FrozenBatch;
@@ -40,3 +44,6 @@ pub use netter::{Netter, compute_positions};
 pub use parallelism::Parallelism;
 pub use resolution::{Resolution, Step, resolve_batch, resolve_funded_batch};
 pub use rolled::{RollCause, RolledTrade};
+pub use waiting::{
+    CarriedResolution, FindTrades, QueueKind, WaitingTrades, resolve_carrying_batch,
+};

@@ -59,6 +59,7 @@ impl Liquidity {
 
     /// Returns to the frozen positions.
     pub fn reset(&mut self, batch: &FrozenBatch, parallelism: Parallelism) {
+        self.slacks.truncate(self.covers.len());
         parallelism.map(self.split(batch), |(shard, slacks, covers)| {
             for ((slack, cover), net) in slacks.iter_mut().zip(covers).zip(&shard.nets) {
                 *slack = i128::from(*cover) + net;
@@ -90,6 +91,11 @@ impl Liquidity {
     #[inline]
     pub fn get_covered_net(&self, slot: usize) -> i128 {
         assert!(self.slacks[slot] >= 0, "slot {slot} is short by {}", -self.slacks[slot]);
+        self.get_net(slot)
+    }
+
+    #[inline]
+    pub fn get_net(&self, slot: usize) -> i128 {
         self.slacks[slot] - i128::from(self.covers[slot])
     }
 

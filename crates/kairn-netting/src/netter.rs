@@ -7,6 +7,7 @@ use kairn_protocol::{
 
 use crate::{
     FrozenBatch, Parallelism,
+    amendment::BatchTrades,
     deliveries::Deliveries,
     edges::{CashMatrices, compute_edges},
     slots::{Shard, add_deliveries, number_slots},
@@ -69,7 +70,13 @@ impl Netter {
         self.net_trades(remaining, parallelism);
         let (edges, cash_totals) = compute_edges(&self.cash, self.member_count);
         let shards = number_slots(self.shards, &cash_totals);
-        FrozenBatch::new(trades, edges, cash_totals, self.deliveries, shards, parallelism)
+        FrozenBatch::new(
+            BatchTrades::new(trades, self.deliveries),
+            edges,
+            cash_totals,
+            shards,
+            parallelism,
+        )
     }
 
     fn net_trades(&mut self, trades: &[Trade], parallelism: Parallelism) {

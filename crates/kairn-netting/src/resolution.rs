@@ -1,15 +1,19 @@
 //! Decides which trades of a frozen batch settle, and by which transfers.
 
-use kairn_protocol::{AssetId, BatchCounts, Exclusion, StatementTransfer, limits::MAX_AMOUNT};
+use kairn_protocol::{
+    AssetId, BatchCounts, Exclusion, MemberId, StatementTransfer, limits::MAX_AMOUNT,
+};
 
 use crate::{
     Cover, FrozenBatch, Funding, MemberStatus, Parallelism, RollCause, RolledTrade,
     compute_positions,
-    exclusion::exclude_members,
+    exclusion::{ExclusionResult, exclude_members},
+    funding::get_capped_cover,
     liquidity::Liquidity,
     readmission::readmit_trades,
     rolled::{Explanation, explain_rolled_trades, list_rolled_trades},
     slots::Shard,
+    trade_graph::TradeGraph,
     transfers::{Transfers, build_transfers},
 };
 
@@ -43,8 +47,8 @@ pub struct Resolution {
     pub counts: BatchCounts,
 }
 
-/// Resolves `batch` against `funding`. It calls `on_step` as each step ends, so that a caller with
-/// a clock can time the steps.
+/// Resolves `batch` against `funding`, by rules 1 to 3. It calls `on_step` as each step ends, so that
+/// a caller with a clock can time the steps.
 ///
 /// # Panics
 ///
@@ -59,9 +63,11 @@ pub fn resolve_batch(
     assert_eq!(funding.statuses.len(), batch.member_count(), "expected one status per member");
     let trades = batch.trades();
     let parallelism = parallelism.limit_to(trades.len());
-    let resolution = match find_withheld_causes(batch, funding) {
-        None => resolve_all_trades(batch, funding, parallelism, &mut on_step),
-        Some(mut causes) => {
+    let resolution = match &list_withheld_trades(batch, funding)[..] {
+        [] => resolve_all_trades(batch, funding, parallelism, &mut on_step),
+        withheld => {
+            let mut causes = vec![None; trades.len()];
+            withheld.iter().for_each(|it| causes[it.trade_index as usize] = Some(it.cause));
             // A withheld trade changes edges, legs and worst cases, so the rest is netted again.
             let pairs = trades.iter().zip(&causes).filter(|(_, cause)| cause.is_none());
             let eligible_trades = pairs.map(|(trade, _)| *trade).collect();
@@ -89,26 +95,31 @@ pub fn resolve_funded_batch(batch: &FrozenBatch, parallelism: Parallelism) -> Op
         .then(|| settle_all_trades(batch, parallelism).add_batch_counts(batch))
 }
 
-fn settle_all_trades(batch: &FrozenBatch, parallelism: Parallelism) -> Resolution {
+pub(crate) fn settle_all_trades(batch: &FrozenBatch, parallelism: Parallelism) -> Resolution {
     let get_net = |shard: &Shard, offset: usize| shard.nets[offset];
     let mut resolution = Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
     resolution.counts.settled_value = batch.value();
     resolution
 }
 
-/// Returns, by trade index, the causes that do not depend on cover, or `None` if there are none.
-fn find_withheld_causes<C>(
+/// Returns, in ascending order, the trades that roll whatever the cover.
+pub(crate) fn list_withheld_trades<C>(
     batch: &FrozenBatch,
     funding: &Funding<C>,
-) -> Option<Vec<Option<RollCause>>> {
+) -> Vec<RolledTrade> {
     let is_suspended = |member: usize| funding.statuses[member] == MemberStatus::Suspended;
     let has_suspended_party = funding.statuses.contains(&MemberStatus::Suspended)
         && batch
             .edges
             .iter()
             .any(|edge| is_suspended(edge.low.to_index()) || is_suspended(edge.high.to_index()));
-    if funding.withheld.is_empty() && !has_suspended_party {
-        return None;
+    if !has_suspended_party {
+        let cause = RollCause::Withheld;
+        return funding
+            .withheld
+            .iter()
+            .map(|&trade_index| RolledTrade { trade_index, cause })
+            .collect();
     }
     let mut causes = vec![None; batch.trades().len()];
     for &trade_index in funding.withheld {
@@ -119,12 +130,12 @@ fn find_withheld_causes<C>(
             *cause = Some(RollCause::Suspended);
         }
     }
-    Some(causes)
+    list_rolled_trades(&causes)
 }
 
 /// Resolves a batch in which every trade may settle. It sets only `settled_value` and the counts of
 /// its own work.
-fn resolve_all_trades(
+pub(crate) fn resolve_all_trades(
     batch: &FrozenBatch,
     funding: &Funding<impl Cover>,
     parallelism: Parallelism,
@@ -140,11 +151,21 @@ fn resolve_all_trades(
     let (mut liquidity, exposure) = Liquidity::new(batch, graph, funding.cover, parallelism);
     on_step(Step::Legs);
 
-    let exclusion = exclude_members(batch, graph, &mut liquidity, &exposure);
+    let exclusion = exclude_members(batch, graph, &mut liquidity, &exposure, &Default::default());
     on_step(Step::Exclusion);
+    resolve_exclusion((batch, graph, liquidity), exclusion, funding, parallelism, on_step)
+}
 
-    let Funding { statuses, readmission, .. } = *funding;
-    let stays_out = |member: usize| statuses[member] == MemberStatus::Unauthorised;
+/// The steps of [`resolve_all_trades`] after exclusion.
+pub(crate) fn resolve_exclusion(
+    (batch, graph, liquidity): (&FrozenBatch, &TradeGraph, Liquidity),
+    exclusion: ExclusionResult,
+    funding: &Funding<impl Cover>,
+    parallelism: Parallelism,
+    on_step: &mut impl FnMut(Step),
+) -> Resolution {
+    let readmission = funding.readmission;
+    let stays_out = |member: usize| funding.is_staying_out(MemberId(member as u16));
     let selection =
         readmit_trades(batch, graph, liquidity, &exclusion, stays_out, readmission, parallelism);
     on_step(Step::Readmission);
@@ -152,21 +173,43 @@ fn resolve_all_trades(
     let get_net =
         |shard: &Shard, offset| selection.liquidity.get_covered_net(shard.first_slot + offset);
     let resolution = Resolution::from_transfers(build_transfers(batch, get_net, parallelism));
+    let readmission_trade_visits = selection.trade_visits;
+    let Explanation { rolled, rolled_value, shortfalls } =
+        explain_rolled_trades(batch, selection, &exclusion.by_member, funding.statuses);
     let counts = BatchCounts {
-        excluded_count: exclusion.exclusions.len() as u64,
-        exclusion_rounds: exclusion.exclusions.last().map_or(0, |last| last.round.into()),
-        exclusion_edge_visits: exclusion.edge_visits,
-        exclusion_leg_visits: exclusion.leg_visits,
-        readmission_trade_visits: selection.trade_visits,
+        settled_value: batch.value() - rolled_value,
+        readmission_trade_visits,
         ..resolution.counts
     };
-    let Explanation { rolled, rolled_value, shortfalls } =
-        explain_rolled_trades(batch, selection, &exclusion.by_member, statuses);
-    let counts = BatchCounts { settled_value: batch.value() - rolled_value, ..counts };
-    Resolution { rolled, shortfalls, exclusions: exclusion.exclusions, counts, ..resolution }
+    Resolution { rolled, shortfalls, counts, ..resolution }.add_exclusion(exclusion)
 }
 
 impl Resolution {
+    /// Returns the cover that is left after the transfers.
+    pub(crate) fn compute_slack(
+        &self,
+        cover: &impl Cover,
+        member: MemberId,
+        asset: AssetId,
+    ) -> i128 {
+        let transfers = &self.transfers[member.to_index()];
+        let transfers = &transfers[transfers.partition_point(|it| it.asset < asset)..];
+        let amounts =
+            transfers.iter().take_while(|it| it.asset == asset).map(|it| i128::from(it.amount));
+        i128::from(get_capped_cover(cover, member, asset)) + amounts.sum::<i128>()
+    }
+
+    pub(crate) fn add_exclusion(mut self, exclusion: ExclusionResult) -> Self {
+        self.counts = BatchCounts {
+            excluded_count: exclusion.exclusions.len() as u64,
+            exclusion_rounds: exclusion.exclusions.last().map_or(0, |last| last.round.into()),
+            exclusion_edge_visits: exclusion.edge_visits,
+            exclusion_leg_visits: exclusion.leg_visits,
+            ..self.counts
+        };
+        Self { exclusions: exclusion.exclusions, ..self }
+    }
+
     fn add_batch_counts(mut self, batch: &FrozenBatch) -> Self {
         let trades = batch.trades();
         self.counts = BatchCounts {

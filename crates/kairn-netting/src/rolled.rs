@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use kairn_protocol::{AssetId, Exclusion, RollReason, Side};
+use kairn_protocol::{AssetId, Exclusion, RollReason, Side, Trade};
 
 use crate::{
     FrozenBatch, MemberStatus,
@@ -16,6 +16,15 @@ pub struct RolledTrade {
     /// An index into [`FrozenBatch::trades`].
     pub trade_index: u32,
     pub cause: RollCause,
+}
+
+impl RolledTrade {
+    /// Returns the trade, if its index counts the trades of `earlier` and then those of `later`.
+    #[inline]
+    pub fn get_trade<'a>(&self, earlier: &'a [Trade], later: &'a [Trade]) -> &'a Trade {
+        let index = self.trade_index as usize;
+        earlier.get(index).unwrap_or_else(|| &later[index - earlier.len()])
+    }
 }
 
 /// Why a trade did not settle. `BuyerSecurities` and `SellerCash` occur only without readmission,
@@ -118,7 +127,10 @@ pub(crate) fn explain_rolled_trades(
         .map(|((role, exclusion), status)| Absence::new(*role, *exclusion, *status))
         .collect();
     let mut rolled_value = 0;
-    let causes = batch.trades().iter().map(|trade| {
+    let causes = batch.trades.iter().map(|(trade, is_removed)| {
+        if is_removed {
+            return None;
+        }
         let (buyer, seller) = (absences[trade.buyer.to_index()], absences[trade.seller.to_index()]);
         let has_rolled = buyer.round.min(seller.round) != u32::MAX;
         rolled_value += u128::from(select_unpredictable(has_rolled, trade.amount, 0));

@@ -164,16 +164,41 @@ pub(crate) fn add_deliveries(
     member_count: usize,
     parallelism: Parallelism,
 ) {
-    let shard_count = match parallelism {
-        Parallelism::Sequential => 1,
-        Parallelism::CurrentPool => parallelism.get_thread_count() * SHARDS_PER_THREAD,
-    };
-    let ranges = deliveries.split_assets(&newer, shard_count);
+    let ranges = deliveries.split_assets(&newer, count_shards(parallelism));
     *shards = parallelism.map(ranges, |assets| Shard {
         trade_count: deliveries.count_trades(&assets) + newer.count_trades(&assets),
         ..Shard::merge(shards, &newer, assets, member_count)
     });
     deliveries.append(newer);
+}
+
+/// Returns the instruments' `shards`, which net `netted`, with `added` and `opposites`. Each of
+/// `opposites` reverses one of `netted`, and neither then counts as a trade.
+pub(crate) fn amend_shards(
+    shards: &[Shard],
+    [netted, added, opposites]: [&Deliveries; 3],
+    member_count: usize,
+    parallelism: Parallelism,
+) -> Vec<Shard> {
+    parallelism.map(netted.split_assets(added, count_shards(parallelism)), |assets| {
+        let [netted_count, added_count, opposite_count] =
+            [netted, added, opposites].map(|it| it.count_trades(&assets));
+        let merge =
+            |older: &[Shard], newer| Shard::merge(older, newer, assets.clone(), member_count);
+        let shard = match (added_count, opposite_count) {
+            (_, 0) => merge(shards, added),
+            (0, _) => merge(shards, opposites),
+            _ => merge(&[merge(shards, added)], opposites),
+        };
+        Shard { trade_count: netted_count + added_count - opposite_count, ..shard }
+    })
+}
+
+fn count_shards(parallelism: Parallelism) -> usize {
+    match parallelism {
+        Parallelism::Sequential => 1,
+        Parallelism::CurrentPool => parallelism.get_thread_count() * SHARDS_PER_THREAD,
+    }
 }
 
 /// Puts the cash shard before the instruments' `shards`, and numbers all slots.

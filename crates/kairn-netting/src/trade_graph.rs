@@ -38,13 +38,15 @@ pub(crate) struct TradeGraph {
     pub edge_index: EdgeIndex,
     /// For each instrument shard, its legs grouped by edge.
     pub legs: Vec<Grouped<Leg>>,
+    /// For each instrument shard, the slot at which it ends.
+    shard_ends: Vec<u32>,
 }
 
 impl TradeGraph {
     pub fn new(batch: &FrozenBatch, parallelism: Parallelism) -> Self {
         let member_count = batch.member_count();
         let edge_index = EdgeIndex::new(&batch.edges, member_count);
-        let mut trades = parallelism.allocate(GraphTrade::default(), batch.trades().len());
+        let mut trades = parallelism.allocate(GraphTrade::default(), batch.trades.count_included());
         let mut sale_ends = vec![0; batch.count_slots()];
         let mut worst_cases = vec![0; batch.count_slots()];
         for (worst_case, totals) in worst_cases.iter_mut().zip(&batch.cash_totals) {
@@ -74,7 +76,24 @@ impl TradeGraph {
         });
         let (parts, legs): (Vec<_>, Vec<_>) = built_parts.into_iter().unzip();
         let purchases = group_by_member(&parts, member_count, parallelism);
-        Self { trades, sale_ends, purchases, worst_cases, edge_index, legs }
+        let shard_ends =
+            batch.shards[1..].iter().map(|it| it.get_slot_range().end as u32).collect();
+        Self { trades, sale_ends, purchases, worst_cases, edge_index, legs, shard_ends }
+    }
+
+    /// Returns what `member` receives from `counterparty` in its securities slot `slot`, if they have
+    /// a leg there.
+    pub fn find_receipt(
+        &self,
+        slot: u32,
+        member: MemberId,
+        counterparty: MemberId,
+    ) -> Option<i128> {
+        let shard_legs = self.legs.get(self.shard_ends.partition_point(|end| *end <= slot))?;
+        let (legs, is_low) =
+            (shard_legs.get(self.edge_index.get_edge(member, counterparty)), member < counterparty);
+        let index = legs.binary_search_by_key(&slot, |leg| leg.get_receipt(is_low).0).ok()?;
+        Some(legs[index].get_receipt(is_low).1)
     }
 
     /// Returns the graph indexes of the trades that debit the securities slot `slot`.
@@ -123,11 +142,11 @@ impl GraphPart<'_> {
             for offset in offsets.clone() {
                 offset_by_member[self.shard.members[offset].to_index()] = offset as u32;
             }
-            batch.deliveries.visit(asset, |delivery| {
+            batch.trades.visit_deliveries(asset, |delivery| {
                 self.sale_ends[offset_by_member[delivery.seller.to_index()] as usize] += 1;
             });
             next_index = convert_counts_to_starts(&mut self.sale_ends[offsets], next_index);
-            batch.deliveries.visit(asset, |delivery| {
+            batch.trades.visit_deliveries(asset, |delivery| {
                 let Delivery { quantity, amount, trade_index, buyer, seller } = *delivery;
                 let seller_offset = offset_by_member[seller.to_index()];
                 let cursor = &mut self.sale_ends[seller_offset as usize];

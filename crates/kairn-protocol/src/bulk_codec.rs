@@ -3,7 +3,7 @@
 //! A batch's calls and statements hold millions of varints of unpredictable length, and are encoded
 //! between its close and its finality. postcard mispredicts a branch for most of those varints.
 
-use crate::{FundingCall, Position, Statement, encode_into};
+use crate::{FundingCall, Position, Statement, encode_into, funding_call::CARRIED_MARKER};
 
 /// The index of [`crate::Event::FundingCalled`] among the variants.
 const FUNDING_CALLED_TAG: u8 = 5;
@@ -99,11 +99,18 @@ impl EncodedPositions {
 impl FundingCall<EncodedPositions> {
     /// Appends the encoding of this call as an [`crate::Event::FundingCalled`].
     pub(crate) fn encode_event(&self, buffer: &mut Vec<u8>) {
-        encode_into(&(FUNDING_CALLED_TAG, self.batch_id, self.close_time_ms), buffer);
+        buffer.push(FUNDING_CALLED_TAG);
+        if self.carried.is_some() {
+            encode_into(&CARRIED_MARKER, buffer);
+        }
+        encode_into(&(self.batch_id, self.close_time_ms), buffer);
         self.retried.copy_encoding(buffer);
         buffer.extend_from_slice(&self.positions.0);
         let cash = (self.worst_case_cash, self.cash_headroom, self.standing_cash_headroom);
         encode_into(&cash, buffer);
+        if self.carried.is_some() {
+            encode_into(&self.carried, buffer);
+        }
     }
 }
 
@@ -132,6 +139,9 @@ impl Statement {
         }
         self.cancelled.copy_encoding(&mut buffer);
         encode_into(&(&self.shortfalls, self.movements_digest, self.salt), &mut buffer);
+        if !self.backlog.is_empty() {
+            encode_into(&self.backlog, &mut buffer);
+        }
         buffer
     }
 }
@@ -163,6 +173,7 @@ mod tests {
                 worst_case_cash: u128::MAX,
                 cash_headroom: 7,
                 standing_cash_headroom: 8,
+                carried: Some(CarriedTrades { withdrawn: build_numbers(), ..Default::default() }),
             }
         }
         let mut bytes = Vec::new();
@@ -194,6 +205,7 @@ mod tests {
             shortfalls: vec![(AssetId(4), u128::MAX)],
             movements_digest: Digest([2; 32]),
             salt: Digest([3; 32]),
+            backlog: BacklogSummary { trade_count: 5, checksum: [4; 8] },
         };
         assert_eq!(statement.encode(), encode(&statement));
         assert_eq!(decode(&statement.encode()), Ok(statement));

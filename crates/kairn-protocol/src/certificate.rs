@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     AgreementBacklog, BatchId, Digest, Genesis, HistoryEpochId, NetworkId, PublicKey, ReplicaId,
-    Signature,
+    Signature, codec::read_field,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,12 +75,6 @@ impl<'de> Deserialize<'de> for BatchResult {
 }
 
 const RESULT_FIELD_COUNT: usize = 10;
-
-fn read_field<'de, A: de::SeqAccess<'de>, T: Deserialize<'de>>(
-    fields: &mut A,
-) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| de::Error::custom("a batch result lacks a field"))
-}
 
 /// Reads [`BatchResult::context`] only if `rules_version` has it.
 struct BinaryResultVisitor;

@@ -85,3 +85,10 @@ pub fn decode_sequence<'a, T: Deserialize<'a>>(
         (!bytes.is_empty()).then(|| decode_next(&mut bytes).inspect_err(|_| bytes = &[]))
     })
 }
+
+/// Reads the next field of a value whose fields depend on the rules.
+pub(crate) fn read_field<'de, A: serde::de::SeqAccess<'de>, T: Deserialize<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| serde::de::Error::custom("a field is missing"))
+}

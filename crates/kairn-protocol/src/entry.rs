@@ -31,7 +31,8 @@ pub enum Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettleEntry {
     pub certificate: Certificate,
-    /// The list that the certificate's `backlog_digest` covers.
+    /// The list that the certificate's `backlog_digest` covers. After the first batch of rules 4, it
+    /// has only the agreements whose totals changed, also to zero.
     pub backlog: Vec<AgreementBacklog>,
     /// See [`crate::compute_batch_salt`].
     pub batch_salt: Digest,

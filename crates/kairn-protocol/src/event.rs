@@ -82,7 +82,7 @@ pub struct BatchReport {
 /// The size of a batch and of the work that it took. Every replica counts the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchCounts {
-    /// New and retried trades.
+    /// New trades, and the `retried_count` earlier ones that the batch carried or retried.
     pub trade_count: u64,
     pub retried_count: u64,
     pub edge_count: u64,

@@ -55,9 +55,10 @@ pub struct Parameters {
     pub is_readmission_enabled: bool,
     /// Past this many new trades in the collecting batch, submissions get a retryable refusal.
     pub max_batch_trades: u32,
-    /// The most rolled trades that rejoin one batch.
+    /// The most rolled trades that rejoin one batch before rules 4.
     pub max_retry_trades: u32,
-    /// The most unsettled trades that one submitter may have.
+    /// The most rolled trades that one submitter may have. A quarter of it is the most unsettled trades
+    /// that it may have with one counterparty. Before rules 4, it limits all its unsettled trades.
     pub max_pending_trades: u64,
     /// The number of days before the ledger's date for which trades are accepted; at least 5.
     pub retention_days: u16,
@@ -73,7 +74,7 @@ impl Default for Parameters {
             is_readmission_enabled: true,
             max_batch_trades: 32_000_000,
             max_retry_trades: 1_000_000,
-            max_pending_trades: 50_000_000,
+            max_pending_trades: 12_000_000,
             retention_days: 5,
             max_clock_step_ms: 3_600_000,
         }

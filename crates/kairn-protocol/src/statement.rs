@@ -1,51 +1,12 @@
-//! What one member is told about one batch: its funding call and its certified statement.
+//! What one member is told about one batch: its certified statement.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetAmount, AssetId, BatchId, Certificate, DecodeError, Digest, EncodedPositions, MemberId,
-    MerkleProof, TradeNumberSet, decode, encode,
+    AssetAmount, AssetId, BatchId, Certificate, DecodeError, Digest, MemberId, MerkleProof,
+    TradeNumber, TradeNumberSet, decode,
 };
-
-/// A member's net in one asset. A negative `net` is a debit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
-    pub asset: AssetId,
-    pub net: i128,
-}
-
-/// Hashes a member's frozen non-zero `positions`, which are in ascending order of asset.
-pub fn compute_call_digest(batch_id: BatchId, member: MemberId, positions: &[Position]) -> Digest {
-    EncodedPositions::new(positions).compute_call_digest(batch_id, member)
-}
-
-impl EncodedPositions {
-    /// See [`compute_call_digest`].
-    pub fn compute_call_digest(&self, batch_id: BatchId, member: MemberId) -> Digest {
-        Digest::hash_parts("kairn funding call", &[&encode(&(batch_id, member)), &self.0])
-    }
-}
-
-/// Sent at `Freeze` to every member, whether or not it has trades in the batch.
-///
-/// The member's trades in the batch are those that the batch acknowledged, and `retried`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FundingCall<P = Vec<Position>> {
-    pub batch_id: BatchId,
-    /// The batch's scheduled close, as a Unix time.
-    pub close_time_ms: u64,
-    /// The member's rolled trades that rejoined this batch.
-    pub retried: TradeNumberSet,
-    /// The frozen non-zero positions, in ascending order of asset.
-    pub positions: P,
-    /// The sum of the member's debit cash edges: the most that member exclusion can leave it owing.
-    pub worst_case_cash: u128,
-    /// The member's cash balance, less the most that earlier batches can still draw.
-    pub cash_headroom: u64,
-    /// The member's standing cash cap, less the most that earlier batches can still draw.
-    pub standing_cash_headroom: u64,
-}
 
 /// One bilateral transfer, as one of its two members sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,18 +56,28 @@ impl RollReason {
         Self::OwnNotAuthorised,
         Self::OwnNoAnswer,
     ];
+
+    /// Returns whether the trade rolled because the party that is given this reason lacked cover.
+    pub fn is_own_shortage(self) -> bool {
+        matches!(
+            self,
+            Self::OwnCash | Self::OwnSecurities | Self::OwnNotAuthorised | Self::OwnNoAnswer
+        )
+    }
 }
 
 /// A member's outcome of one batch, computed at `CloseFunding`. It is one leaf of the Merkle tree.
 ///
-/// Each of the member's trades in the batch settled, unless `rolled` lists it.
+/// Each of the member's trades that the batch acknowledged, or that is in `retried`, settled unless
+/// `rolled` lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
     pub batch_id: BatchId,
     pub member: MemberId,
-    /// See [`compute_call_digest`].
+    /// See [`crate::FundingCall::compute_digest`].
     pub call_digest: Digest,
-    /// Equal to the funding call's `retried`.
+    /// The carried trades that the batch tried, or withheld. The others roll again, for the same
+    /// reasons as before. Before rules 4, it equals the funding call's `retried`.
     pub retried: TradeNumberSet,
     /// In ascending order of asset.
     pub transfers: Vec<StatementTransfer>,
@@ -120,7 +91,7 @@ pub struct Statement {
     /// Trades that settled together with their linked opposite trades, with no movement. They are
     /// not in the batch's positions.
     pub cancelled: TradeNumberSet,
-    /// The further cover per asset, in ascending order, with which none of the member's trades
+    /// The further cover per asset, in ascending order, with which none of the trades of `rolled`
     /// would have rolled for its own cash or securities.
     pub shortfalls: Vec<(AssetId, u128)>,
     /// The member's deposits and withdrawals up to `CloseFunding`; see [`extend_movements_digest`].
@@ -128,6 +99,42 @@ pub struct Statement {
     /// A constant that no other member knows. Another member's proof holds this statement's digest,
     /// and without the salt that member could confirm a guess of its contents.
     pub salt: Digest,
+    /// From rules 4: all the member's trades of this and earlier batches that are unsettled after it.
+    /// The encoding omits an empty summary.
+    #[serde(
+        default,
+        skip_serializing_if = "BacklogSummary::is_empty",
+        deserialize_with = "read_optional_end"
+    )]
+    pub backlog: BacklogSummary,
+}
+
+/// Reads the last field of a value that fills its bytes exactly, and may end before that field.
+fn read_optional_end<'de, D: serde::Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
+/// The size of a set of trades, and a checksum of their numbers that does not depend on their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogSummary {
+    pub trade_count: u64,
+    pub checksum: [u8; 8],
+}
+
+impl BacklogSummary {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Adds the trade if `sign` is 1, or removes it if `sign` is -1.
+    #[inline]
+    pub fn add_trade(&mut self, number: TradeNumber, sign: i64) {
+        let hash = xxhash_rust::xxh3::xxh3_64(&number.0.to_le_bytes()).wrapping_mul(sign as u64);
+        self.trade_count = self.trade_count.wrapping_add_signed(sign);
+        self.checksum = u64::from_le_bytes(self.checksum).wrapping_add(hash).to_le_bytes();
+    }
 }
 
 /// Chains the deposits of one command to a member, or one withdrawal, onto `previous`, which

@@ -7,6 +7,7 @@ mod network;
 mod random_history;
 mod retries;
 mod sources;
+mod tampered_backlog;
 mod tampered_commands;
 mod tampered_control;
 mod tampered_matching;

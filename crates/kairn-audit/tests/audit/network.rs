@@ -227,7 +227,7 @@ impl Network {
             let event = decode(event).unwrap();
             if let Event::FundingCalled(call) = &event {
                 let member = MemberId(stream.0 as u16 - 1);
-                let digest = compute_call_digest(call.batch_id, member, &call.positions);
+                let digest = call.compute_digest(member);
                 self.call_digests.insert((call.batch_id, member), digest);
             }
             let record = Record { stream, log_index: self.ledger.log_index(), event };

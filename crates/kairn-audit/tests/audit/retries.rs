@@ -1,4 +1,4 @@
-//! The choice of retried trades: a valid history, in which one batch retries other trades.
+//! The choice of retried trades under rules 3: a valid history, in which one batch retries other trades.
 
 use kairn_audit::{Auditor, ViolationKind, ViolationKind::*};
 use kairn_protocol::*;
@@ -11,8 +11,13 @@ use crate::{
 /// Batch 1 rolls 12 trades of the absent member 0, with the indexes `0..12`, and then 3 between two
 /// members that have standing caps. Batch 2 may retry 10. `prepare` runs between the batches.
 fn audit_retries(prepare: impl FnOnce(&mut Network), indexes: &[u32]) -> ViolationKind {
-    let mut network =
-        Network::new(3, 100, Parameters { max_retry_trades: 10, ..Default::default() });
+    let mut network = Network::with_genesis(
+        3,
+        3,
+        3,
+        100,
+        Parameters { max_retry_trades: 10, ..Default::default() },
+    );
     let cap = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount: 1 }]);
     for member in [1, 2] {
         network.execute(Principal::Member(MemberId(member)), &cap);
@@ -64,4 +69,9 @@ fn detects_the_retry_of_a_held_trade() {
         network.execute(Principal::Member(MemberId(1)), &Command::Hold { trade });
     };
     assert_eq!(audit_retries(hold_trade, &[0, 12, 13, 14]), WithheldRetry(trade));
+}
+
+#[test]
+fn detects_the_retry_of_a_trade_that_did_not_roll() {
+    assert_eq!(audit_retries(|_| {}, &[15]), InvalidRetry(get_number(15)));
 }

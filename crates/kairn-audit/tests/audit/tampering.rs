@@ -142,10 +142,13 @@ fn detects_lost_duplicated_and_misplaced_trades() {
     assert_detects!(MissingEvent { event: "TradeReceived", .. }, |chunk, _| {
         chunk.records.remove(chunk.find_record(|it| matches!(it, Event::TradeReceived { .. })));
     });
-    assert_detects!(MissingRetries(1), |chunk, _| {
+    assert_detects!(WrongFundingCall { field: "retried", .. }, |chunk, _| {
         (0..2).for_each(|member| chunk.get_call_mut(member).retried = TradeNumberSet::default());
     });
-    assert_detects!(InvalidRetry(SETTLED), |chunk, _| chunk.get_call_mut(0).retried.push(SETTLED));
+    assert_detects!(WrongFundingCall { field: "retried", .. }, |chunk, _| chunk
+        .get_call_mut(0)
+        .retried
+        .push(SETTLED));
 }
 
 #[test]

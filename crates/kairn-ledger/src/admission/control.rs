@@ -182,11 +182,17 @@ impl Admission {
         Some(AdmittedBody::CloseFunding(AdmittedClose {
             batch_id,
             is_readmission_enabled: self.directory.parameters().is_readmission_enabled,
+            lists_backlog_changes: self.lists_backlog_changes(batch_id),
             rules_version,
             context: (rules_version >= RULES_4)
                 .then(|| self.directory.build_context(self.history_epoch().id)),
             next_signers: self.pipeline.next_signers.clone(),
         }))
+    }
+
+    /// See [`SettleEntry::backlog`].
+    fn lists_backlog_changes(&self, batch_id: BatchId) -> bool {
+        self.directory.get_rules_version(BatchId(batch_id.0 - 1)) >= RULES_4
     }
 
     pub(super) fn settle_batch(&mut self, settle: SettleEntry) -> Option<AdmittedBody> {
@@ -201,10 +207,16 @@ impl Admission {
         }
         self.pipeline.state.last_settled = batch_id;
         self.pipeline.chain = chain.clone();
+        let lists_changes = self.lists_backlog_changes(batch_id);
+        let has_rules_4 = certificate.result.rules_version >= RULES_4;
         let mut remaining = backlog.as_slice();
         for (submitter, exposure) in self.exposures.iter_mut().enumerate() {
             let length = remaining.partition_point(|item| item.submitter.to_index() <= submitter);
-            Arc::make_mut(exposure).settle_batch(batch_id, &remaining[..length]);
+            let exposure = Arc::make_mut(exposure);
+            if !lists_changes {
+                exposure.clear_backlog();
+            }
+            exposure.settle_batch(batch_id, &remaining[..length], has_rules_4);
             remaining = &remaining[length..];
         }
         Some(AdmittedBody::Settle(Box::new(AdmittedSettle { certificate, chain, is_snapshot_due })))

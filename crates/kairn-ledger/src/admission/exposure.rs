@@ -21,9 +21,15 @@ pub(super) struct Exposure {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Usage {
     trade_count: u64,
-    /// By counterparty. A sum saturates above every limit, and is only ever reset, never reduced.
+    /// By counterparty. A sum saturates above every limit, and is only ever replaced, never reduced.
     values: Vec<u64>,
+    /// By counterparty, from rules 4. It is a section of a snapshot.
+    #[serde(skip)]
+    pair_counts: Vec<u64>,
 }
+
+/// [`Usage::pair_counts`] of the batches, and then of the backlog.
+pub(super) type PairCounts = Vec<Vec<u64>>;
 
 impl Usage {
     #[inline]
@@ -36,6 +42,7 @@ impl Usage {
     fn clear(&mut self) {
         self.trade_count = 0;
         self.values.clear();
+        self.pair_counts.clear();
     }
 }
 
@@ -53,6 +60,26 @@ impl Exposure {
         self.iter_usages().map(|usage| usage.trade_count).fold(0, u64::saturating_add)
     }
 
+    pub fn count_rolled_trades(&self) -> u64 {
+        self.backlog.trade_count
+    }
+
+    /// Returns the unsettled trades against `counterparty`, but for new ones from before rules 4.
+    #[inline]
+    pub fn count_pair_trades(&self, counterparty: MemberId) -> u64 {
+        self.iter_usages().filter_map(|usage| usage.pair_counts.get(counterparty.to_index())).sum()
+    }
+
+    pub fn get_pair_counts(&self) -> Option<PairCounts> {
+        let counts: Vec<_> = self.iter_usages().map(|usage| usage.pair_counts.clone()).collect();
+        counts.iter().any(|counts| !counts.is_empty()).then_some(counts)
+    }
+
+    pub fn set_pair_counts(&mut self, counts: PairCounts) {
+        let usages = self.batches.iter_mut().chain([&mut self.backlog]);
+        usages.zip(counts).for_each(|(usage, counts)| usage.pair_counts = counts);
+    }
+
     /// Checks that the value limit of `counterparty` has room for a trade of `amount`.
     #[inline]
     pub fn check_limit(&self, counterparty: MemberId, amount: u64) -> Result<(), TradeRejection> {
@@ -67,17 +94,41 @@ impl Exposure {
     }
 
     #[inline]
-    pub fn add_trade(&mut self, batch_id: BatchId, counterparty: MemberId, amount: u64) {
-        self.get_batch_mut(batch_id).add(counterparty, 1, amount);
+    pub fn add_trade(
+        &mut self,
+        batch_id: BatchId,
+        counterparty: MemberId,
+        amount: u64,
+        has_rules_4: bool,
+    ) {
+        let usage = self.get_batch_mut(batch_id);
+        usage.add(counterparty, 1, amount);
+        if has_rules_4 {
+            *get_or_extend(&mut usage.pair_counts, counterparty) += 1;
+        }
     }
 
-    /// Replaces the trades of `batch_id` and all earlier batches with the submitter's `backlog`.
-    pub fn settle_batch(&mut self, batch_id: BatchId, backlog: &[AgreementBacklog]) {
-        self.get_batch_mut(batch_id).clear();
+    pub fn clear_backlog(&mut self) {
         self.backlog.clear();
+    }
+
+    /// Drops the new trades of `batch_id`, and sets the totals that the submitter's `backlog` lists.
+    pub fn settle_batch(
+        &mut self,
+        batch_id: BatchId,
+        backlog: &[AgreementBacklog],
+        has_rules_4: bool,
+    ) {
+        self.get_batch_mut(batch_id).clear();
         for item in backlog {
             let value = u64::try_from(item.value).unwrap_or(u64::MAX);
-            self.backlog.add(item.counterparty, item.trade_count, value);
+            let usage = &mut self.backlog;
+            *get_or_extend(&mut usage.values, item.counterparty) = value;
+            usage.trade_count = usage.trade_count.saturating_add(item.trade_count);
+            if has_rules_4 {
+                let pair_count = get_or_extend(&mut usage.pair_counts, item.counterparty);
+                usage.trade_count -= std::mem::replace(pair_count, item.trade_count);
+            }
         }
     }
 

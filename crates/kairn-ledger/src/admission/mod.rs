@@ -307,6 +307,9 @@ impl Admission {
         sections.insert("nodes", &self.nodes);
         sections.insert("history", &self.history);
         sections.insert("clock", &self.clock);
+        let exposures = self.exposures.iter().enumerate();
+        let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
+        sections.insert("pair_counts", &pair_counts.collect::<Vec<_>>());
         sections.insert("gateways", &self.directory.gateways);
         let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
         writer.write_value(&self.directory)?;
@@ -321,10 +324,14 @@ impl Admission {
         let mut reader = SnapshotReader::new(reader, SNAPSHOT_MAGIC)?;
         let mut directory: Directory = reader.read_value()?;
         let (pipeline, index_checksums, accepted_trade_count) = reader.read_value()?;
-        let exposures = reader.collect_items::<Arc<Exposure>, _>()?;
+        let mut exposures = reader.collect_items::<Arc<Exposure>, Vec<_>>()?;
         let signers = Signers(reader.collect_items::<(Principal, Arc<_>), _>()?);
         let mut sections = reader.read_sections()?;
         directory.gateways = sections.take("gateways")?;
+        for (index, counts) in sections.take::<Vec<(usize, _)>>("pair_counts")? {
+            let exposure = exposures.get_mut(index).ok_or(io::ErrorKind::InvalidData)?;
+            Arc::make_mut(exposure).set_pair_counts(counts);
+        }
         let admission = Self {
             directory: Arc::new(directory),
             pipeline,

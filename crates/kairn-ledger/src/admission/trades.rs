@@ -17,6 +17,10 @@ use crate::{
     prepare::{Payload, PreparedCommand, PreparedGroup, PreparedRow},
 };
 
+/// A submitter's unsettled trades with one counterparty are limited to `max_pending_trades` divided by
+/// this. That bounds the memory that it can make the counterparty's node use.
+const PAIR_QUOTA_DIVISOR: u64 = 4;
+
 /// [`TradeAcks`] in at most one byte a row. The numbers of duplicates are left out, because the
 /// index gives them again when the group is repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,9 +65,7 @@ impl Admission {
         let scheduled_close_ms = self.pipeline.state.next_close_ms.unwrap_or(0);
         if self.pipeline.collecting_trade_count >= parameters.max_batch_trades {
             Some(Refusal::BatchFull)
-        } else if self.exposures[submitter.to_index()].count_pending_trades()
-            >= parameters.max_pending_trades
-        {
+        } else if self.is_quota_reached(submitter, group) {
             Some(Refusal::PendingQuota)
         } else if trade_date > compute_latest_date(self.time_ms())
             && trade_date <= compute_latest_date(scheduled_close_ms)
@@ -73,6 +75,20 @@ impl Admission {
         } else {
             None
         }
+    }
+
+    fn is_quota_reached(&self, submitter: MemberId, group: &PreparedGroup) -> bool {
+        let exposure = &self.exposures[submitter.to_index()];
+        let (pending_count, quota) =
+            (exposure.count_pending_trades(), self.directory.parameters().max_pending_trades);
+        if self.get_active_rules() < RULES_4 {
+            return pending_count >= quota;
+        }
+        let pair_quota = quota.div_ceil(PAIR_QUOTA_DIVISOR);
+        let mut counterparties = group.rows.iter().flatten().map(|row| row.terms.counterparty);
+        exposure.count_rolled_trades() >= quota
+            || (pending_count >= pair_quota
+                && counterparties.any(|it| exposure.count_pair_trades(it) >= pair_quota))
     }
 
     pub(super) fn admit_group(
@@ -224,7 +240,12 @@ impl Submission<'_> {
         {
             return Err(TradeRejection::ConflictingTerms);
         }
-        self.exposure.add_trade(number.batch_id(), terms.counterparty, terms.amount);
+        self.exposure.add_trade(
+            number.batch_id(),
+            terms.counterparty,
+            terms.amount,
+            self.has_rules_4,
+        );
         self.index.insert_trade(row.lookup_index, self.create_record(row, number));
         row.is_unmatched = mode == AgreementMode::Matched;
         self.next_number.0 += 1;

@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use kairn_netting::{
-    Funding, MemberStatus, Parallelism, Readmission, Resolution, RolledTrade, resolve_batch,
-};
+use kairn_netting::{Resolution, RolledTrade};
 use kairn_protocol::{
     AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
     StreamId, TradeNumber, compute_backlog_digest,
 };
 
 use super::{
-    Progress, Proposal, Settlement, SettlementOptions, Step,
+    Progress, Proposal, Settlement, Step,
+    carried::CarriedOutcome,
     freeze::{Frozen, OpenBatch},
-    funding::BatchCover,
+    resolution::BatchResolution,
     statements::{MemberResult, get_debit},
 };
 use crate::{admitted::AdmittedClose, member_table::iter_member_ids};
@@ -25,6 +24,8 @@ pub(super) struct ClosedBatch {
     pub proposal: Arc<Proposal>,
     /// In ascending order of index. Every other trade of the batch settles.
     pub rolled: Vec<RolledTrade>,
+    /// Present from rules 4.
+    pub carried: Option<CarriedOutcome>,
     /// The trades of the backlog that settle with their linked opposite trades, in ascending order.
     pub cancelled: Vec<TradeNumber>,
     pub members: Vec<MemberResult>,
@@ -41,9 +42,10 @@ impl ClosedBatch {
     }
 
     /// Only the first call does any work.
-    pub fn count_legs(&self, options: &SettlementOptions) -> u64 {
+    pub fn count_legs(&self, settlement: &Settlement) -> u64 {
         let netted = &self.frozen.netted;
-        netted.count_legs(options.choose_parallelism(netted.trades().len()))
+        netted.count_legs(settlement.options.choose_parallelism(netted.trades().len()))
+            + self.frozen.count_carried_edges_and_legs(&settlement.waiting).1
     }
 
     /// Returns whether the trade stops being pending when this batch settles.
@@ -52,7 +54,10 @@ impl ClosedBatch {
             Some(index) => {
                 self.rolled.binary_search_by_key(&index, |trade| trade.trade_index).is_err()
             }
-            None => self.cancelled.binary_search(&number).is_ok(),
+            None => {
+                self.cancelled.binary_search(&number).is_ok()
+                    || self.carried.as_ref().is_some_and(|carried| carried.is_settling(number))
+            }
         }
     }
 }
@@ -86,41 +91,41 @@ impl Settlement {
         let batch_id = close.batch_id;
         assert_eq!(self.get_funding_batch(), Some(batch_id), "the stages disagree on the phase");
         let mut batch = self.open_batches.pop_front().expect("a batch is funding");
-        let parallelism = self.options.choose_parallelism(batch.frozen.netted.trades().len());
+        let trade_count = batch.frozen.netted.trades().len() + self.waiting.count_trades() as usize;
+        let parallelism = self.options.choose_parallelism(trade_count);
 
-        let prepared = self.take_prepared_resolution(&mut batch, parallelism);
-        let (mut resolution, prepared_results) = prepared.unwrap_or_else(|| {
-            (
-                self.resolve_funding(&batch, close.is_readmission_enabled, parallelism, on_step),
-                Vec::new(),
-            )
-        });
+        let mut resolved = self.resolve_funding(&mut batch, &close, parallelism, on_step);
         let frozen = &batch.frozen;
-        let cancelled = self.instructions.iter().filter(|(number, instructions)| {
-            instructions.is_cancelled() && self.backlog.is_outside_batches(*number)
-        });
-        let cancelled: Vec<_> = cancelled.map(|(number, _)| number).collect();
-        let members = self.build_statements(
-            &batch,
-            &mut resolution,
-            prepared_results,
-            &cancelled,
-            close.rules_version,
-            parallelism,
-        );
+        if resolved.carried.is_some() && frozen.carried.is_none() {
+            // A cancelled trade must leave its queue first.
+            self.update_queues();
+        }
+        // The members' books cannot yet drop a trade that a later batch's call withdraws.
+        let may_cancel = !self.is_backlog_carried();
+        let cancelled = self.instructions.iter_cancelled();
+        let cancelled: Vec<_> =
+            cancelled.filter(|it| may_cancel && self.backlog.is_outside_batches(*it)).collect();
+        self.update_backlog_totals(frozen, &resolved.resolution.rolled);
+        let settled = resolved.carried.as_ref().map(CarriedOutcome::list_settled_numbers);
+        for numbers in [&settled.unwrap_or_default(), &cancelled] {
+            self.backlog
+                .iter_trades(numbers)
+                .for_each(|(trade, submitter)| self.backlog_totals.remove_trade(trade, submitter));
+        }
+        let members = self.build_statements(&batch, &mut resolved, &cancelled, parallelism);
+        let BatchResolution { resolution, carried, .. } = resolved;
         let Resolution { rolled, exclusions, mut counts, .. } = resolution;
 
         self.draw_standing_caps(&members);
         self.authorisation_origins.retain(|(open_batch, _), _| *open_batch > batch_id);
         // If everything settles, funding may have closed before a prompt member could answer.
-        if !exclusions.is_empty() || !rolled.is_empty() {
+        if !exclusions.is_empty() || counts.rolled_count > 0 {
             self.mark_absent_members(&batch);
         }
-        self.update_backlog_totals(frozen, &rolled, &cancelled);
-        let backlog = self.backlog_totals.list_totals();
-        counts.retried_count = frozen.retried_count as u64;
+        let backlog = self.backlog_totals.take_totals(close.lists_backlog_changes);
+        counts.retried_count += frozen.retried_count as u64;
         counts.cancelled_count = cancelled.len() as u64;
-        counts.backlog_count = backlog.iter().map(|total| total.trade_count).sum();
+        counts.backlog_count = self.backlog_totals.trade_count;
 
         let leaves: Vec<_> = members.iter().map(|result| result.statement_digest).collect();
         let tree = MerkleTree::new(&leaves);
@@ -156,6 +161,7 @@ impl Settlement {
             frozen,
             proposal,
             rolled,
+            carried,
             cancelled,
             members,
             tree,
@@ -163,44 +169,6 @@ impl Settlement {
             exclusions,
         });
         progress
-    }
-
-    fn resolve_funding(
-        &self,
-        batch: &OpenBatch,
-        is_readmission_enabled: bool,
-        parallelism: Parallelism,
-        on_step: &mut dyn FnMut(Option<Step>),
-    ) -> Resolution {
-        let netted = &batch.frozen.netted;
-        let accounts = &self.register.accounts;
-        let statuses =
-            batch.caps.iter().zip(&self.members).zip(accounts).map(|((caps, state), account)| {
-                if state.is_suspended {
-                    MemberStatus::Suspended
-                } else if caps.is_none() && account.standing_caps.is_empty() {
-                    MemberStatus::Unauthorised
-                } else {
-                    MemberStatus::Active
-                }
-            });
-        let funding = Funding {
-            cover: &BatchCover { accounts, caps: &batch.caps },
-            statuses: &statuses.collect::<Vec<_>>(),
-            withheld: &batch.list_withheld_indexes(&self.instructions),
-            readmission: if is_readmission_enabled {
-                Readmission::default()
-            } else {
-                Readmission::Disabled
-            },
-        };
-        resolve_batch(netted, &funding, parallelism, |ended_step| {
-            on_step(match ended_step {
-                kairn_netting::Step::Legs => Some(Step::Exclusion),
-                kairn_netting::Step::Exclusion if is_readmission_enabled => Some(Step::Readmission),
-                _ => None,
-            });
-        })
     }
 
     /// A closed batch always settles, so its draws can be taken at once. No revocation and no later
@@ -222,12 +190,7 @@ impl Settlement {
         }
     }
 
-    fn update_backlog_totals(
-        &mut self,
-        frozen: &Frozen,
-        rolled: &[RolledTrade],
-        cancelled: &[TradeNumber],
-    ) {
+    fn update_backlog_totals(&mut self, frozen: &Frozen, rolled: &[RolledTrade]) {
         let (trades, totals) = (frozen.netted.trades(), &mut self.backlog_totals);
         for (index, has_rolled) in iter_retry_results(frozen, rolled).enumerate() {
             if !has_rolled {
@@ -236,11 +199,6 @@ impl Settlement {
         }
         for index in iter_newly_rolled(frozen, rolled) {
             totals.add_trade(&trades[index], frozen.submitters[index]);
-        }
-        for (trade, submitter) in
-            cancelled.iter().filter_map(|number| self.backlog.find_trade(*number))
-        {
-            totals.remove_trade(&trade, submitter);
         }
     }
 }

@@ -51,12 +51,17 @@ impl Settlement {
     pub fn prepare_close(&mut self) -> bool {
         if let Some(batch) = &self.closed_batch {
             // Only the report needs this, so it waits until the replicas are attesting.
-            batch.count_legs(&self.options);
+            batch.count_legs(self);
             return false;
         }
         let Some(batch) = self.open_batches.front_mut() else { return false };
-        // The trades that are not withheld will be netted again.
-        if batch.may_withhold_trades(&self.instructions) {
+        if batch.frozen.carried.as_ref().is_some_and(|it| it.added_counts.get().is_none()) {
+            batch.frozen.count_carried_edges_and_legs(&self.waiting);
+            return true;
+        }
+        // Withheld and retried trades change the nets and the indexes.
+        let may_retry = batch.frozen.carried.is_some() && self.waiting.has_changes();
+        if may_retry || batch.may_withhold_trades(&self.instructions) {
             return false;
         }
         let (frozen, trade_count) = (&*batch.frozen, batch.frozen.netted.trades().len());
@@ -86,7 +91,11 @@ impl Settlement {
             });
             prepared.members.extend(map_members(parallelism, members, |_, (member, transfers)| {
                 let account = &self.register.accounts[member.to_index()];
-                let outcome = MemberOutcome { transfers: transfers.clone(), ..Default::default() };
+                let outcome = MemberOutcome {
+                    transfers: transfers.clone(),
+                    backlog: self.backlog_totals.get_summary(member),
+                    ..Default::default()
+                };
                 let result = build_member_result(frozen, member, account, outcome, |_| Vec::new())?;
                 Some(PreparedResult { result, movements_digest: account.movements_digest })
             }));
@@ -95,7 +104,9 @@ impl Settlement {
 
         let is_funding_late = trade_count <= MAX_LATE_FUNDING_TRADES
             && self.collecting.trades.len() > trade_count / LATE_FUNDING_DIVISOR;
-        if prepared.is_exclusion_prepared || (prepared.resolution.is_some() && !is_funding_late) {
+        let is_exclusion_likely =
+            prepared.resolution.is_none() || frozen.carried.is_some() || is_funding_late;
+        if prepared.is_exclusion_prepared || !is_exclusion_likely {
             return false;
         }
         frozen.netted.prepare_exclusion(parallelism);

@@ -111,7 +111,7 @@ impl Settlement {
                 }
             }
             Effect::SetSuspended(member, is_suspended) => {
-                self.prepared_freeze.0 = None;
+                self.discard_prepared_retries();
                 self.members[member.to_index()].is_suspended = is_suspended;
                 self.backlog.update_blocked(member, |trade| {
                     self.instructions.is_blocked(trade, &self.members)
@@ -127,6 +127,7 @@ impl Settlement {
             }
             Effect::RevokeAuthorisations(member) => {
                 self.register.accounts[member.to_index()].standing_caps = Arc::default();
+                Arc::make_mut(&mut self.waiting).record_account_change(member);
                 for batch in &mut self.open_batches {
                     if let Some(caps) = batch.caps.get_mut(member.to_index()) {
                         *caps = None;
@@ -148,12 +149,15 @@ impl Settlement {
             Request::Withdraw(member, withdrawal) => {
                 let reserved = self.get_reserved(member, withdrawal.asset);
                 self.register.withdraw_asset(member, withdrawal, reserved)?;
+                self.record_cover_change(member, withdrawal.asset);
             }
             Request::Authorise(member, ref increments) => {
                 self.register.accounts[member.to_index()].raise_standing_caps(increments)?;
+                increments.iter().for_each(|it| self.record_cover_change(member, it.asset));
             }
             Request::Revoke(member, asset) => {
                 let amount = self.register.accounts[member.to_index()].revoke_standing_cap(asset);
+                self.record_cover_change(member, asset);
                 return Ok(Receipt::Revoked { amount });
             }
             Request::AuthoriseBatch { member, ref authorisation, is_automatic } => {

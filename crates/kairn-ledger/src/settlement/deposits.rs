@@ -14,6 +14,7 @@ impl Settlement {
         notices: &mut Notices,
     ) -> Result<(), Rejection> {
         let credits = self.register.deposit_assets(deposits)?.into_iter();
+        deposits.iter().for_each(|it| self.record_cover_change(it.member, it.asset));
         notices.extend(credits.map(|(member, amounts)| (member, Event::Deposited(amounts))));
         Ok(())
     }

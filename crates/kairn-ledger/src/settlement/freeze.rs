@@ -1,11 +1,14 @@
 //! `Freeze`: fixes a batch's trades and net positions, and sends the funding calls.
 
-use std::sync::Arc;
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
-use kairn_netting::{FrozenBatch, Parallelism};
+use kairn_netting::{FrozenBatch, Parallelism, WaitingTrades};
 use kairn_protocol::{
     AssetId, BatchId, Digest, EncodedPositions, Event, EventBuffer, FundingCall, MemberId,
-    StreamId, TradeNumberSet, compute_batch_salt, compute_positions_digest,
+    StreamId, TradeNumber, TradeNumberSet, compute_batch_salt, compute_positions_digest,
 };
 
 use super::{
@@ -36,6 +39,16 @@ pub(super) struct Frozen {
     pub call_digests: Vec<Digest>,
     pub batch_salt: Digest,
     pub positions_digest: Digest,
+    /// Present if the batch also holds the waiting trades, which `netted` omits.
+    pub carried: Option<CarriedShare>,
+}
+
+#[derive(Debug)]
+pub(super) struct CarriedShare {
+    /// By member.
+    has_trades: Vec<bool>,
+    /// See [`Frozen::count_carried_edges_and_legs`].
+    pub added_counts: OnceLock<(u64, u64)>,
 }
 
 impl Frozen {
@@ -57,7 +70,7 @@ impl Frozen {
         let netted = netter.freeze(trades, parallelism);
         let calls = map_members(parallelism, 0..member_count, |member, _| {
             let positions = EncodedPositions::new(netted.positions(member));
-            (positions.compute_call_digest(batch_id, member), positions)
+            (positions.compute_digest(batch_id, member), positions)
         });
         let (call_digests, positions): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
         let positions_digest = compute_positions_digest(batch_salt, &call_digests);
@@ -71,14 +84,40 @@ impl Frozen {
             call_digests,
             batch_salt,
             positions_digest,
+            carried: None,
         };
         (frozen, positions)
     }
 
     /// Returns whether `member`, which got the funding call, is a party to any trade.
     pub fn has_trades(&self, member: MemberId) -> bool {
-        // A member that only sells has a position, and one that buys has purchases.
-        !self.netted.positions(member).is_empty() || self.netted.gross_purchases(member) > 0
+        self.netted.has_trades(member)
+            || self.carried.as_ref().is_some_and(|it| it.has_trades[member.to_index()])
+    }
+
+    /// Returns the range from the lowest number of `netted` to its highest.
+    pub fn get_number_range(&self) -> Range<TradeNumber> {
+        let (first, last) = (self.netted.trades().first(), self.netted.trades().last());
+        first
+            .zip(last)
+            .map(|(first, last)| first.number..TradeNumber(last.number.0 + 1))
+            .unwrap_or_default()
+    }
+
+    /// Adds `waiting` to the batch, whose funding calls then have `call_digests`.
+    pub fn carry_trades(&mut self, waiting: &WaitingTrades, call_digests: Vec<Digest>) {
+        let members = iter_member_ids().take(call_digests.len());
+        let has_trades = members.map(|member| waiting.get_totals(member).trade_count > 0).collect();
+        self.carried = Some(CarriedShare { has_trades, added_counts: OnceLock::new() });
+        self.positions_digest = compute_positions_digest(self.batch_salt, &call_digests);
+        self.call_digests = call_digests;
+    }
+
+    /// Returns the edges and the legs that only carried trades have. The first call does the work, and
+    /// must precede the batch's resolution.
+    pub fn count_carried_edges_and_legs(&self, waiting: &WaitingTrades) -> (u64, u64) {
+        let count = || waiting.count_added_edges_and_legs(&self.netted);
+        self.carried.as_ref().map_or((0, 0), |carried| *carried.added_counts.get_or_init(count))
     }
 }
 
@@ -105,18 +144,21 @@ impl Settlement {
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         let new_count = new_trades.trades.len();
-        let backlog = std::mem::take(&mut self.backlog);
-        let policy = self.build_retry_policy(retry_rules);
+        let policy = retry_rules.map(|rules| self.build_retry_policy(rules));
         let prepared = (self.prepared_freeze.0.take())
             .filter(|prepared| prepared.policy == policy)
-            .unwrap_or_else(|| self.begin_freeze(backlog, policy, new_count));
-        self.backlog = prepared.backlog;
+            .unwrap_or_else(|| self.begin_freeze(policy, new_count));
+        let mut carried_calls = None;
+        match prepared.backlog {
+            Some(backlog) => self.backlog = backlog,
+            None => carried_calls = self.carry_backlog(),
+        }
         let list = prepared.retried.concatenate(new_trades);
         // The next batch is likely to be as large, and growth would copy it several times.
         self.collecting = Arc::new(TradeList::with_capacity(new_count * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
-        let (frozen, positions) = Frozen::new(
+        let (mut frozen, positions) = Frozen::new(
             batch_id,
             close_time_ms,
             list,
@@ -129,9 +171,23 @@ impl Settlement {
         if let Some(version) = activated_rules {
             self.notify_members(&Event::RulesActivated { version }, events);
         }
-        for (member, positions) in iter_member_ids().zip(positions) {
-            let call = self.build_funding_call(&frozen, member, positions);
-            events.push_funding_call(member.into(), &call);
+        let calls = iter_member_ids().zip(positions);
+        let mut calls: Vec<_> = calls
+            .map(|(member, positions)| self.build_funding_call(&frozen, member, positions))
+            .collect();
+        if let Some(carried_calls) = carried_calls {
+            let worst_cases = self.waiting.compute_worst_case_cash(&frozen.netted);
+            for ((call, carried), worst_case) in
+                calls.iter_mut().zip(carried_calls).zip(worst_cases)
+            {
+                ((call.retried, call.carried), call.worst_case_cash) = (carried, worst_case);
+            }
+            let digests = calls.iter().zip(&frozen.call_digests);
+            let digests = digests.map(|(call, digest)| call.extend_digest(*digest)).collect();
+            frozen.carry_trades(&self.waiting, digests);
+        }
+        for (member, call) in iter_member_ids().zip(&calls) {
+            events.push_funding_call(member.into(), call);
         }
 
         let positions_digest = frozen.positions_digest;
@@ -158,8 +214,10 @@ impl Settlement {
         for earlier in &self.open_batches {
             let Some(caps) = earlier.caps.get(member.to_index()) else { continue };
             // Holds and readmission can keep any subset of trades, so only gross purchases bound it.
-            let mut draw =
-                u64::try_from(earlier.frozen.netted.gross_purchases(member)).unwrap_or(u64::MAX);
+            let carried =
+                earlier.frozen.carried.as_ref().map(|_| self.waiting.gross_purchases(member));
+            let purchases = earlier.frozen.netted.gross_purchases(member) + carried.unwrap_or(0);
+            let mut draw = u64::try_from(purchases).unwrap_or(u64::MAX);
             if let Some(caps) = caps {
                 draw = draw.min(caps.cash_cap.saturating_add(standing_cash_headroom));
             }
@@ -175,6 +233,7 @@ impl Settlement {
             worst_case_cash: frozen.netted.worst_case_cash(member),
             cash_headroom,
             standing_cash_headroom,
+            carried: None,
         }
     }
 }

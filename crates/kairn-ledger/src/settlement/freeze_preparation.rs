@@ -33,12 +33,13 @@ impl NettedPrefix {
     }
 }
 
-/// The first steps of the next `Freeze`. A change of the backlog or the members discards it.
+/// The first steps of the next `Freeze`. A change of the members discards it.
 #[derive(Debug)]
 pub(super) struct PreparedFreeze {
-    pub policy: RetryPolicy,
-    /// The backlog after the selection of `retried`.
-    pub backlog: Backlog,
+    /// `None` from rules 4.
+    pub policy: Option<RetryPolicy>,
+    /// With a `policy`, the backlog after the selection of `retried`.
+    pub backlog: Option<Backlog>,
     pub retried: TradeList,
     pub prefix: NettedPrefix,
 }
@@ -52,16 +53,25 @@ impl Settlement {
         RetryPolicy { max_count: rules.max_count, is_absent: is_absent.collect() }
     }
 
-    /// Selects from `backlog` the trades that the collecting batch retries.
+    /// Selects the trades that the collecting batch retries.
     pub(super) fn begin_freeze(
         &self,
-        mut backlog: Backlog,
-        policy: RetryPolicy,
+        policy: Option<RetryPolicy>,
         new_count: usize,
     ) -> PreparedFreeze {
-        let retried = backlog.begin_retry(self.get_collecting_batch(), &policy, new_count);
+        // The copy of the backlog shares its trades.
+        let mut backlog = policy.as_ref().map(|_| self.backlog.clone());
+        let retried = backlog.as_mut().zip(policy.as_ref()).map(|(backlog, policy)| {
+            backlog.begin_retry(self.get_collecting_batch(), policy, new_count)
+        });
+        let retried = retried.unwrap_or_default();
         let prefix = NettedPrefix::new(self.members.len());
         PreparedFreeze { policy, backlog, retried, prefix }
+    }
+
+    /// Must follow a change of the backlog.
+    pub(super) fn discard_prepared_retries(&mut self) {
+        self.prepared_freeze.0.take_if(|prepared| prepared.backlog.is_some());
     }
 
     /// Does one bounded step of the next `Freeze`, and returns whether there was one to do.
@@ -72,15 +82,13 @@ impl Settlement {
         if self.iter_frozen().next().is_some() {
             return false;
         }
-        let policy =
-            self.build_retry_policy(RetryRules::new(directory, self.get_collecting_batch()));
+        let policy = RetryRules::new(directory, self.get_collecting_batch())
+            .map(|rules| self.build_retry_policy(rules));
         let cached = self.prepared_freeze.0.as_mut();
         let Some(PreparedFreeze { retried, prefix, .. }) =
             cached.filter(|prepared| prepared.policy == policy)
         else {
-            // The copy of the backlog shares its trades.
-            let (backlog, new_count) = (self.backlog.clone(), self.collecting.trades.capacity());
-            let prepared = self.begin_freeze(backlog, policy, new_count);
+            let prepared = self.begin_freeze(policy, self.collecting.trades.capacity());
             self.prepared_freeze.0 = Some(prepared);
             return true;
         };

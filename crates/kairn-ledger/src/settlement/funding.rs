@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use kairn_netting::Cover;
 use kairn_protocol::{AssetAmount, AssetId, BatchAuthorisation, MemberId, Rejection, RollReason};
 use serde::{Deserialize, Serialize};
@@ -12,10 +13,21 @@ use super::{
 use crate::member_table::iter_member_ids;
 
 /// The caps of one member's batch authorisation.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct BatchCaps {
     pub cash_cap: u64,
     delivery_caps: Vec<AssetAmount>,
+}
+
+impl BatchCaps {
+    /// Returns the assets whose caps differ from those of `other`.
+    pub fn iter_differences(&self, other: &Self) -> impl Iterator<Item = AssetId> {
+        let pairs = self.delivery_caps.iter().merge_join_by(&other.delivery_caps, |left, right| {
+            (left.asset, left.amount).cmp(&(right.asset, right.amount))
+        });
+        let instruments = pairs.filter(|pair| !pair.is_both()).map(|pair| pair.into_left().asset);
+        instruments.chain((self.cash_cap != other.cash_cap).then_some(AssetId::CASH))
+    }
 }
 
 /// The command that last set a member's [`BatchCaps`].
@@ -32,9 +44,15 @@ pub(super) struct BatchCover<'a> {
 }
 
 impl BatchCover<'_> {
+    /// Returns whether `member` has a batch authorisation or any standing cap.
+    pub fn is_authorised(&self, member: MemberId) -> bool {
+        self.caps[member.to_index()].is_some()
+            || !self.accounts[member.to_index()].standing_caps.is_empty()
+    }
+
     #[inline]
     pub fn get_batch_cap(&self, member: MemberId, asset: AssetId) -> u64 {
-        match &self.caps[member.to_index()] {
+        match self.caps.get(member.to_index()).and_then(Option::as_ref) {
             None => 0,
             Some(caps) if asset == AssetId::CASH => caps.cash_cap,
             // No set of trades debits more than the gross deliveries, so that cap never binds.
@@ -125,7 +143,8 @@ impl Settlement {
             return true;
         }
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
-        !batch.may_withhold_trades(&self.instructions)
+        batch.frozen.carried.is_none()
+            && !batch.may_withhold_trades(&self.instructions)
             && !batch.search.is_anybody_short(&batch.frozen, &cover)
             && !members().any(|((_, state), _)| state.is_suspended)
     }

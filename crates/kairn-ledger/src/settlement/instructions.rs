@@ -1,6 +1,10 @@
 //! Holds and cancellations of unsettled trades.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use kairn_protocol::{
     BatchId, Instruction, MemberId, Receipt, Rejection, RollReason, Side, Trade, TradeNumber,
@@ -41,10 +45,13 @@ impl TradeInstructions {
 }
 
 /// The unsettled trades that have a hold or a cancellation, or are unmatched. The skipped fields are
-/// sections of a snapshot.
+/// derived, or sections of a snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Instructions {
     by_trade: Arc<BTreeMap<TradeNumber, TradeInstructions>>,
+    /// The trades of `by_trade` that both parties have cancelled.
+    #[serde(skip)]
+    cancelled: BTreeSet<TradeNumber>,
     #[serde(skip)]
     pub unmatched: UnmatchedTrades,
     /// The sequence of each party's last hold or release.
@@ -78,8 +85,21 @@ impl Instructions {
         })
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
-        self.by_trade.iter().map(|(number, instructions)| (*number, *instructions))
+    /// Returns each trade in `range` of which anything is recorded, at least once.
+    pub fn iter_numbers(&self, range: Range<TradeNumber>) -> impl Iterator<Item = TradeNumber> {
+        let held = self.hold_sequences.range((range.start, MemberId(0))..(range.end, MemberId(0)));
+        self.by_trade.range(range).map(|(number, _)| *number).chain(held.map(|(key, _)| key.0))
+    }
+
+    pub fn iter_cancelled(&self) -> impl Iterator<Item = TradeNumber> {
+        self.cancelled.iter().copied()
+    }
+
+    /// Must follow the reading of a snapshot.
+    pub fn index_cancelled_trades(&mut self) {
+        let cancelled =
+            self.by_trade.iter().filter(|(_, instructions)| instructions.is_cancelled());
+        self.cancelled = cancelled.map(|(number, _)| *number).collect();
     }
 
     /// Returns whether a trade that `batch_id`, or a later batch, acknowledged is held or cancelled.
@@ -98,12 +118,23 @@ impl Instructions {
             || self.unmatched.get_awaited_side(trade.number).is_some()
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(TradeNumber) -> bool) {
-        Arc::make_mut(&mut self.by_trade).retain(|number, _| is_kept(*number));
-        Arc::make_mut(&mut self.hold_sequences).retain(|(number, _), _| is_kept(*number));
+    pub fn remove_trades(&mut self, numbers: &[TradeNumber]) {
+        for &number in numbers {
+            // A map that a snapshot shares is copied only if it changes.
+            if self.by_trade.contains_key(&number) {
+                Arc::make_mut(&mut self.by_trade).remove(&number);
+                self.cancelled.remove(&number);
+            }
+            while let Some((&key, _)) = self.hold_sequences.range((number, MemberId(0))..).next()
+                && key.0 == number
+            {
+                Arc::make_mut(&mut self.hold_sequences).remove(&key);
+            }
+        }
     }
 
     fn set(&mut self, number: TradeNumber, instructions: TradeInstructions) {
+        self.cancelled.extend(instructions.is_cancelled().then_some(number));
         let map = Arc::make_mut(&mut self.by_trade);
         if instructions == TradeInstructions::default() {
             map.remove(&number);
@@ -177,7 +208,7 @@ impl Settlement {
                 .backlog
                 .set_blocked(trade.number, self.instructions.is_blocked(trade, &self.members))
         {
-            self.prepared_freeze.0 = None;
+            self.discard_prepared_retries();
         }
     }
 
@@ -197,9 +228,10 @@ impl OpenBatch {
     /// Returns the ascending indexes of the trades that are held, cancelled or unmatched.
     pub fn list_withheld_indexes(&self, instructions: &Instructions) -> Vec<u32> {
         let (frozen, unmatched) = (&self.frozen, &instructions.unmatched);
-        let instructed = instructions.iter().filter(|(_, instructions)| instructions.is_withheld());
+        let instructed = instructions.by_trade.range(frozen.get_number_range());
+        let instructed = instructed.filter(|(_, instructions)| instructions.is_withheld());
         let mut indexes: Vec<_> =
-            instructed.filter_map(|(number, _)| frozen.netted.find_trade_index(number)).collect();
+            instructed.filter_map(|(number, _)| frozen.netted.find_trade_index(*number)).collect();
         // Only a `RequireMatch` after the `Freeze` makes a retried trade unmatched.
         if self.has_withheld_trades && !unmatched.is_empty() {
             let retried = (0..).zip(&frozen.netted.trades()[..frozen.retried_count]);

@@ -4,6 +4,7 @@ mod asset_map;
 mod backlog;
 mod backlog_totals;
 mod cache;
+mod carried;
 mod close;
 mod close_preparation;
 mod commands;
@@ -14,6 +15,7 @@ mod funding;
 mod instructions;
 mod matching;
 mod register;
+mod resolution;
 mod retry_slice;
 mod settle;
 mod snapshot;
@@ -25,7 +27,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_netting::Parallelism;
+use kairn_netting::{Parallelism, WaitingTrades};
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
     CertificateChain, Digest, Event, EventBuffer, Genesis, MemberId, Outcome, Principal, StreamId,
@@ -34,9 +36,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::{
-    backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, close::ClosedBatch,
-    freeze::OpenBatch, freeze_preparation::PreparedFreeze, funding::AuthorisationOrigin,
-    instructions::Instructions, register::Register, trade_list::TradeList,
+    backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, carried::LastResolution,
+    close::ClosedBatch, freeze::OpenBatch, freeze_preparation::PreparedFreeze,
+    funding::AuthorisationOrigin, instructions::Instructions, register::Register,
+    trade_list::TradeList,
 };
 pub use self::{settle::DeferredWork, snapshot::SettlementSnapshot};
 use crate::{
@@ -122,6 +125,9 @@ pub struct Settlement {
     open_batches: VecDeque<OpenBatch>,
     closed_batch: Option<ClosedBatch>,
     backlog: Backlog,
+    /// The queued trades of `backlog`, netted.
+    waiting: Arc<WaitingTrades>,
+    last_resolution: LastResolution,
     /// What `backlog` will hold once `closed_batch` has settled.
     backlog_totals: BacklogTotals,
     instructions: Instructions,
@@ -149,6 +155,8 @@ impl Settlement {
             open_batches: VecDeque::new(),
             closed_batch: None,
             backlog: Backlog::default(),
+            waiting: Arc::default(),
+            last_resolution: LastResolution::default(),
             backlog_totals: BacklogTotals::default(),
             instructions: Instructions::default(),
             funding_switches: BTreeMap::new(),
@@ -217,9 +225,10 @@ impl Settlement {
             .map(|batch| batch.frozen.batch_id)
     }
 
-    /// Returns whether the batch of [`Self::get_funding_batch`] has retried trades.
+    /// Returns whether the batch of [`Self::get_funding_batch`] has retried or carried trades.
     pub fn is_funding_retried_trades(&self) -> bool {
-        self.get_funding_batch().is_some() && self.open_batches[0].frozen.retried_count > 0
+        let frozen = self.get_funding_batch().map(|_| &self.open_batches[0].frozen);
+        frozen.is_some_and(|frozen| frozen.retried_count > 0 || frozen.carried.is_some())
     }
 
     /// Returns the result of the batch whose funding has closed, until it settles.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{BatchCounts, BatchReport, CertifiedStatement, Event, EventBuffer, StreamId};
+use kairn_protocol::{
+    BatchCounts, BatchReport, CertifiedStatement, Event, EventBuffer, StreamId, TradeNumber,
+};
 
 use super::{
     Diverged, Progress, Settlement,
@@ -27,6 +29,7 @@ impl Drop for DeferredWork<'_> {
         if let Some(batch) = &self.settled_batch {
             self.settlement.apply_transfers(batch);
             self.settlement.roll_trades(batch);
+            self.settlement.record_transfers(batch);
         }
     }
 }
@@ -61,7 +64,7 @@ impl Settlement {
         }
         let report = Box::new(BatchReport {
             certificate,
-            counts: BatchCounts { leg_count: batch.count_legs(&self.options), ..batch.counts },
+            counts: BatchCounts { leg_count: batch.count_legs(self), ..batch.counts },
             exclusions: batch.exclusions.clone(),
         });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
@@ -69,7 +72,7 @@ impl Settlement {
     }
 
     fn apply_transfers(&mut self, batch: &ClosedBatch) {
-        let parallelism = self.options.choose_parallelism(batch.frozen.netted.trades().len());
+        let parallelism = self.options.choose_parallelism(batch.counts.settled_count as usize);
         let accounts = self.register.accounts.iter_mut().zip(&batch.members);
         map_members(parallelism, accounts, |_, (account, result)| {
             if result.nets.is_empty() {
@@ -86,10 +89,15 @@ impl Settlement {
 
     fn roll_trades(&mut self, batch: &ClosedBatch) {
         let (frozen, trades) = (&batch.frozen, batch.frozen.netted.trades());
-        self.backlog.end_retry(frozen.batch_id, iter_retry_results(frozen, &batch.rolled));
-        for number in &batch.cancelled {
-            self.backlog.remove_trade(*number);
-            self.instructions.unmatched.remove(*number);
+        let mut ended_numbers = batch.cancelled.clone();
+        self.backlog.remove_trades(&batch.cancelled);
+        batch.cancelled.iter().for_each(|number| self.instructions.unmatched.remove(*number));
+        if let Some(carried) = &batch.carried {
+            let settled_numbers = carried.list_settled_numbers();
+            self.backlog.remove_trades(&settled_numbers);
+            ended_numbers.extend(settled_numbers);
+        } else {
+            self.backlog.end_retry(frozen.batch_id, iter_retry_results(frozen, &batch.rolled));
         }
         self.backlog.compact_segments();
         self.backlog.extend(iter_newly_rolled(frozen, &batch.rolled).map(|index| {
@@ -97,6 +105,17 @@ impl Settlement {
             let is_blocked = self.instructions.is_blocked(&trade, &self.members);
             (trade, frozen.submitters[index], Tag::new(&trade, is_blocked))
         }));
-        self.instructions.retain(|number| !batch.is_settling(number));
+        let instructed = self.instructions.iter_numbers(frozen.get_number_range());
+        ended_numbers.extend(instructed.filter(|number| batch.is_settling(*number)));
+        self.instructions.remove_trades(&ended_numbers);
+        if let Some(carried) = &batch.carried {
+            let rolled =
+                [(&carried.rolled, &carried.retried[..]), (&batch.rolled, trades)].into_iter();
+            let numbers = rolled.flat_map(|(rolled, trades)| {
+                rolled.iter().map(|it| trades[it.trade_index as usize].number)
+            });
+            self.backlog.set_rolled(&numbers.collect::<Vec<TradeNumber>>(), &carried.queue_kinds);
+            self.update_queues();
+        }
     }
 }

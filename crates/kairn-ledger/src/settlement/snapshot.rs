@@ -6,7 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use kairn_protocol::{AssetId, MemberId, Principal, Trade};
+use kairn_netting::WaitingTrades;
+use kairn_protocol::{AssetId, BatchId, Digest, MemberId, Principal, Trade};
 
 use super::{
     MemberState, Settlement, SettlementOptions,
@@ -25,13 +26,17 @@ const SNAPSHOT_MAGIC: &[u8; 8] = b"KAIRNSET";
 
 /// The state of a [`Settlement`] after one entry. Another thread can write it out.
 #[derive(Clone, Debug)]
-pub struct SettlementSnapshot(Settlement);
+pub struct SettlementSnapshot {
+    /// Without its waiting trades, which the next entry would otherwise have to copy.
+    state: Settlement,
+    changed_queues: Vec<(MemberId, AssetId)>,
+}
 
 impl SettlementSnapshot {
     /// Writes bytes that depend only on the applied entries. Each account is released once it is
     /// written, so that the next settlement need not copy it.
     pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
-        let state = self.0;
+        let Self { state, changed_queues } = self;
         let mut sections = Sections::default();
         sections.insert("unmatched", &state.instructions.unmatched);
         sections.insert("hold_sequences", &state.instructions.hold_sequences);
@@ -39,6 +44,12 @@ impl SettlementSnapshot {
         sections.insert("funding_switches", &state.funding_switches);
         sections.insert("authorisation_origins", &state.authorisation_origins);
         sections.insert("uncredited_references", &state.uncredited_references);
+        sections.insert("marks", &state.backlog.list_marks());
+        sections.insert("changed_queues", &changed_queues);
+        sections.insert("last_resolution", &state.last_resolution);
+        let carrying = state.iter_frozen().find(|batch| batch.carried.is_some());
+        sections
+            .insert("carrying_batch", &carrying.map(|it| (it.batch_id, it.call_digests.clone())));
         let mut writer = SnapshotWriter::new(writer, SNAPSHOT_MAGIC, sections)?;
         let counts =
             (state.accepted_trade_count, state.settled_trade_count, state.open_batches.len());
@@ -66,7 +77,10 @@ impl SettlementSnapshot {
 impl Settlement {
     /// Shares the state copy-on-write. Returns `None` between `CloseFunding` and `Settle`.
     pub fn take_snapshot(&self) -> Option<SettlementSnapshot> {
-        self.closed_batch.is_none().then(|| SettlementSnapshot(self.clone()))
+        self.closed_batch.is_none().then(|| SettlementSnapshot {
+            state: Self { waiting: Arc::default(), ..self.clone() },
+            changed_queues: self.waiting.list_changes(),
+        })
     }
 
     /// Reads exactly the bytes that [`SettlementSnapshot::write`] wrote.
@@ -94,15 +108,32 @@ impl Settlement {
         backlog
             .iter()
             .for_each(|(trade, submitter, _)| backlog_totals.add_trade(&trade, submitter));
+        backlog_totals.take_totals(true);
 
         let open_batches = (0..open_batch_count)
             .map(|_| read_open_batch(&mut reader, &register.accounts, options));
-        let open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
+        let mut open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
         let collecting = Arc::new(reader.collect_items()?);
         let mut sections = reader.read_sections()?;
         instructions.unmatched = sections.take("unmatched")?;
         instructions.hold_sequences = sections.take("hold_sequences")?;
+        instructions.index_cancelled_trades();
+        backlog.restore_marks(sections.take("marks")?);
+        let mut waiting = WaitingTrades::default();
+        backlog.for_each_queued(|trades, kinds| waiting.add_trades(trades, kinds));
+        for (member, asset) in sections.take::<Vec<_>>("changed_queues")? {
+            waiting.mark_changed(member, asset);
+        }
+        if let Some((batch_id, call_digests)) =
+            sections.take::<Option<(BatchId, Vec<Digest>)>>("carrying_batch")?
+        {
+            let batch = open_batches.iter_mut().find(|batch| batch.frozen.batch_id == batch_id);
+            let frozen = batch.and_then(|batch| Arc::get_mut(&mut batch.frozen));
+            frozen.ok_or(io::ErrorKind::InvalidData)?.carry_trades(&waiting, call_digests);
+        }
         let settlement = Self {
+            waiting: Arc::new(waiting),
+            last_resolution: sections.take("last_resolution")?,
             options,
             chain,
             members,

@@ -3,17 +3,20 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use kairn_netting::{Parallelism, Resolution, RollCause};
+use itertools::Itertools;
+use kairn_netting::{Parallelism, RollCause};
 use kairn_protocol::{
-    AssetAmount, AssetId, Digest, MemberId, RULES_4, RollReason, Side, Statement,
+    AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Side, Statement,
     StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,
 };
 
 use super::{
     Settlement,
+    carried::CarriedOutcome,
     freeze::{Frozen, OpenBatch},
     funding::BatchCover,
     register::Account,
+    resolution::BatchResolution,
 };
 use crate::member_table::{iter_member_ids, map_members};
 
@@ -23,6 +26,7 @@ pub(super) struct MemberResult {
     /// The non-zero changes of balance, in ascending order of asset. The debits are reserved.
     pub nets: Vec<(AssetId, i64)>,
     pub standing_draws: Vec<AssetAmount>,
+    backlog: BacklogSummary,
     pub statement: Bytes,
     pub statement_digest: Digest,
 }
@@ -41,32 +45,43 @@ pub(super) struct MemberOutcome {
     /// By reason.
     pub rolled: [TradeNumberSet; RollReason::ALL.len()],
     pub cancelled: TradeNumberSet,
+    pub retried: TradeNumberSet,
+    pub backlog: BacklogSummary,
 }
 
 impl Settlement {
-    /// Takes the transfers and the shortfalls out of `resolution`. `prepared_results` has, for the
-    /// first members, any result that is valid unless one of the member's trades is cancelled.
+    /// Takes the transfers and the shortfalls out of `resolved`.
     pub(super) fn build_statements(
         &self,
         batch: &OpenBatch,
-        resolution: &mut Resolution,
-        mut prepared_results: Vec<Option<MemberResult>>,
+        resolved: &mut BatchResolution,
         cancelled: &[TradeNumber],
-        rules_version: u32,
         parallelism: Parallelism,
     ) -> Vec<MemberResult> {
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
         let stated_reasons =
-            iter_member_ids().zip(&resolution.shortfalls).map(|(member, shortfalls)| {
+            iter_member_ids().zip(&resolved.resolution.shortfalls).map(|(member, shortfalls)| {
                 let refine = |reason| self.refine_roll_reason(&cover, member, shortfalls, reason);
-                if rules_version >= RULES_4 { RollReason::ALL.map(refine) } else { RollReason::ALL }
+                if resolved.carried.is_some() {
+                    RollReason::ALL.map(refine)
+                } else {
+                    RollReason::ALL
+                }
             });
         let stated_reasons: Vec<_> = stated_reasons.collect();
-        let outcomes = self.list_outcomes(&batch.frozen, resolution, cancelled, &stated_reasons);
+        let outcomes = self.list_outcomes(&batch.frozen, resolved, cancelled, &stated_reasons);
+        let mut prepared_results = std::mem::take(&mut resolved.prepared_results);
         prepared_results.resize(outcomes.len(), None);
         let inputs = outcomes.into_iter().zip(prepared_results);
-        let results = map_members(parallelism, inputs, |member, (outcome, prepared)| {
-            let prepared = prepared.filter(|_| outcome.cancelled.is_empty());
+        let results = map_members(parallelism, inputs, |member, (mut outcome, prepared)| {
+            if resolved.carried.is_some() {
+                outcome.backlog = self.backlog_totals.get_summary(member);
+            }
+            let prepared = prepared.filter(|it| {
+                outcome.cancelled.is_empty()
+                    && outcome.retried.is_empty()
+                    && it.backlog == outcome.backlog
+            });
             let account = &cover.accounts[member.to_index()];
             let compute_draws = |nets: &_| compute_standing_draws(&cover, member, nets);
             prepared
@@ -83,13 +98,15 @@ impl Settlement {
     fn list_outcomes(
         &self,
         frozen: &Frozen,
-        resolution: &mut Resolution,
+        BatchResolution { resolution, carried, .. }: &mut BatchResolution,
         cancelled: &[TradeNumber],
         stated_reasons: &[[RollReason; RollReason::ALL.len()]],
     ) -> Vec<MemberOutcome> {
         let members = resolution.transfers.drain(..).zip(resolution.shortfalls.drain(..));
         let mut outcomes: Vec<_> = members
-            .map(|(transfers, shortfalls)| MemberOutcome {
+            .zip(&frozen.retried)
+            .map(|((transfers, shortfalls), retried)| MemberOutcome {
+                retried: retried.clone(),
                 transfers,
                 shortfalls,
                 ..Default::default()
@@ -98,9 +115,28 @@ impl Settlement {
         const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
         // A table, because a branch on the cause would be unpredictable.
         let reasons_by_cause = RollCause::ALL.map(|cause| SIDES.map(|side| cause.to_reason(side)));
-        for rolled in &resolution.rolled {
-            let trade = &frozen.netted.trades()[rolled.trade_index as usize];
-            let mut reasons = reasons_by_cause[rolled.cause as usize];
+        let carried = match carried {
+            Some(carried) => carried,
+            None => &CarriedOutcome::default(),
+        };
+        for trade in carried
+            .retried
+            .iter()
+            .merge_by(&carried.withheld, |left, right| left.number < right.number)
+        {
+            outcomes[trade.buyer.to_index()].retried.push(trade.number);
+            outcomes[trade.seller.to_index()].retried.push(trade.number);
+        }
+        let [retried, new] =
+            [(&carried.rolled, &carried.retried[..]), (&resolution.rolled, frozen.netted.trades())]
+                .map(|(rolled, trades)| {
+                    rolled.iter().map(|it| (&trades[it.trade_index as usize], it.cause))
+                });
+        // An instruction takes precedence over this cause.
+        let withheld = carried.withheld.iter().map(|trade| (trade, RollCause::Suspended));
+        let earlier = retried.merge_by(withheld, |left, right| left.0.number < right.0.number);
+        for (trade, cause) in earlier.chain(new) {
+            let mut reasons = reasons_by_cause[cause as usize];
             if !self.instructions.is_empty() {
                 let instructed_reasons = self.instructions.get_roll_reasons(trade.number);
                 for (reason, instructed) in reasons.iter_mut().zip(instructed_reasons) {
@@ -113,7 +149,7 @@ impl Settlement {
                 outcomes[party.to_index()].rolled[reason as usize].push(trade.number);
             }
         }
-        for (trade, _) in cancelled.iter().filter_map(|number| self.backlog.find_trade(*number)) {
+        for (trade, _) in self.backlog.iter_trades(cancelled) {
             outcomes[trade.buyer.to_index()].cancelled.push(trade.number);
             outcomes[trade.seller.to_index()].cancelled.push(trade.number);
         }
@@ -129,14 +165,14 @@ pub(super) fn build_member_result(
     outcome: MemberOutcome,
     compute_draws: impl FnOnce(&[(AssetId, i64)]) -> Vec<AssetAmount>,
 ) -> Option<MemberResult> {
-    let MemberOutcome { transfers, shortfalls, rolled, cancelled } = outcome;
+    let MemberOutcome { transfers, shortfalls, rolled, cancelled, retried, backlog } = outcome;
     let nets = sum_transfers(&transfers)?;
     let rolled = RollReason::ALL.into_iter().zip(rolled).filter(|(_, numbers)| !numbers.is_empty());
     let statement = Statement {
         batch_id: frozen.batch_id,
         member,
         call_digest: frozen.call_digests[member.to_index()],
-        retried: frozen.retried[member.to_index()].clone(),
+        retried,
         transfers,
         balances: compute_balances(account, &nets)?,
         standing_draws: compute_draws(&nets),
@@ -145,10 +181,12 @@ pub(super) fn build_member_result(
         shortfalls,
         movements_digest: account.movements_digest,
         salt: account.statement_salt,
+        backlog,
     };
     let encoded = Bytes::from(statement.encode());
     Some(MemberResult {
         nets,
+        backlog,
         standing_draws: statement.standing_draws,
         statement_digest: compute_statement_digest(&encoded),
         statement: encoded,

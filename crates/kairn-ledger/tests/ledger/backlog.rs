@@ -1,186 +1,206 @@
-//! Retries of rolled trades.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! The backlog under rules 4: what settles, and what a waiting trade costs. Tests that take the rules
+//! as a parameter also show what rules 3 does with the same input.
 
 use kairn_protocol::*;
 
 use crate::network::*;
 
-/// Returns a network in which `trades` of `ALICE` have rolled. She has no cash, but a standing cap.
-fn roll_trades(max_retry_trades: u32, trades: impl IntoIterator<Item = TradeTerms>) -> Network {
-    let mut network = Network::new(11, 100);
-    network.change_parameters(|parameters| parameters.max_retry_trades = max_retry_trades);
-    for member in (0..11).map(MemberId) {
-        network.send(member, Command::Authorise(vec![AssetAmount { asset: CASH, amount: 1 }]));
-    }
-    network.submit_trades(ALICE, trades);
-    assert_eq!(network.run_batch().settled_count, 0);
+const DAVE: MemberId = MemberId(3);
+
+/// Under rules 3, a batch of this network retries 1,000 trades.
+fn create_network(rules_version: u32) -> Network {
+    let mut network = Network::with_rules(rules_version, 4, 50);
+    network.change_parameters(|parameters| parameters.max_retry_trades = 1000);
     network
 }
 
-/// Returns a network that retries 100 trades, in which 400 of the absent `ALICE` have rolled, and
-/// `other_count` between two members that are short.
-fn roll_absent_trades(rules_version: u32, other_count: u32) -> Network {
-    let genesis = Genesis { rules_version, ..build_genesis() };
-    let mut network = Network::from_genesis(genesis, 11, 100, Default::default());
-    network.change_parameters(|parameters| parameters.max_retry_trades = 100);
-    (1..11).for_each(|member| network.fund(MemberId(member), CASH, 1));
-    network.submit_trades(ALICE, build_spread_trades(400, 100));
-    let others =
-        (0..other_count).map(|index| build_purchase(MemberId(2), AssetId(1 + index), 1, 1));
-    network.submit_trades(BOB, others);
-    assert_eq!(network.run_batch().settled_count, 0);
-    network
-}
-
-/// Runs a batch, and returns its numbers of retried trades with and without `ALICE`.
-fn count_retries(network: &mut Network) -> (usize, usize) {
-    let total_count = network.run_batch().retried_count as usize;
-    let absent_count = network.model.statements[&ALICE].retried.len();
-    (absent_count, total_count - absent_count)
-}
-
-#[test]
-fn absent_member_displaces_no_other_retry_and_none_of_its_trades_starves() {
-    let mut network = roll_absent_trades(RULES_VERSION, 90);
-    let mut retried = BTreeSet::new();
-    for _ in 0..50 {
-        assert_eq!(count_retries(&mut network), (8, 90));
-        retried.extend(network.model.statements[&ALICE].retried.iter());
+fn submit_many(network: &mut Network, member: MemberId, trades: impl Iterator<Item = TradeTerms>) {
+    for trades in Vec::from_iter(trades).chunks(limits::MAX_GROUP_TRADES) {
+        let acks = list_acks(network.submit_trades(member, trades.iter().copied()));
+        assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))));
     }
-    assert_eq!(retried.len(), 400);
-    // Work that was prepared while she was absent is discarded.
-    while network.ledger.prepare_step() {}
-    network.send(ALICE, Command::ReportReady);
-    assert!(count_retries(&mut network).0 > 70);
+}
+
+/// Neither trade of a pair can settle without the other, unless a party has cash.
+fn submit_swaps(network: &mut Network, (first, second): (MemberId, MemberId), pair_count: usize) {
+    network.deposit(first, BOND, pair_count as u64);
+    network.deposit(second, EQUITY, pair_count as u64);
+    let swap = [build_sale(second, BOND, 1, 100), build_purchase(second, EQUITY, 1, 100)];
+    submit_many(network, first, swap.into_iter().cycle().take(2 * pair_count));
+}
+
+fn iter_flood(side: Side, counterparty: MemberId, count: u32) -> impl Iterator<Item = TradeTerms> {
+    (0..count).map(move |index| TradeTerms {
+        side,
+        ..build_purchase(counterparty, AssetId(3 + index % 48), 1, 1000)
+    })
+}
+
+/// Closes a batch that every member but `absent_member` authorises without limit.
+fn close_batch(network: &mut Network, absent_member: Option<MemberId>) {
+    assert!(network.freeze());
+    let batch = network.get_pipeline().last_frozen.0;
+    for member in (0..4).map(MemberId).filter(|member| Some(*member) != absent_member) {
+        assert_eq!(network.authorise_batch(member, batch, limits::MAX_AMOUNT), DONE);
+    }
+    assert!(network.close_funding());
+}
+
+fn run_batch(network: &mut Network, absent_member: Option<MemberId>) -> BatchCounts {
+    close_batch(network, absent_member);
+    network.settle().unwrap()
+}
+
+fn count_tried_trades(network: &Network) -> usize {
+    network.model.statements.values().map(|statement| statement.retried.len()).sum::<usize>() / 2
 }
 
 #[test]
-fn trades_of_a_member_that_returns_all_rejoin_while_another_stays_absent() {
-    let mut network = roll_absent_trades(RULES_VERSION, 90);
-    network.send(BOB, Command::Revoke { asset: CASH });
-    network.run_batch();
-    assert!(network.run_batch().retried_count <= 10);
-    network.send(BOB, Command::ReportReady);
-    assert_eq!(count_retries(&mut network), (8, 90));
+fn swap_larger_than_a_slice_settles_whole_when_its_member_returns() {
+    for (rules_version, pair_count, expected) in [(3, 550, 0), (4, 550, 1100), (4, 40_000, 80_000)]
+    {
+        let mut network = create_network(rules_version);
+        submit_swaps(&mut network, (ALICE, BOB), pair_count);
+        assert_eq!(run_batch(&mut network, Some(ALICE)).settled_count, 0);
+        assert_eq!(run_batch(&mut network, None).settled_count, expected);
+    }
 }
 
 #[test]
-fn all_trades_share_the_slices_under_rules_2_or_if_the_others_do_not_fit() {
-    for (rules_version, other_count) in [(2, 90), (RULES_VERSION, 91)] {
-        let (absent_count, other_count) =
-            count_retries(&mut roll_absent_trades(rules_version, other_count));
-        assert!(
-            absent_count > 70 && absent_count + other_count <= 100,
-            "{absent_count} {other_count}"
+fn cycle_returns_whole_although_both_parties_stay_excluded() {
+    let mut network = create_network(4);
+    submit_swaps(&mut network, (ALICE, BOB), 550);
+    for member in [ALICE, BOB] {
+        network.trade(member, build_sale(CAROL, AssetId(9), 1, 1));
+    }
+    for _ in 0..3 {
+        assert_eq!(run_batch(&mut network, Some(ALICE)).settled_count, 0);
+    }
+    let counts = run_batch(&mut network, None);
+    assert_eq!((counts.settled_count, counts.excluded_count), (1100, 3));
+}
+
+#[test]
+fn swap_does_not_wait_for_the_backlog_of_another_member() {
+    // In the last case, the flood waits for the cash of a party to the swap.
+    for (rules_version, side, counterparty, expected) in [
+        (3, Side::Buy, DAVE, 0),
+        (4, Side::Buy, DAVE, 2),
+        (4, Side::Buy, BOB, 2),
+        (4, Side::Sell, BOB, 2),
+    ] {
+        let mut network = create_network(rules_version);
+        (3..=50).for_each(|asset| _ = network.deposit(ALICE, AssetId(asset), 1000));
+        submit_many(&mut network, ALICE, iter_flood(side, counterparty, 10_000));
+        run_batch(&mut network, None);
+        submit_swaps(&mut network, (BOB, CAROL), 1);
+        assert_eq!(run_batch(&mut network, Some(BOB)).settled_count, 0);
+        assert_eq!(
+            run_batch(&mut network, None).settled_count,
+            expected,
+            "{side:?} {counterparty}"
         );
     }
 }
 
-#[test]
-fn trades_of_an_absent_seller_are_sliced_only_above_the_limit() {
-    for (trade_count, expected_count) in [(100, 100), (101, 10)] {
-        let mut network = Network::new(2, trade_count as usize);
-        network.change_parameters(|parameters| parameters.max_retry_trades = 100);
-        network.fund(BOB, CASH, 1000);
-        let sales = (1..=trade_count).map(|asset| TradeTerms {
-            side: Side::Sell,
-            ..build_purchase(BOB, AssetId(asset), 1, 1)
-        });
-        network.submit_trades(ALICE, sales);
-        assert_eq!(network.run_batch().settled_count, 0);
-        assert_eq!(count_retries(&mut network), (expected_count, 0));
-    }
-}
-
-#[test]
-fn activation_of_rules_3_discards_the_prepared_retries() {
-    let mut network = roll_absent_trades(2, 90);
-    for id in 1..=3 {
-        network.execute(Principal::Replica(ReplicaId(id)), Command::ReportRules { version: 3 });
-    }
-    while network.ledger.prepare_step() {}
-    let first_batch = network.get_pipeline().collecting_batch();
-    network.operate(Command::ActivateRules { version: 3, first_batch });
-    assert_eq!(count_retries(&mut network), (8, 90));
-}
-
-fn run_retry(network: &mut Network) -> BTreeSet<TradeNumber> {
-    network.run_batch();
-    network.model.statements[&ALICE].retried.iter().collect()
-}
-
-fn build_spread_trades(count: u32, instrument_count: u32) -> impl Iterator<Item = TradeTerms> {
-    (0..count).map(move |index| {
-        let seller = MemberId((1 + index / instrument_count % 10) as u16);
-        build_purchase(seller, AssetId(1 + index % instrument_count), 1, 1)
-    })
-}
-
-#[test]
-fn rolled_trades_rejoin_together_up_to_the_limit() {
-    assert_eq!(run_retry(&mut roll_trades(100, build_spread_trades(100, 7))).len(), 100);
-    assert!(
-        (1..=100).contains(&run_retry(&mut roll_trades(100, build_spread_trades(101, 7))).len())
-    );
-}
-
-#[test]
-fn trades_rejoin_the_batch_that_is_collecting_when_they_roll() {
-    let mut network = Network::new(2, 1);
-    network.trade(ALICE, build_purchase(BOB, BOND, 1, 1));
-    assert!(network.freeze() && network.close_funding() && network.freeze());
+/// Returns the bytes of the events and of the `Settle` entry of an idle batch.
+fn measure_idle_batch(network: &mut Network) -> usize {
+    (0..2).for_each(|_| _ = run_batch(network, None));
+    close_batch(network, None);
+    let batch_id = network.get_pipeline().last_closed;
+    let calls = network.model.calls.range((batch_id, ALICE)..);
+    let call_bytes: usize = calls.map(|(_, call)| encode(call).len()).sum();
+    let entry_bytes = encode(&network.ledger.build_settle_entry()).len();
     network.settle();
-    network.freeze();
-    let retried_counts = [(); 2].map(|()| network.finish_batch().retried_count);
-    assert_eq!(retried_counts, [0, 1]);
+    call_bytes + entry_bytes + network.ledger.events().count_bytes()
 }
 
 #[test]
-fn slices_keep_legs_whole_vary_and_reach_every_trade() {
-    for instrument_count in [1, 3, 50] {
-        let mut network = roll_trades(300, build_spread_trades(2000, instrument_count));
-        let mut legs = BTreeMap::<_, BTreeSet<_>>::new();
-        for trade in network.model.pending.values() {
-            legs.entry((trade.seller, trade.instrument)).or_default().insert(trade.number);
-        }
-        let slices: Vec<_> = (0..30).map(|_| run_retry(&mut network)).collect();
-        for slice in &slices {
-            assert!((1..=300).contains(&slice.len()));
-            assert!(legs.values().all(|leg| leg.is_subset(slice) || leg.is_disjoint(slice)));
-        }
-        assert_eq!(slices[..10].iter().flatten().collect::<BTreeSet<_>>().len(), 2000);
-        assert_ne!(slices[..10], slices[10..20]);
+fn unchanged_backlog_is_neither_read_nor_listed() {
+    for (rules_version, expected_bytes) in [(3, 5000..usize::MAX), (4, 0..100)] {
+        let mut network = create_network(rules_version);
+        let empty_bytes = measure_idle_batch(&mut network);
+        submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 10_000));
+        let added_bytes = measure_idle_batch(&mut network) - empty_bytes;
+        assert!(expected_bytes.contains(&added_bytes), "{added_bytes} bytes");
+        let counts = run_batch(&mut network, None);
+        let visit_count = counts.readmission_trade_visits + count_tried_trades(&network) as u64;
+        assert_eq!(visit_count == 0 && counts.trade_count == 10_000, rules_version == 4);
     }
 }
 
 #[test]
-fn leg_that_outgrows_its_retries_starves_no_other_trade() {
-    let flood = [build_purchase(BOB, BOND, 1, 1); 15];
-    let mut network = roll_trades(10, flood.into_iter().chain(build_spread_trades(8, 4)));
-    let mut waiting: BTreeSet<_> = network.model.pending.keys().copied().collect();
-    for _ in 0..8 {
-        network.submit_trades(ALICE, flood);
-        waiting = &waiting - &run_retry(&mut network);
+fn deposit_settles_the_oldest_trades_and_reads_few_others() {
+    let mut network = create_network(4);
+    (3..=50).for_each(|asset| _ = network.deposit(BOB, AssetId(asset), 1000));
+    for _ in 0..2 {
+        submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 5000));
+        run_batch(&mut network, None);
     }
-    assert_eq!(waiting, BTreeSet::new());
+    network.deposit(ALICE, CASH, 100_000);
+    assert_eq!(run_batch(&mut network, None).settled_count, 100);
+    assert!(count_tried_trades(&network) < 200);
+    let older = network.model.pending.keys().filter(|number| number.batch_id() == BatchId(1));
+    assert_eq!(older.count(), 4900);
 }
 
 #[test]
-fn backlog_of_seven_slices_drains_within_fifteen_batches_beside_new_trades() {
-    let mut network = roll_trades(500, build_spread_trades(3500, 100));
-    network.fund(ALICE, CASH, 10_000);
-    let sellers = (1..11).map(MemberId);
-    let deposits = sellers.clone().flat_map(|member| {
-        (1..=100).map(move |asset| Deposit { member, asset: AssetId(asset), amount: 100 })
-    });
-    network.execute(DEPOSITORY, Command::Deposit(deposits.collect()));
-    for batch in 2..=16 {
-        let new_trade = network.trade(ALICE, build_purchase(BOB, BOND, 1, 1));
-        network.freeze();
-        sellers.clone().for_each(|seller| _ = network.authorise_batch(seller, batch, 0));
-        assert!(network.finish_batch().retried_count <= 500);
-        assert!(!network.ledger.settlement().is_trade_pending(new_trade));
+fn business_of_a_flooded_seller_retries_no_trade_of_the_flood() {
+    let mut network = create_network(4);
+    submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 5000));
+    run_batch(&mut network, None);
+    network.deposit(BOB, CASH, 48_000);
+    (3..=50).for_each(|asset| _ = network.deposit(CAROL, AssetId(asset), 1));
+    submit_many(&mut network, BOB, iter_flood(Side::Buy, CAROL, 48));
+    assert_eq!(run_batch(&mut network, None).settled_count, 48);
+    assert_eq!(count_tried_trades(&network), 0);
+}
+
+#[test]
+fn quotas_count_rolled_trades_and_the_unsettled_trades_of_a_pair() {
+    let mut network = Network::new(7, 1);
+    network.change_parameters(|parameters| parameters.max_pending_trades = 8);
+    let is_accepted = |network: &mut Network, seller| {
+        let outcome =
+            network.submit_trades(ALICE, [build_purchase(MemberId(seller), BOND, 1, 1); 2]);
+        outcome != Outcome::Refused(Refusal::PendingQuota)
+    };
+    assert!((1..=5).all(|seller| is_accepted(&mut network, seller)));
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+    assert!(!is_accepted(&mut network, 1));
+    network.run_batch();
+    assert!(!is_accepted(&mut network, 6));
+    network.fund(ALICE, CASH, 4);
+    [BOB, CAROL].into_iter().for_each(|seller| network.fund(seller, BOND, 2));
+    assert_eq!(network.run_batch().settled_count, 4);
+    network.run_batch();
+    assert_eq!([1, 3, 6].map(|seller| is_accepted(&mut network, seller)), [true, false, true]);
+}
+
+#[test]
+fn backlog_carries_over_the_activation_while_a_slice_is_in_flight() {
+    let mut network = create_network(3);
+    submit_swaps(&mut network, (ALICE, BOB), 550);
+    run_batch(&mut network, Some(ALICE));
+    network.activate_rules_4(BatchId(3));
+    assert!(network.freeze() && network.freeze());
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+    assert_eq!([(); 2].map(|()| network.finish_batch().retried_count), [100, 1000]);
+    assert_eq!(run_batch(&mut network, None).settled_count, 1100);
+}
+
+#[test]
+fn closing_round_counts_the_legs_of_waiting_trades() {
+    let mut network = Network::new(24, 2);
+    for seller in 0..21 {
+        network.trade(MemberId(seller), build_sale(MemberId(seller + 1), BOND, 5, 1));
     }
-    assert_eq!(network.ledger.settlement().pending_trade_count(), 0);
+    // The legs of member 23 are covered only if its waiting and its new trade offset each other.
+    network.trade(MemberId(23), build_sale(ALICE, EQUITY, 5, 100));
+    (1..24).for_each(|member| network.fund(MemberId(member), CASH, 10));
+    network.fund(MemberId(23), EQUITY, 1);
+    (0..2).for_each(|_| _ = network.run_batch());
+    network.trade(MemberId(23), build_purchase(ALICE, EQUITY, 4, 1));
+    let counts = network.run_batch();
+    assert_eq!((counts.exclusion_rounds, counts.excluded_count), (17, 21));
 }

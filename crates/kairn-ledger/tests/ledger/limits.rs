@@ -83,7 +83,7 @@ fn sums_beyond_64_bits_roll_and_count_against_agreements() {
 fn refusals_leave_the_sequence_free_and_spare_other_commands() {
     let mut network = Network::new(2, 1);
     network.change_parameters(|parameters| {
-        (parameters.max_batch_trades, parameters.max_pending_trades) = (2, 3)
+        (parameters.max_batch_trades, parameters.max_pending_trades) = (2, 12)
     });
     let terms = build_purchase(BOB, BOND, 1, 1);
     network.trade(ALICE, terms);

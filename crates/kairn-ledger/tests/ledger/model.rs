@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kairn_ledger::Ledger;
 use kairn_protocol::*;
 
+use crate::exclusion_model::{check_size_counts, compute_exclusions};
+
 type Amounts = BTreeMap<(MemberId, AssetId), i128>;
 
 /// What the model knew when a batch's funding closed.
@@ -14,6 +16,7 @@ struct Closing {
     balances: Amounts,
     standing_caps: Amounts,
     withheld: BTreeSet<TradeNumber>,
+    is_readmission_enabled: bool,
 }
 
 #[derive(Clone)]
@@ -48,13 +51,14 @@ pub struct Model {
     /// The last applied sequence, by signer and by the name of a setting.
     setting_sequences: BTreeMap<(Principal, String), u64>,
     batches: BTreeMap<BatchId, BTreeSet<TradeNumber>>,
+    carried: BTreeSet<TradeNumber>,
     pub pending: BTreeMap<TradeNumber, Trade>,
     pub calls: BTreeMap<(BatchId, MemberId), FundingCall>,
     /// Each member's last statement.
     pub statements: BTreeMap<MemberId, Statement>,
 }
 
-fn compute_nets<'a>(trades: impl Iterator<Item = &'a Trade>) -> Amounts {
+pub fn compute_nets<'a>(trades: impl Iterator<Item = &'a Trade>) -> Amounts {
     let mut nets = Amounts::new();
     for trade in trades {
         for (member, sign) in [(trade.buyer, 1), (trade.seller, -1)] {
@@ -98,6 +102,7 @@ impl Model {
             manual_authorisations: BTreeSet::new(),
             setting_sequences: BTreeMap::new(),
             batches: BTreeMap::new(),
+            carried: BTreeSet::new(),
             pending: BTreeMap::new(),
             calls: BTreeMap::new(),
             statements: BTreeMap::new(),
@@ -111,7 +116,9 @@ impl Model {
             let member = MemberId(stream.0.wrapping_sub(1) as u16);
             match decode(bytes).unwrap() {
                 Event::BatchFrozen { batch_id, .. } => frozen_batch = Some(batch_id),
-                Event::FundingClosed { .. } if stream == StreamId::NETWORK => self.close_funding(),
+                Event::FundingClosed { .. } if stream == StreamId::NETWORK => {
+                    self.close_funding(ledger)
+                }
                 Event::BatchSettled(report) => self.check_settlement(&report),
                 Event::CommandRecorded(record) => {
                     assert_eq!(stream, record.command.signer.stream_id());
@@ -315,6 +322,10 @@ impl Model {
         }
     }
 
+    pub fn list_held_trades(&self, member: MemberId) -> Vec<TradeNumber> {
+        self.holds.iter().filter(|hold| hold.1 == member).map(|hold| hold.0).collect()
+    }
+
     fn is_cancelled(&self, trade: &Trade) -> bool {
         [trade.buyer, trade.seller]
             .iter()
@@ -334,6 +345,16 @@ impl Model {
         let calls: Vec<_> = self.calls.iter().filter(|(key, _)| key.0 == batch_id).collect();
         let mut numbers: BTreeSet<_> =
             calls.iter().flat_map(|(_, call)| call.retried.iter()).collect();
+        let carried: Vec<_> = calls.iter().filter_map(|(_, call)| call.carried.as_ref()).collect();
+        if !carried.is_empty() {
+            self.carried.append(&mut numbers);
+            for number in carried.iter().flat_map(|it| it.withdrawn.iter()) {
+                self.carried.remove(&number);
+            }
+            numbers = self.carried.clone();
+        }
+        let first_listed =
+            TradeNumber::new(if carried.is_empty() { BatchId(0) } else { batch_id }, 0);
         assert!(!numbers.iter().any(|number| self.is_withheld(&self.pending[number])));
         numbers.extend(self.pending.keys().filter(|number| number.batch_id() == batch_id));
         assert!(self.batches.values().all(|other| other.is_disjoint(&numbers)), "in two batches");
@@ -341,18 +362,23 @@ impl Model {
             call.positions.iter().map(|position| ((*member, position.asset), position.net))
         });
         assert_eq!(
-            compute_nets(numbers.iter().map(|number| &self.pending[number])),
+            compute_nets(numbers.range(first_listed..).map(|number| &self.pending[number])),
             positions.collect()
         );
         self.batches.insert(batch_id, numbers);
     }
 
-    fn close_funding(&mut self) {
+    fn close_funding(&mut self, ledger: &Ledger) {
         self.closed_movements_digests = self.movements_digests.clone();
         let withheld = self.pending.values().filter(|trade| self.is_withheld(trade));
         self.closing = Some(Closing {
             balances: self.balances.clone(),
             standing_caps: self.standing_caps.clone(),
+            is_readmission_enabled: ledger
+                .admission()
+                .directory()
+                .parameters()
+                .is_readmission_enabled,
             withheld: withheld.map(|trade| trade.number).collect(),
         });
     }
@@ -370,7 +396,15 @@ impl Model {
             rolled.extend(listed.map(|number| (number, statement.member)));
             cancelled.extend(statement.cancelled.iter().map(|number| (number, statement.member)));
         }
-        let rolled = self.list_bilateral_trades(&rolled);
+        let mut rolled = self.list_bilateral_trades(&rolled);
+        let retried =
+            statements.iter().flat_map(|it| it.retried.iter().map(|number| (number, it.member)));
+        let retried = self.list_bilateral_trades(&retried.collect());
+        assert!(retried.is_subset(&numbers));
+        rolled.extend(numbers.difference(&retried).filter(|number| number.batch_id() < batch_id));
+        let trades: Vec<_> = numbers.iter().map(|number| self.pending[number]).collect();
+        check_size_counts(&trades, &report.counts);
+
         assert!(rolled.is_subset(&numbers));
         for number in self.list_bilateral_trades(&cancelled) {
             let trade = self.pending.remove(&number).unwrap();
@@ -387,11 +421,52 @@ impl Model {
 
         let nets = compute_nets(settled.iter());
         statements.iter().for_each(|statement| self.book_statement(statement, &nets, &closing));
+        self.check_covered_trades_settle(trades, &rolled, report, &closing);
         self.recovered.clear();
+        self.carried.retain(|number| self.pending.contains_key(number));
         self.unmatched.retain(|number, _| self.pending.contains_key(number));
         self.announced_unmatched.retain(|(number, _)| self.pending.contains_key(number));
         let announced = self.list_bilateral_trades(&self.announced_unmatched);
         assert!(announced.iter().eq(self.unmatched.keys()), "the events miss a change of matching");
+    }
+
+    fn check_covered_trades_settle(
+        &self,
+        mut trades: Vec<Trade>,
+        rolled: &BTreeSet<TradeNumber>,
+        report: &BatchReport,
+        closing: &Closing,
+    ) {
+        let result = &report.certificate.result;
+        let get_cover = |member, asset| {
+            let cap = i128::from(self.get_batch_cap(result.batch_id, member, asset))
+                + get_amount(&closing.standing_caps, member, asset);
+            cap.min(get_amount(&closing.balances, member, asset))
+        };
+        trades.retain(|trade| !closing.withheld.contains(&trade.number));
+        let rounds = compute_exclusions(&trades, get_cover);
+        assert_eq!(rounds, report.exclusions.iter().map(|it| (it.member, it.round)).collect());
+        let nets = compute_nets(trades.iter().filter(|trade| !rolled.contains(&trade.number)));
+        let can_pay = |member, asset, size: u64| {
+            get_cover(member, asset) + get_amount(&nets, member, asset) >= size.into()
+        };
+        for trade in trades.iter().filter(|trade| rolled.contains(&trade.number)) {
+            assert!(rounds.contains_key(&trade.buyer) || rounds.contains_key(&trade.seller));
+            let is_covered = can_pay(trade.buyer, AssetId::CASH, trade.amount)
+                && can_pay(trade.seller, trade.instrument, trade.quantity);
+            assert!(
+                !(is_covered && closing.is_readmission_enabled && result.rules_version >= RULES_4),
+                "{trade:?} is covered"
+            );
+        }
+    }
+
+    fn get_batch_cap(&self, batch_id: BatchId, member: MemberId, asset: AssetId) -> u64 {
+        self.authorisations.get(&(batch_id, member)).map_or(0, |authorisation| {
+            let exception = authorisation.delivery_caps.iter().find(|cap| cap.asset == asset);
+            let delivery_cap = exception.map_or(u64::MAX, |cap| cap.amount);
+            if asset == AssetId::CASH { authorisation.cash_cap } else { delivery_cap }
+        })
     }
 
     /// Checks that exactly the two parties of each trade list it.
@@ -417,7 +492,6 @@ impl Model {
         }
         assert!(transferred.iter().eq(nets.iter().filter(|(key, _)| key.0 == member)));
 
-        let authorisation = self.authorisations.get(&(statement.batch_id, member));
         let (mut balances, mut draws) = (Vec::new(), Vec::new());
         for (&(_, asset), net) in &transferred {
             let balance = self.balances.entry((member, asset)).or_default();
@@ -425,11 +499,7 @@ impl Model {
             assert!(*balance >= 0, "member {member} is overdrawn in asset {asset}");
             let amount = (get_amount(&closing.balances, member, asset) + net).try_into().unwrap();
             balances.push(AssetAmount { asset, amount });
-            let batch_cap = authorisation.map_or(0, |authorisation| {
-                let exception = authorisation.delivery_caps.iter().find(|cap| cap.asset == asset);
-                let delivery_cap = exception.map_or(u64::MAX, |cap| cap.amount);
-                if asset == AssetId::CASH { authorisation.cash_cap } else { delivery_cap }
-            });
+            let batch_cap = self.get_batch_cap(statement.batch_id, member, asset);
             let draw = -net - i128::from(batch_cap);
             if draw > 0 {
                 assert!(draw <= get_amount(&closing.standing_caps, member, asset), "unauthorised");

@@ -54,7 +54,8 @@ pub fn build_genesis() -> Genesis {
             .map(build_replica)
             .map(|info| ReplicaKey { id: info.id, key: info.key })
             .collect(),
-        parameters: Parameters::default(),
+        // The default of release 0.4.0, which is part of the network id of its recorded runs.
+        parameters: Parameters { max_pending_trades: 50_000_000, ..Parameters::default() },
     }
 }
 
@@ -228,6 +229,14 @@ impl Network {
         }
     }
 
+    pub fn activate_rules_4(&mut self, first_batch: BatchId) {
+        self.report_replica_rules(RULES_4);
+        for member in 0..self.ledger.admission().directory().member_count() as u16 {
+            self.send(MemberId(member), Command::ReportRules { version: RULES_4 });
+        }
+        self.operate(Command::ActivateRules { version: RULES_4, first_batch });
+    }
+
     pub fn get_network_id(&self) -> NetworkId {
         self.ledger.admission().directory().network_id()
     }
@@ -301,8 +310,7 @@ impl Network {
         cash_cap: u64,
     ) -> BatchAuthorisation {
         let call = self.model.calls.get(&(batch_id, member));
-        let call_digest =
-            compute_call_digest(batch_id, member, call.map_or(&[], |call| &call.positions));
+        let call_digest = call.map_or(Digest::ZERO, |call| call.compute_digest(member));
         BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps: Vec::new() }
     }
 

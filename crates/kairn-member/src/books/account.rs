@@ -84,9 +84,9 @@ pub struct AccountExtension {
     /// The batches of `authorisations` that the funding policy authorised.
     pub(super) automatic_batches: BTreeSet<BatchId>,
     /// The trades that only the funding policy holds, each with a log index before its arrival.
-    pub(super) policy_holds: BTreeMap<TradeNumber, LogIndex>,
+    pub(super) policy_holds: Arc<BTreeMap<TradeNumber, LogIndex>>,
     /// The trades that a conflicting submission of the member has held since their last release.
-    pub(super) conflict_holds: BTreeSet<TradeNumber>,
+    pub(super) conflict_holds: Arc<BTreeSet<TradeNumber>>,
 }
 
 /// What a verified statement does to the account.
@@ -105,7 +105,10 @@ pub(crate) struct Account<E = AccountExtension> {
     pub balances: Amounts,
     pub standing_caps: Amounts,
     pub agreements: BTreeMap<MemberId, AgreementLimit>,
-    pub instructions: BTreeMap<TradeNumber, TradeInstructions>,
+    pub instructions: Arc<BTreeMap<TradeNumber, TradeInstructions>>,
+    /// The trades that were instructed since [`Self::remove_final_trades`].
+    #[serde(skip)]
+    instructed_numbers: Vec<TradeNumber>,
     /// The authorisations of batches whose funding is open.
     pub authorisations: BTreeMap<BatchId, BatchAuthorisation>,
     /// The last batch whose funding closed, if the member had not authorised it.
@@ -132,7 +135,8 @@ impl Account {
             balances: Amounts::default(),
             standing_caps: Amounts::default(),
             agreements: BTreeMap::new(),
-            instructions: BTreeMap::new(),
+            instructions: Arc::default(),
+            instructed_numbers: Vec::new(),
             authorisations: BTreeMap::new(),
             missed_batch: None,
             movements: Vec::new(),
@@ -155,7 +159,7 @@ impl Account {
             }
             AccountChange::ConflictHeld(trade) => {
                 self.apply_instruction(*trade, Instruction::Hold, true);
-                self.extension.conflict_holds.insert(*trade);
+                Arc::make_mut(&mut self.extension.conflict_holds).insert(*trade);
             }
             AccountChange::Rules4Activated => self.activate_rules_4(),
             AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
@@ -204,9 +208,10 @@ impl Account {
                 self.apply_movement(Movement { is_deposit: false, amounts: vec![*amount] })?;
             }
             Command::Hold { trade } if origin.request_key == Some(POLICY_HOLD_KEY) => {
-                let is_held = &mut self.instructions.entry(*trade).or_default().own.is_held;
+                let is_held = &mut self.get_instructions_mut(*trade).own.is_held;
                 if !std::mem::replace(is_held, true) {
-                    self.extension.policy_holds.insert(*trade, origin.checkpoint_cursor);
+                    Arc::make_mut(&mut self.extension.policy_holds)
+                        .insert(*trade, origin.checkpoint_cursor);
                 }
             }
             Command::Hold { trade } => self.apply_instruction(*trade, Instruction::Hold, true),
@@ -247,17 +252,45 @@ impl Account {
 
     fn apply_instruction(&mut self, trade: TradeNumber, instruction: Instruction, is_own: bool) {
         if is_own && instruction != Instruction::Cancel {
-            self.extension.policy_holds.remove(&trade);
+            Arc::make_mut(&mut self.extension.policy_holds).remove(&trade);
         }
         if is_own && instruction == Instruction::Release {
-            self.extension.conflict_holds.remove(&trade);
+            Arc::make_mut(&mut self.extension.conflict_holds).remove(&trade);
         }
-        let instructions = self.instructions.entry(trade).or_default();
+        let instructions = self.get_instructions_mut(trade);
         let party = if is_own { &mut instructions.own } else { &mut instructions.counterparty };
         match instruction {
             Instruction::Hold => party.is_held = true,
             Instruction::Release => party.is_held = false,
             Instruction::Cancel => party.is_cancel_requested = true,
+        }
+    }
+
+    fn get_instructions_mut(&mut self, trade: TradeNumber) -> &mut TradeInstructions {
+        self.instructed_numbers.push(trade);
+        Arc::make_mut(&mut self.instructions).entry(trade).or_default()
+    }
+
+    /// Forgets the instructions of trades that are no longer pending after `batch_id`, whose statement
+    /// lists the earlier trades `listed`. It reads no other old instruction.
+    pub fn remove_final_trades(
+        &mut self,
+        batch_id: BatchId,
+        listed: impl Iterator<Item = TradeNumber>,
+        is_pending: impl Fn(TradeNumber) -> bool,
+    ) {
+        let mut numbers = std::mem::take(&mut self.instructed_numbers);
+        if self.instructions.is_empty() {
+            return;
+        }
+        numbers.extend(listed.filter(|number| self.instructions.contains_key(number)));
+        numbers.extend(
+            self.instructions.range(TradeNumber::new(batch_id, 0)..).map(|(number, _)| number),
+        );
+        for number in numbers.iter().filter(|number| !is_pending(**number)) {
+            Arc::make_mut(&mut self.instructions).remove(number);
+            Arc::make_mut(&mut self.extension.conflict_holds).remove(number);
+            Arc::make_mut(&mut self.extension.policy_holds).remove(number);
         }
     }
 

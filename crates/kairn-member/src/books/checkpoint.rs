@@ -12,6 +12,7 @@ use super::{
     Backlog, FinishedRequest,
     account::{Account, AccountExtension},
     requests::EarlyRequests,
+    shortfalls::ShortageReasons,
     trade_table::MatchState,
 };
 use crate::signers::SignerHistory;
@@ -52,6 +53,10 @@ pub struct CheckpointExtension {
     pub(super) early_requests: EarlyRequests,
     /// The state of a trade before each change that an event of the tail made, in log order.
     pub(super) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
+    /// The first date whose opening has `backlog`, if no statement has changed it since.
+    pub(super) backlog_date: Option<TradeDate>,
+    /// Present only from rules 4.
+    pub(super) shortage_reasons: Option<ShortageReasons>,
 }
 
 impl Checkpoint {
@@ -79,7 +84,7 @@ impl Checkpoint {
     pub(super) fn undo_tail(&mut self) {
         self.extension.early_requests.remove_after(self.cursor);
         for (_, number, state) in self.extension.match_undo_log.drain(..).rev() {
-            if let Some(table) = self.backlog.0.get_mut(&number.batch_id())
+            if let Some(table) = self.backlog.get_table_mut(number.batch_id())
                 && let Some(index) = table.find_pending(number, 0)
             {
                 table.set_match_state(index, state);
@@ -98,7 +103,8 @@ impl Format1Checkpoint {
         let mut extension = CheckpointExtension::default();
         extension.cash_paid.insert(self.date, self.format_1_cash_paid);
         requests.into_iter().for_each(|it| extension.early_requests.insert_request(0, it));
-        let account_extension = AccountExtension { policy_holds, ..AccountExtension::default() };
+        let account_extension =
+            AccountExtension { policy_holds: policy_holds.into(), ..AccountExtension::default() };
         decode(&encode(&(self, account_extension, extension))).expect("the extensions are last")
     }
 }

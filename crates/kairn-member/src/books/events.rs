@@ -5,12 +5,12 @@ use std::sync::Arc;
 use kairn_protocol::{
     BatchId, Command, Event, FundingCall, Instruction, LogIndex, Outcome, Principal, RULES_4,
     Receipt, RecordedCommand, SignedCommand, TradeAck, TradeAcks, TradeGroup, TradeId,
-    compute_call_digest, decode_events,
+    decode_events,
 };
 
 use super::{
     AccountChange, BookedTrade, Books, BooksError, BooksUpdate, FinishedRequest, FrozenBatch,
-    Movement, Net, RetriedTrades, account::CommandOrigin, add_positions,
+    Movement, account::CommandOrigin, add_positions,
 };
 use crate::Observer;
 
@@ -230,26 +230,22 @@ impl Books {
             return Err(BooksError::UnexpectedBatch(batch_id));
         }
         let period = std::mem::take(&mut self.collecting);
-        let (mut retried_net, mut indexes) =
-            (Net::default(), Vec::with_capacity(call.retried.len()));
-        for location in self.locate_trades(call.retried.iter()) {
-            let location = location?;
-            retried_net.add_trade(location.table.get_terms(location.index));
-            indexes.push(location.index);
-        }
-        let retried = RetriedTrades {
-            positions: retried_net.compute_positions(),
-            gross_payments: retried_net.gross_payments(),
-            indexes: self.frozen.is_empty().then_some(indexes),
-        };
-        if add_positions(&period.net.compute_positions(), 1, &retried.positions) != call.positions {
+        let earlier = self.net_earlier_trades(&call)?;
+        let new_positions = period.net.compute_positions();
+        let positions = add_positions(&new_positions, 1, &earlier.positions);
+        if call.positions != *if call.carried.is_some() { &new_positions } else { &positions } {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
-        let call_digest = compute_call_digest(batch_id, self.checkpoint.member, &call.positions);
+        let full_call = match call.carried {
+            Some(_) => Arc::new(FundingCall { positions, ..FundingCall::clone(&call) }),
+            None => call.clone(),
+        };
+        let call_digest = call.compute_digest(self.checkpoint.member);
         self.collecting_batch = batch_id.next();
         self.frozen.push_back(FrozenBatch {
             period,
-            retried,
+            earlier,
+            full_call,
             account: self.frozen.is_empty().then(|| self.account.clone()),
             call,
             call_digest,

@@ -15,6 +15,7 @@
 
 mod account;
 mod amounts;
+mod backlog;
 mod checkpoint;
 mod error;
 mod events;
@@ -23,24 +24,23 @@ mod net;
 mod outcomes;
 mod requests;
 mod settlement;
+mod shortfalls;
 mod trade_table;
 mod verification;
 mod views;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 pub(crate) use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
 pub(crate) use amounts::Amounts;
+pub(crate) use backlog::Backlog;
 pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
     BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, HistoryEpochId,
-    LogIndex, MemberId, Position, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 pub(crate) use requests::{FinishedRequest, to_final_result};
@@ -51,19 +51,10 @@ pub use views::CallState;
 
 use self::{
     account::{Account, AccountChange},
-    net::{Net, add_positions},
+    backlog::BacklogNets,
+    net::{Net, NetTotals, add_positions},
     trade_table::TradeTable,
 };
-
-/// The rolled trades, by the batch that acknowledged them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Backlog(BTreeMap<BatchId, TradeTable>);
-
-impl Backlog {
-    pub fn iter_pending(&self) -> impl Iterator<Item = PendingTrade> + '_ {
-        self.0.values().flat_map(|table| table.iter_pending(TradeNumber(0)))
-    }
-}
 
 /// The member's events from one freeze to the next.
 #[derive(Debug, Default)]
@@ -73,23 +64,16 @@ struct Period {
     changes: Vec<AccountChange>,
 }
 
-/// What the funding call's retried trades contribute, kept so that the statement, which may list a
-/// million of them, can be verified without reading them again.
-#[derive(Debug)]
-struct RetriedTrades {
-    positions: Vec<Position>,
-    gross_payments: u128,
-    /// Each trade's index in its table. `None` if an earlier statement may still move the trades.
-    indexes: Option<Vec<usize>>,
-}
-
 #[derive(Debug)]
 struct FrozenBatch {
     period: Period,
-    retried: RetriedTrades,
+    /// The net of the retried or carried trades.
+    earlier: NetTotals,
     /// The account at the freeze, unless it lacked the effects of an earlier unsettled batch.
     account: Option<Account>,
     call: Arc<FundingCall>,
+    /// `call`, with the carried trades in its positions.
+    full_call: Arc<FundingCall>,
     call_digest: Digest,
     freeze_index: LogIndex,
     is_open: bool,
@@ -99,6 +83,7 @@ struct FrozenBatch {
 #[derive(Debug)]
 pub struct Books {
     checkpoint: Checkpoint,
+    backlog_nets: BacklogNets,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
     frozen: VecDeque<FrozenBatch>,
@@ -140,6 +125,9 @@ pub(crate) struct DayOpening {
     pub first_batch: BatchId,
     pub balances: Amounts,
     pub backlog: Backlog,
+    /// An earlier date whose opening has the same large backlog, which is then not stored again.
+    #[serde(skip)]
+    pub backlog_date: Option<TradeDate>,
 }
 
 impl Books {
@@ -151,6 +139,7 @@ impl Books {
     pub fn from_checkpoint(mut checkpoint: Checkpoint) -> Self {
         checkpoint.undo_tail();
         Self {
+            backlog_nets: checkpoint.backlog.compute_nets(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),
             collecting_batch: checkpoint.settled_batch.next(),
@@ -189,7 +178,7 @@ impl Books {
         let frozen = self.frozen.iter().find(|batch| batch.call.batch_id == batch_id);
         frozen
             .map(|batch| &batch.period.trades)
-            .or_else(|| self.checkpoint.backlog.0.get(&batch_id))
+            .or_else(|| self.checkpoint.backlog.get_table(batch_id))
     }
 
     fn get_table_mut(&mut self, batch_id: BatchId) -> Option<&mut TradeTable> {
@@ -197,8 +186,8 @@ impl Books {
             return Some(&mut self.collecting.trades);
         }
         let frozen = self.frozen.iter_mut().find(|batch| batch.call.batch_id == batch_id);
-        let backlog = &mut self.checkpoint.backlog.0;
-        frozen.map(|batch| &mut batch.period.trades).or_else(|| backlog.get_mut(&batch_id))
+        let backlog = &mut self.checkpoint.backlog;
+        frozen.map(|batch| &mut batch.period.trades).or_else(|| backlog.get_table_mut(batch_id))
     }
 
     /// Finds each of the strictly ascending `numbers` among the pending trades.

@@ -1,12 +1,13 @@
 //! The member's own netting, which shares no code with the replicas'.
 
-use kairn_protocol::{AssetId, Position, Side, TradeTerms};
+use kairn_protocol::{AssetId, CarriedTotals, Position, Side, TradeTerms};
 use rustc_hash::FxHashMap;
 
 /// The running net of a set of trades. It is updated as trades arrive, so that answering a funding
 /// call costs O(assets), not O(trades).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Net {
+    trade_count: u64,
     cash: i128,
     gross_payments: u128,
     instruments: FxHashMap<AssetId, i128>,
@@ -20,6 +21,7 @@ impl Net {
             Side::Sell => -1,
         };
         let receipt = -sign * i128::from(terms.amount);
+        self.trade_count += 1;
         self.cash += receipt;
         self.gross_payments += receipt.min(0).unsigned_abs();
         *self.instruments.entry(terms.instrument).or_default() += sign * i128::from(terms.quantity);
@@ -28,6 +30,11 @@ impl Net {
     /// Returns the sum of the member's payments, before receipts.
     pub fn gross_payments(&self) -> u128 {
         self.gross_payments
+    }
+
+    pub fn compute_totals(&self) -> NetTotals {
+        let Self { trade_count, gross_payments, .. } = *self;
+        NetTotals { trade_count, gross_payments, positions: self.compute_positions() }
     }
 
     /// Returns the non-zero positions, in ascending order of asset.
@@ -39,6 +46,31 @@ impl Net {
             .collect();
         positions.sort_unstable_by_key(|position| position.asset);
         positions
+    }
+}
+
+/// The result of a [`Net`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct NetTotals {
+    trade_count: u64,
+    pub gross_payments: u128,
+    pub positions: Vec<Position>,
+}
+
+impl NetTotals {
+    /// Returns these totals with the trades of `other` if `sign` is 1, or without them if it is -1.
+    pub fn add_totals(&self, sign: i64, other: &Self) -> Self {
+        Self {
+            trade_count: self.trade_count.wrapping_add_signed(sign * other.trade_count as i64),
+            gross_payments: self
+                .gross_payments
+                .wrapping_add_signed(i128::from(sign) * other.gross_payments as i128),
+            positions: add_positions(&self.positions, sign.into(), &other.positions),
+        }
+    }
+
+    pub fn summarise(&self) -> CarriedTotals {
+        CarriedTotals::from_positions(self.trade_count, self.positions.iter().copied())
     }
 }
 

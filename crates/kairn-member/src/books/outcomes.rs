@@ -13,6 +13,15 @@ pub enum TradeOutcome {
     Cancelled,
 }
 
+impl TradeOutcome {
+    pub(super) fn get_roll_reason(self) -> Option<RollReason> {
+        match self {
+            Self::Rolled(reason) => Some(reason),
+            Self::Settled | Self::Cancelled => None,
+        }
+    }
+}
+
 /// A batch whose statement has passed every check.
 pub struct SettledBatch<'a> {
     pub call: &'a FundingCall,
@@ -38,6 +47,7 @@ pub struct BatchTrades {
 
 impl BatchTrades {
     /// Returns the retried, cancelled and new trades of the batch, in ascending order of number.
+    /// The carried trades that the statement does not list have not changed, and are omitted.
     pub fn iter(&self) -> impl Iterator<Item = (BookedTrade, TradeOutcome)> {
         let earlier = self.outcomes.earlier.iter().map(|(batch_id, index, outcome)| {
             (self.backlog_rows[batch_id].get_trade(*index), *outcome)

@@ -1,10 +1,10 @@
 //! Books a certified statement.
 
-use kairn_protocol::{BatchId, CertifiedStatement, LogIndex, TradeDate};
+use kairn_protocol::{CertifiedStatement, LogIndex, TradeDate};
 
 use super::{
-    Books, BooksError, BooksUpdate, StatementRecord, TradeTable,
-    outcomes::{BatchTrades, Outcomes, SettledBatch, TradeOutcome},
+    Books, BooksError, BooksUpdate, StatementRecord,
+    outcomes::{BatchTrades, SettledBatch},
     verification::VerifiedBatch,
 };
 use crate::Observer;
@@ -21,23 +21,27 @@ impl Books {
         if let Some(observer) = observer {
             let VerifiedBatch { statement, outcomes, .. } = &verified;
             let (call, certified) = (&*self.frozen[0].call, &certified);
-            let backlog = self.checkpoint.backlog.0.iter();
+            let batch_ids =
+                outcomes.earlier.chunk_by(|left, right| left.0 == right.0).map(|rows| rows[0].0);
+            let share_rows = |batch_id| Some((batch_id, self.get_table(batch_id)?.share_rows()));
             let trades = BatchTrades {
-                backlog_rows: backlog
-                    .map(|(batch_id, table)| (*batch_id, table.share_rows()))
-                    .collect(),
+                backlog_rows: batch_ids.filter_map(share_rows).collect(),
                 new_rows: self.frozen[0].period.trades.share_rows(),
                 outcomes: outcomes.clone(),
             };
             observer.on_settled(log_index, &SettledBatch { call, certified, statement, trades });
         }
-        let has_earlier_trades = !verified.outcomes.earlier.is_empty();
+        let has_earlier_trades =
+            !verified.outcomes.earlier.is_empty() || self.frozen[0].call.carried.is_some();
         let batch = self.frozen.pop_front().expect("the batch was verified");
-        self.update_backlog(batch.call.batch_id, batch.period.trades, &verified.outcomes);
+        self.backlog_nets = verified.backlog_nets;
+        self.checkpoint.backlog.apply_batch(&batch.call, batch.period.trades, &verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
-            account.extension.conflict_holds.retain(|number| self.find_pending(*number).is_some());
-            account.instructions.retain(|number, _| self.find_pending(*number).is_some());
-            account.extension.policy_holds.retain(|number, _| self.find_pending(*number).is_some());
+            let listed =
+                verified.statement.retried.iter().chain(verified.statement.cancelled.iter());
+            account.remove_final_trades(batch.call.batch_id, listed, |number| {
+                self.find_pending(number).is_some()
+            });
         }
         self.account = verified.account;
         let checkpoint = &mut self.checkpoint;
@@ -49,6 +53,11 @@ impl Books {
                 .or_default();
             *paid = paid.saturating_add(verified.cash_paid);
         }
+        let is_backlog_unchanged =
+            verified.outcomes.earlier.is_empty() && verified.outcomes.new_rolled.is_empty();
+        let opening_date = verified.opening.as_ref().map(|opening| opening.date);
+        extension.backlog_date =
+            extension.backlog_date.or(opening_date).filter(|_| is_backlog_unchanged);
         extension.history_epoch = result.context.map(|context| context.epoch);
         extension.match_undo_log.retain(|(log_index, ..)| *log_index > batch.freeze_index);
         checkpoint.date = verified.date;
@@ -58,35 +67,13 @@ impl Books {
         checkpoint.settled_digest = verified.digest;
         // A batch that froze before the previous one settled says nothing about its rolled trades.
         if has_earlier_trades || !verified.statement.shortfalls.is_empty() {
-            checkpoint.shortfalls = verified.statement.shortfalls;
+            checkpoint.shortfalls = verified.shortfalls;
+            checkpoint.extension.shortage_reasons = verified.shortage_reasons;
         }
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);
         update.statements.push(StatementRecord { date, certified, movements });
         Ok(())
-    }
-
-    fn update_backlog(
-        &mut self,
-        batch_id: BatchId,
-        mut new_trades: TradeTable,
-        outcomes: &Outcomes,
-    ) {
-        let tables = &mut self.checkpoint.backlog.0;
-        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
-            let table = tables.get_mut(&rows[0].0).expect("the table was located");
-            for (_, index, outcome) in rows {
-                let roll_reason = match outcome {
-                    TradeOutcome::Rolled(reason) => Some(*reason),
-                    TradeOutcome::Settled | TradeOutcome::Cancelled => None,
-                };
-                table.set_outcome(*index, roll_reason);
-            }
-            table.compact();
-        }
-        new_trades.retain_rolled(&outcomes.new_rolled);
-        tables.insert(batch_id, new_trades);
-        tables.retain(|_, table| table.pending_count() > 0);
     }
 }

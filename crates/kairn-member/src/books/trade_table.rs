@@ -77,14 +77,30 @@ impl Rows {
     }
 }
 
+/// Format 1 stored a boolean, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    Final,
+    Pending,
+    /// Pending, and carried by the batches.
+    Carried,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct RowState {
-    is_pending: bool,
+    stage: Stage,
     roll_reason: Option<RollReason>,
     match_state: MatchState,
 }
 
-/// Clones share the rows, so a checkpoint of a large backlog copies three bytes per trade.
+impl RowState {
+    #[inline]
+    fn is_pending(&self) -> bool {
+        self.stage != Stage::Final
+    }
+}
+
+/// Clones share the rows, so a change of a table that a checkpoint shares copies three bytes per trade.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TradeTable {
     rows: Arc<Rows>,
@@ -103,7 +119,7 @@ impl TradeTable {
         rows.push(Row { number, terms, id_end, trade_date, is_own_submission });
         let match_state =
             if is_own_submission { MatchState::OwnRecord } else { MatchState::NoRecord };
-        self.states.push(RowState { is_pending: true, roll_reason: None, match_state });
+        self.states.push(RowState { stage: Stage::Pending, roll_reason: None, match_state });
         self.pending_count += 1;
     }
 
@@ -132,7 +148,7 @@ impl TradeTable {
     #[inline]
     pub fn find_pending(&self, number: TradeNumber, start_index: usize) -> Option<usize> {
         let index = self.find_lower_bound(number, start_index);
-        (self.rows.rows.get(index)?.number == number && self.states[index].is_pending)
+        (self.rows.rows.get(index)?.number == number && self.states[index].is_pending())
             .then_some(index)
     }
 
@@ -162,7 +178,7 @@ impl TradeTable {
     pub fn iter_pending(&self, after: TradeNumber) -> impl Iterator<Item = PendingTrade> + '_ {
         let start_index = self.find_lower_bound(TradeNumber(after.0.saturating_add(1)), 0);
         (start_index..self.states.len())
-            .filter(|index| self.states[*index].is_pending)
+            .filter(|index| self.states[*index].is_pending())
             .map(|index| self.get_pending(index))
     }
 
@@ -173,13 +189,34 @@ impl TradeTable {
     ) -> impl Iterator<Item = usize> {
         let states = self.states.iter().enumerate();
         states
-            .filter(move |(_, it)| it.is_pending && is_selected(it.match_state))
+            .filter(move |(_, it)| it.is_pending() && is_selected(it.match_state))
             .map(|(index, _)| index)
     }
 
     #[inline]
     pub fn get_match_state(&self, index: usize) -> MatchState {
         self.states[index].match_state
+    }
+
+    #[inline]
+    pub fn get_number(&self, index: usize) -> TradeNumber {
+        self.rows.rows[index].number
+    }
+
+    #[inline]
+    pub fn get_roll_reason(&self, index: usize) -> Option<RollReason> {
+        self.states[index].roll_reason
+    }
+
+    #[inline]
+    pub fn is_carried(&self, index: usize) -> bool {
+        self.states[index].stage == Stage::Carried
+    }
+
+    /// The trade is pending.
+    #[inline]
+    pub fn set_carried(&mut self, index: usize, is_carried: bool) {
+        self.states[index].stage = if is_carried { Stage::Carried } else { Stage::Pending };
     }
 
     pub fn set_match_state(&mut self, index: usize, state: MatchState) {
@@ -191,8 +228,10 @@ impl TradeTable {
     pub fn set_outcome(&mut self, index: usize, roll_reason: Option<RollReason>) {
         let state = &mut self.states[index];
         state.roll_reason = roll_reason;
-        state.is_pending = roll_reason.is_some();
-        self.pending_count -= usize::from(roll_reason.is_none());
+        if roll_reason.is_none() {
+            state.stage = Stage::Final;
+            self.pending_count -= 1;
+        }
     }
 
     /// Keeps only the rows in `rolled`, which is in ascending order of index. All rows are pending.
@@ -202,8 +241,15 @@ impl TradeTable {
             *self = self.select_rolled(rolled);
         } else {
             self.pending_count = rolled.len();
-            self.states.iter_mut().for_each(|state| state.is_pending = false);
-            rolled.for_each(|(index, roll_reason)| self.set_outcome(index, roll_reason));
+            self.states.iter_mut().for_each(|state| state.stage = Stage::Final);
+            for (index, roll_reason) in rolled {
+                self.states[index] =
+                    RowState { stage: Stage::Pending, roll_reason, ..self.states[index] };
+            }
+        }
+        if let Some(Rows { rows, trade_ids }) = Arc::get_mut(&mut self.rows) {
+            rows.shrink_to_fit();
+            trade_ids.shrink_to_fit();
         }
     }
 
@@ -221,7 +267,7 @@ impl TradeTable {
     /// Drops the final trades once they are the majority, which keeps the amortised cost constant.
     pub fn compact(&mut self) {
         if self.pending_count * 2 < self.states.len() {
-            let pending = self.states.iter().enumerate().filter(|(_, state)| state.is_pending);
+            let pending = self.states.iter().enumerate().filter(|(_, state)| state.is_pending());
             *self = self.select_rolled(pending.map(|(index, state)| (index, state.roll_reason)));
         }
     }

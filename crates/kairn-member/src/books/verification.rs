@@ -1,9 +1,9 @@
 //! Verifies a certified statement against the member's own records.
 
-use std::sync::Arc;
+use std::{iter::Peekable, sync::Arc};
 
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchId, CertifiedStatement, Digest, Position, RollReason, Statement,
+    AssetId, BatchId, CertifiedStatement, Digest, Position, RULES_4, RollReason, Statement,
     TradeDate, TradeNumber,
 };
 
@@ -12,8 +12,13 @@ use super::{
     TradeLocation, TradeTable,
     account::BatchEffects,
     add_positions,
+    backlog::BacklogNets,
     outcomes::{Outcomes, TradeOutcome},
+    shortfalls::{ShortageReasons, compute_shortfalls, get_batch_cap},
 };
+
+/// A smaller backlog is stored with every date, so that the date's files depend on no others.
+const MIN_SHARED_BACKLOG_TRADES: usize = 10_000;
 
 /// Returns the net of the transfers of `statement` per asset, in its order, without zeros.
 pub(crate) fn sum_transfers(statement: &Statement) -> Vec<Position> {
@@ -38,9 +43,14 @@ fn merge_rolled(statement: &Statement) -> impl Iterator<Item = (TradeNumber, Rol
     })
 }
 
-fn find_amount(ascending_amounts: &[AssetAmount], asset: AssetId) -> Option<u64> {
-    let index = ascending_amounts.binary_search_by_key(&asset, |item| item.asset).ok()?;
-    Some(ascending_amounts[index].amount)
+/// Skips the lower of the ascending `numbers`, and returns whether the next is `number`.
+#[inline]
+fn advance_to(
+    numbers: &mut Peekable<impl Iterator<Item = TradeNumber>>,
+    number: TradeNumber,
+) -> bool {
+    while numbers.next_if(|next| *next < number).is_some() {}
+    numbers.peek() == Some(&number)
 }
 
 /// All that booking a statement needs. Computing it changes nothing, and booking cannot fail, so an
@@ -51,6 +61,9 @@ pub(super) struct VerifiedBatch {
     pub date: TradeDate,
     pub outcomes: Arc<Outcomes>,
     pub cash_paid: u64,
+    pub backlog_nets: BacklogNets,
+    pub shortfalls: Vec<(AssetId, u128)>,
+    pub shortage_reasons: Option<ShortageReasons>,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -74,12 +87,15 @@ impl Books {
         let batch = (self.frozen.front())
             .filter(|batch| batch.call.batch_id == batch_id && !batch.is_open)
             .ok_or(BooksError::UnexpectedBatch(batch_id))?;
-        if statement.call_digest != batch.call_digest || statement.retried != batch.call.retried {
+        if statement.call_digest != batch.call_digest
+            || (batch.call.carried.is_none() && statement.retried != batch.call.retried)
+        {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
         let outcomes = self.resolve_outcomes(batch, &statement)?;
         let nets = sum_transfers(&statement);
-        if nets != self.compute_settled_nets(batch, &outcomes) {
+        let (settled_nets, backlog_nets) = self.net_outcomes(batch, &outcomes);
+        if nets != settled_nets {
             return Err(BooksError::TransfersMismatch(batch_id));
         }
 
@@ -105,6 +121,19 @@ impl Books {
         verify_account(&account, batch, &statement, &nets)?;
         self.verify_instructions(&account, &statement, &outcomes)?;
         self.verify_matches(batch, &outcomes)?;
+        if result.rules_version >= RULES_4 && statement.backlog != backlog_nets.summary {
+            return Err(BooksError::BacklogMismatch(batch_id));
+        }
+        let (shortfalls, shortage_reasons) = if result.rules_version >= RULES_4 {
+            compute_shortfalls(
+                &account,
+                account.authorisations.get(&batch_id),
+                &nets,
+                &backlog_nets.uncovered.positions,
+            )
+        } else {
+            (statement.shortfalls.clone(), None)
+        };
 
         let date = TradeDate::from_time_ms(result.close_time_ms).max(self.checkpoint.date);
         let is_new_day = date > self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
@@ -125,6 +154,9 @@ impl Books {
             date,
             outcomes: Arc::new(outcomes),
             cash_paid,
+            backlog_nets,
+            shortfalls,
+            shortage_reasons,
             frozen_account,
             account,
             movements,
@@ -139,30 +171,37 @@ impl Books {
         statement: &Statement,
     ) -> Result<Outcomes, BooksError> {
         let mut rolled = merge_rolled(statement).peekable();
-        let located_indexes: Vec<_>;
-        let indexes = match &batch.retried.indexes {
-            Some(indexes) => indexes,
-            None => {
-                let locations = self.locate_trades(statement.retried.iter());
-                located_indexes =
-                    locations
-                        .map(|location| Ok(location?.index))
-                        .collect::<Result<_, BooksError>>()?;
-                &located_indexes
-            }
-        };
-        let retried = statement.retried.iter().zip(indexes).map(|(number, index)| {
-            let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
-            let outcome = roll.map(|(_, reason)| TradeOutcome::Rolled(reason));
-            (number.batch_id(), *index, outcome.unwrap_or(TradeOutcome::Settled))
-        });
+        let (call, retried_count) = (&batch.call, statement.retried.len());
+        let withdrawn = call.carried.iter().flat_map(|carried| carried.withdrawn.iter());
+        // A statement that arrived after the call may have ended a trade that the call lists.
+
+        if let Some(carried) = &call.carried {
+            self.locate_trades(call.retried.iter())
+                .chain(self.locate_trades(carried.withdrawn.iter()))
+                .try_for_each(|location| location.map(drop))?;
+        }
+        let (mut joined, mut withdrawn) = (call.retried.iter().peekable(), withdrawn.peekable());
         let mut outcomes = Outcomes::default();
-        outcomes.earlier.reserve(indexes.len() + statement.cancelled.len());
-        outcomes.earlier.extend(retried);
+        outcomes.earlier.reserve(retried_count + statement.cancelled.len());
+        for location in self.locate_trades(statement.retried.iter()) {
+            let TradeLocation { number, table, index } = location?;
+            let is_in_batch = if table.is_carried(index) {
+                !advance_to(&mut withdrawn, number)
+            } else {
+                advance_to(&mut joined, number)
+            };
+            if !is_in_batch {
+                return Err(BooksError::UnexpectedTrade(number));
+            }
+            let roll = rolled.next_if(|(rolled_number, _)| *rolled_number == number);
+            let outcome =
+                roll.map_or(TradeOutcome::Settled, |(_, reason)| TradeOutcome::Rolled(reason));
+            outcomes.earlier.push((number.batch_id(), index, outcome));
+        }
 
         for location in self.locate_trades(statement.cancelled.iter()) {
             let TradeLocation { number, index, .. } = location?;
-            let retried = &outcomes.earlier[..indexes.len()];
+            let retried = &outcomes.earlier[..retried_count];
             let key = (number.batch_id(), index);
             let is_retried = retried.binary_search_by_key(&key, |row| (row.0, row.1)).is_ok();
             if is_retried || number.batch_id() >= statement.batch_id {
@@ -185,36 +224,55 @@ impl Books {
         Ok(outcomes)
     }
 
-    /// Returns the frozen positions of `batch`, less its rolled trades.
-    fn compute_settled_nets(&self, batch: &FrozenBatch, outcomes: &Outcomes) -> Vec<Position> {
-        let is_rolled = |outcome: TradeOutcome| matches!(outcome, TradeOutcome::Rolled(_));
-        let rolled_count = outcomes.earlier.iter().filter(|row| is_rolled(row.2)).count();
-        // In a default nearly all retried trades roll, so it reads the few that settled instead.
-        let reads_settled = 2 * rolled_count > batch.call.retried.len();
-        let [mut rolled_net, mut settled_net] = [(); 2].map(|()| Net::default());
+    /// Returns the net of the trades that settled, and the nets of the backlog afterwards.
+    fn net_outcomes(
+        &self,
+        batch: &FrozenBatch,
+        outcomes: &Outcomes,
+    ) -> (Vec<Position>, BacklogNets) {
+        let (mut nets, mut summary) = (<[Net; 4]>::default(), self.backlog_nets.summary);
+        let [settled, rolled, now_uncovered, no_longer_uncovered] = &mut nets;
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = self.get_table(rows[0].0).expect("the table was located");
             for &(_, index, outcome) in rows {
-                match outcome {
-                    TradeOutcome::Settled if reads_settled => {
-                        settled_net.add_trade(table.get_terms(index))
-                    }
-                    TradeOutcome::Rolled(_) if !reads_settled => {
-                        rolled_net.add_trade(table.get_terms(index))
-                    }
+                let terms = table.get_terms(index);
+                if outcome == TradeOutcome::Settled {
+                    settled.add_trade(terms);
+                }
+                if outcome.get_roll_reason().is_none() {
+                    summary.add_trade(table.get_number(index), -1);
+                }
+                let reasons = [table.get_roll_reason(index), outcome.get_roll_reason()];
+                match reasons.map(|reason| reason.is_some_and(RollReason::is_own_shortage)) {
+                    [false, true] => now_uncovered.add_trade(terms),
+                    [true, false] => no_longer_uncovered.add_trade(terms),
                     _ => {}
                 }
             }
         }
-        for (index, _) in &outcomes.new_rolled {
-            rolled_net.add_trade(batch.period.trades.get_terms(*index));
+        for (index, reason) in &outcomes.new_rolled {
+            let terms = batch.period.trades.get_terms(*index);
+            rolled.add_trade(terms);
+            summary.add_trade(batch.period.trades.get_number(*index), 1);
+            if reason.is_own_shortage() {
+                now_uncovered.add_trade(terms);
+            }
         }
-        let nets = add_positions(&batch.call.positions, -1, &rolled_net.compute_positions());
-        if !reads_settled {
-            return nets;
-        }
-        let nets = add_positions(&nets, -1, &batch.retried.positions);
-        add_positions(&nets, 1, &settled_net.compute_positions())
+        let [settled, rolled, now_uncovered, no_longer_uncovered] =
+            nets.map(|net| net.compute_totals());
+        let BacklogNets { carried, uncovered, .. } = &self.backlog_nets;
+        let unsettled = batch.earlier.add_totals(-1, &settled);
+        let settled_nets = add_positions(
+            &batch.full_call.positions,
+            -1,
+            &unsettled.add_totals(1, &rolled).positions,
+        );
+        let backlog_nets = BacklogNets {
+            summary,
+            carried: if batch.call.carried.is_some() { unsettled } else { carried.clone() },
+            uncovered: uncovered.add_totals(1, &now_uncovered).add_totals(-1, &no_longer_uncovered),
+        };
+        (settled_nets, backlog_nets)
     }
 
     /// Checks that no held trade settled, and that the member agreed to each cancellation.
@@ -224,23 +282,26 @@ impl Books {
         statement: &Statement,
         outcomes: &Outcomes,
     ) -> Result<(), BooksError> {
-        let held = account.instructions.iter().filter(|(_, instructions)| instructions.own.is_held);
-        for (number, _) in held {
-            let batch_id = number.batch_id();
-            let table = self.get_table(batch_id);
-            let Some(index) = table.and_then(|table| table.find_pending(*number, 0)) else {
-                continue;
-            };
-            let is_settled = if batch_id == statement.batch_id {
-                outcomes.new_rolled.binary_search_by_key(&index, |(index, _)| *index).is_err()
-            } else {
-                let earlier = &outcomes.earlier;
-                let found = earlier.binary_search_by_key(&(batch_id, index), |row| (row.0, row.1));
-                found.is_ok_and(|list_index| earlier[list_index].2 == TradeOutcome::Settled)
-            };
-            if is_settled {
-                return Err(BooksError::InstructionIgnored(*number));
-            }
+        let is_held = |number: &TradeNumber| {
+            account.instructions.get(number).is_some_and(|it| it.own.is_held)
+        };
+        let (batch_id, table) = (statement.batch_id, &self.frozen[0].period.trades);
+        let instructed =
+            account.instructions.range(TradeNumber::new(batch_id, 0)..).map(|(number, _)| *number);
+        let new_settled = instructed.filter(|number| {
+            table.find_pending(*number, 0).is_some_and(|index| {
+                outcomes.new_rolled.binary_search_by_key(&index, |it| it.0).is_err()
+            })
+        });
+        let earlier_settled =
+            outcomes.earlier.chunk_by(|left, right| left.0 == right.0).flat_map(|rows| {
+                let table = self.get_table(rows[0].0).expect("the table was located");
+                rows.iter()
+                    .filter(|row| row.2 == TradeOutcome::Settled)
+                    .map(|row| table.get_number(row.1))
+            });
+        if let Some(number) = earlier_settled.chain(new_settled).find(is_held) {
+            return Err(BooksError::InstructionIgnored(number));
         }
         let is_unrequested = |number: &TradeNumber| {
             account.instructions.get(number).is_none_or(|item| !item.own.is_cancel_requested)
@@ -281,7 +342,13 @@ impl Books {
             movement.apply(&mut balances, true)?;
         }
         let backlog = self.checkpoint.backlog.clone();
-        Ok(DayOpening { date, first_batch, balances, backlog })
+        let trade_count: usize = backlog.iter_tables().map(TradeTable::pending_count).sum();
+        let backlog_date = self
+            .checkpoint
+            .extension
+            .backlog_date
+            .filter(|_| trade_count >= MIN_SHARED_BACKLOG_TRADES);
+        Ok(DayOpening { date, first_batch, balances, backlog, backlog_date })
     }
 }
 
@@ -306,12 +373,9 @@ fn verify_account(
     let authorisation = (account.authorisations.get(&batch_id))
         .filter(|authorisation| authorisation.call_digest == batch.call_digest);
     for Position { asset, net } in nets.iter().copied().filter(|position| position.net < 0) {
-        let batch_cap = authorisation.map_or(0, |authorisation| match asset {
-            AssetId::CASH => authorisation.cash_cap,
-            // `nets` come from the member's own trades, so they are within its gross deliveries.
-            _ => find_amount(&authorisation.delivery_caps, asset).unwrap_or(u64::MAX),
-        });
-        let standing_draw = find_amount(&statement.standing_draws, asset).unwrap_or(0);
+        let (batch_cap, draws) = (get_batch_cap(authorisation, asset), &statement.standing_draws);
+        let index = draws.binary_search_by_key(&asset, |draw| draw.asset);
+        let standing_draw = index.map_or(0, |index| draws[index].amount);
         if net.unsigned_abs() > u128::from(batch_cap) + u128::from(standing_draw) {
             return Err(BooksError::UnauthorisedDebit { batch_id, asset });
         }

@@ -12,6 +12,7 @@ use super::{Books, FinishedRequest, PendingTrade, TradeInstructions, TradeTable}
 /// The funding call of an unsettled batch, whose positions equal the member's own net.
 #[derive(Clone, Debug)]
 pub struct CallState {
+    /// Its positions include the carried trades, unlike those that `call_digest` covers.
     pub call: Arc<FundingCall>,
     pub call_digest: Digest,
     /// The date against whose daily cash limit the batch counts.
@@ -120,10 +121,10 @@ impl Books {
             let date = TradeDate::from_time_ms(batch.call.close_time_ms);
             let open_authorisation = self.account.authorisations.get(&batch.call.batch_id);
             CallState {
-                call: batch.call.clone(),
+                call: batch.full_call.clone(),
                 call_digest: batch.call_digest,
                 date,
-                gross_cash: batch.period.net.gross_payments() + batch.retried.gross_payments,
+                gross_cash: batch.period.net.gross_payments() + batch.earlier.gross_payments,
                 is_open: batch.is_open,
                 authorised_cash: open_authorisation
                     .map(|item| item.cash_cap)
@@ -135,7 +136,7 @@ impl Books {
 
     pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
-        self.checkpoint.backlog.0.values().chain(frozen).chain([&self.collecting.trades])
+        self.checkpoint.backlog.iter_tables().chain(frozen).chain([&self.collecting.trades])
     }
 
     pub fn count_pending(&self) -> u64 {
@@ -144,12 +145,22 @@ impl Books {
 
     /// Returns the pending trades whose numbers are above `after`, in ascending order.
     pub fn iter_pending(&self, after: TradeNumber) -> impl Iterator<Item = PendingTrade> {
-        self.iter_tables().flat_map(move |table| table.iter_pending(after))
+        self.iter_tables()
+            .flat_map(move |table| table.iter_pending(after))
+            .map(|it| self.update_reason(it))
     }
 
     pub fn find_pending(&self, number: TradeNumber) -> Option<PendingTrade> {
         let table = self.get_table(number.batch_id())?;
-        Some(table.get_pending(table.find_pending(number, 0)?))
+        Some(self.update_reason(table.get_pending(table.find_pending(number, 0)?)))
+    }
+
+    fn update_reason(&self, mut pending: PendingTrade) -> PendingTrade {
+        self.checkpoint
+            .extension
+            .shortage_reasons
+            .inspect(|reasons| reasons.update_reason(&mut pending));
+        pending
     }
 
     /// Returns whether the member holds the trade because it submitted other terms for it.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kairn_protocol::{
-    AssetId, BatchId, CertifiedStatement, Digest, Genesis, MemberId, RollReason, Statement,
-    TradeDate, TradeNumber, decode,
+    AssetId, BacklogSummary, BatchId, CertifiedStatement, Digest, Genesis, MemberId, RollReason,
+    Statement, TradeDate, TradeNumber, decode,
 };
 
 use super::{
@@ -138,6 +138,7 @@ pub fn verify_daily_statement(
     let mut stated_movements = daily.movements.iter();
     let (mut certified_assets, mut outcomes) = (BTreeSet::new(), BTreeMap::new());
     let mut counterparties = BTreeSet::new();
+    let mut backlog = BacklogSummary::default();
     for record in &proof.records {
         let statement = chain.open_next(&record.certified)?;
         movements_digest = chain_movements(movements_digest, &record.movements);
@@ -153,6 +154,7 @@ pub fn verify_daily_statement(
         outcomes.extend(
             statement.retried.iter().chain(statement.cancelled.iter()).map(|number| (number, None)),
         );
+        backlog = statement.backlog;
         for (reason, numbers) in &statement.rolled {
             outcomes.extend(numbers.iter().map(|number| (number, Some(*reason))));
         }
@@ -169,12 +171,19 @@ pub fn verify_daily_statement(
     let date = dates.next().filter(|first| dates.all(|date| date <= *first));
     require(date.is_some_and(|date| date.to_string() == daily.date), "dates")?;
     if let Some(pending) = &daily.pending {
+        pending
+            .iter()
+            .for_each(|line| backlog.add_trade(TradeNumber(line.trade.trade_number.0), -1));
+        let reasons = RollReason::ALL.map(describe_roll_reason);
         let is_own_trade = |PendingLine { trade, .. }: &PendingLine| {
             (trade.buyer == daily.bic) != (trade.seller == daily.bic)
                 && TradeNumber(trade.trade_number.0).batch_id().0 == trade.batch_id
         };
         require(
-            pending.iter().all(is_own_trade)
+            (backlog.is_empty() || proof.get_context().is_none())
+                && pending
+                    .iter()
+                    .all(|line| is_own_trade(line) && reasons.contains(&line.roll_reason))
                 && is_pending_consistent(pending, &outcomes, BatchId(daily.first_batch)),
             "pending trades",
         )?;

@@ -135,10 +135,13 @@ fn books_match_the_ledger_through_rewinds_and_restarts() {
             for (number, outcome) in recorder.0.into_inner() {
                 let roll_reason =
                     rebuilt.find_pending(number).and_then(|pending| pending.roll_reason);
-                assert_eq!(
-                    roll_reason.map(TradeOutcome::Rolled),
-                    Some(outcome).filter(|outcome| matches!(outcome, TradeOutcome::Rolled(_)))
-                );
+                // The books say why the member lacks cover now, which may differ from the last listing.
+                let to_kind = |reason: RollReason| (!reason.is_own_shortage()).then_some(reason);
+                let listed_reason = match outcome {
+                    TradeOutcome::Rolled(reason) => Some(reason),
+                    _ => None,
+                };
+                assert_eq!(roll_reason.map(to_kind), listed_reason.map(to_kind));
                 all_outcomes.push(outcome);
             }
         }

@@ -125,10 +125,10 @@ impl Network {
                 Event::FundingCalled(call) => Some(call.clone()),
                 _ => None,
             });
-        let Some(FundingCall { batch_id, positions, .. }) = call.as_deref() else { return };
-        let call_digest = compute_call_digest(*batch_id, member, positions);
+        let Some(call) = call else { return };
+        let call_digest = call.compute_digest(member);
         let authorisation =
-            BatchAuthorisation { batch_id: *batch_id, call_digest, cash_cap, delivery_caps };
+            BatchAuthorisation { batch_id: call.batch_id, call_digest, cash_cap, delivery_caps };
         self.execute(member, &Command::AuthoriseBatch(authorisation));
     }
 

@@ -248,3 +248,55 @@ fn no_corrupted_byte_panics_or_changes_a_booked_balance() {
         }
     }
 }
+
+/// Batch 3 carries a trade that the member cannot pay for. Returns the error of the tampered stream.
+fn read_tampered_backlog(tamper: impl FnOnce(&mut Stream)) -> BooksError {
+    let mut network = Network::new(Parameters::default());
+    let terms = TradeTerms {
+        side: Side::Buy,
+        counterparty: SELLER,
+        instrument: INSTRUMENT,
+        quantity: 5,
+        amount: 9,
+    };
+    let [_, held] = [(); 2].map(|()| network.submit_trade(MEMBER, terms).unwrap());
+    network.execute(SELLER, &Command::Hold { trade: held });
+    for _ in 0..3 {
+        network.freeze();
+        network.close_funding();
+        network.settle();
+    }
+    let honest = &network.streams[MEMBER.to_index()];
+    let (mut books, mut tampered) = (Books::new(&network.genesis, MEMBER), honest.clone());
+    tamper(&mut tampered);
+    let error = read_stream(&mut books, &tampered, None).unwrap_err();
+    books.rewind();
+    read_stream(&mut books, honest, None).unwrap();
+    assert_eq!((books.count_pending(), books.shortfalls()), (2, &[(AssetId::CASH, 9)][..]));
+    error
+}
+
+#[test]
+fn refuses_carried_trades_that_differ_from_its_own() {
+    let [carried, held] = [0, 1].map(|index| TradeNumber::new(BatchId(1), index));
+    let edit_call = |edit: &dyn Fn(&mut CarriedTrades)| {
+        read_tampered_backlog(|stream| {
+            edit(find_last!(stream, Event::FundingCalled(call) => call).carried.as_mut().unwrap())
+        })
+    };
+    assert_eq!(edit_call(&|it| it.totals.checksum ^= 1), BooksError::PositionsMismatch(BatchId(3)));
+    assert_eq!(edit_call(&|it| it.withdrawn.push(held)), BooksError::UnexpectedTrade(held));
+    // This call is consistent, but not the certified one.
+    let withdraw = |it: &mut CarriedTrades| {
+        *it = CarriedTrades { withdrawn: [carried].into_iter().collect(), ..Default::default() }
+    };
+    assert_eq!(edit_call(&withdraw), BooksError::PositionsMismatch(BatchId(3)));
+    let list_as_settled = |number| {
+        read_tampered_backlog(|stream| {
+            edit_statement(get_certified(stream), |statement| statement.retried.push(number));
+            certify(get_certified(stream));
+        })
+    };
+    assert_eq!(list_as_settled(carried), BooksError::TransfersMismatch(BatchId(3)));
+    assert_eq!(list_as_settled(held), BooksError::UnexpectedTrade(held));
+}

@@ -82,7 +82,7 @@ pub(crate) fn readmit_trades<'a>(
 ) -> Selection<'a> {
     let roles = exclusion.by_member.iter().enumerate().map(|(member, exclusion)| match exclusion {
         None => Role::Survivor,
-        Some(_) if algorithm == Readmission::Disabled || stays_out(member) => Role::StaysOut,
+        Some(_) if stays_out(member) => Role::StaysOut,
         Some(_) => Role::Candidate,
     });
     liquidity.reset(batch, parallelism);
@@ -92,7 +92,7 @@ pub(crate) fn readmit_trades<'a>(
         roles: roles.collect(),
         states: vec![TradeState::Included; graph.trades.len()],
         trade_visits: 0,
-        batch_starts: find_batch_starts(batch.trades()),
+        batch_starts: find_batch_starts([&batch.trades.added, &batch.trades.netted]),
         mean_amount: batch.value() / graph.trades.len().max(1) as u128,
     };
     selection.subtract_members_staying_out(batch);
@@ -105,12 +105,15 @@ pub(crate) fn readmit_trades<'a>(
     selection
 }
 
-fn find_batch_starts(trades: &[Trade]) -> Vec<u32> {
-    let mut starts = Vec::new();
-    let mut start = 0;
-    while let Some(first) = trades.get(start) {
-        starts.push(start as u32);
-        start = trades.partition_point(|trade| trade.number.batch_id() <= first.number.batch_id());
+fn find_batch_starts(parts: [&[Trade]; 2]) -> Vec<u32> {
+    let (mut starts, mut start) = (Vec::new(), 0);
+    for mut trades in parts {
+        while let Some(first) = trades.first() {
+            let count =
+                trades.partition_point(|trade| trade.number.batch_id() <= first.number.batch_id());
+            starts.push(start as u32);
+            (start, trades) = (start + count, &trades[count..]);
+        }
     }
     starts
 }

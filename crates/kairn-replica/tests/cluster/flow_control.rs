@@ -73,11 +73,7 @@ async fn fund_until_settled(fixture: &Fixture, replica: ReplicaId, trade_count: 
                 Event::FundingCalled(call) if !call.positions.is_empty() => {
                     let command = Command::AuthoriseBatch(BatchAuthorisation {
                         batch_id: call.batch_id,
-                        call_digest: compute_call_digest(
-                            call.batch_id,
-                            MemberId(0),
-                            &call.positions,
-                        ),
+                        call_digest: call.compute_digest(MemberId(0)),
                         cash_cap: OPENING_BALANCE,
                         delivery_caps: Vec::new(),
                     });

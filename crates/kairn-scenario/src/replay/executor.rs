@@ -11,7 +11,7 @@ use std::{
 use kairn_ledger::{Admission, Ledger, Reply, SettlementOptions, SignatureCheck, prepare_entry};
 use kairn_protocol::{
     BatchAuthorisation, BatchId, BatchTimings, Command, Digest, Entry, Event, EventBuffer,
-    MemberId, Outcome, Principal, Receipt, TradeAck, compute_call_digest, decode, encode,
+    MemberId, Outcome, Principal, Receipt, TradeAck, decode, encode,
 };
 use rayon::prelude::*;
 
@@ -154,7 +154,7 @@ impl<'a> Executor<'a> {
         let events: Vec<_> = self.ledger.events().iter().collect();
         let digests = events.par_iter().with_min_len(8).filter_map(|(stream, event)| {
             let Ok(Event::FundingCalled(call)) = decode(event) else { return None };
-            Some(compute_call_digest(batch_id, MemberId(stream.0 as u16 - 1), &call.positions))
+            Some(call.compute_digest(MemberId(stream.0 as u16 - 1)))
         });
         Ok(digests.collect())
     }

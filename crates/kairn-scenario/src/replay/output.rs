@@ -65,7 +65,10 @@ pub(super) fn write_results(
             ResultMessage::Trades(answered) => {
                 for row in answered.iter_rows() {
                     if let (TradeRecordRow::Valid(trade), Some(TradeAck::Accepted(number))) = row {
-                        collector.record_accepted_trade(number, trade.trade_id);
+                        collector.record_accepted_trade(
+                            trade.terms.to_trade(trade.submitter, number),
+                            trade.trade_id,
+                        );
                     }
                 }
             }

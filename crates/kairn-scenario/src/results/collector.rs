@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use kairn_protocol::{
     BatchCounts, BatchId, BatchReport, BatchTimings, CertifiedStatement, Command, DecodeError,
-    Event, LogIndex, MemberId, Outcome, Position, Principal, Receipt, RecordedCommand,
-    StatementError, StreamId, TradeId, TradeNumber,
+    Event, FundingCall, LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand,
+    StatementError, StreamId, Trade, TradeId, TradeNumber,
 };
 use rayon::prelude::*;
 
@@ -14,6 +14,7 @@ use super::{
     account_events::AccountEventWriter,
     balances::Balances,
     batch_rows::{write_exclusions, write_positions, write_transfers},
+    carried::CarriedPositions,
     names::Names,
     outcomes::OutcomeWriter,
     prepare_output_directory,
@@ -35,12 +36,14 @@ pub enum CollectError {
     Statement(#[from] StatementError),
     #[error("a statement lists trade {0}, which is not an unsettled trade of any submitter")]
     UnknownTrade(TradeNumber),
+    #[error("a funding call of batch {0} differs from the net of the trades that it carries")]
+    CarriedMismatch(BatchId),
 }
 
 /// What has arrived of a batch that is not yet written.
 #[derive(Default)]
 struct PartialBatch {
-    positions: Vec<(MemberId, Vec<Position>)>,
+    calls: Vec<(MemberId, FundingCall)>,
     statements: Vec<(MemberId, CertifiedStatement)>,
     report: Option<(LogIndex, BatchReport)>,
 }
@@ -57,6 +60,7 @@ pub struct ResultCollector {
     counts: Vec<BatchCounts>,
     timings: BTreeMap<BatchId, BatchTimings>,
     balances: Balances,
+    carried: CarriedPositions,
     outcomes: OutcomeWriter,
     account_events: AccountEventWriter,
     positions_table: TableWriter,
@@ -78,6 +82,7 @@ impl ResultCollector {
             counts: Vec::new(),
             timings: BTreeMap::new(),
             balances: Balances::new(scenario.members.len()),
+            carried: CarriedPositions::new(scenario.members.len()),
             outcomes: OutcomeWriter::create(output_directory)?,
             account_events: AccountEventWriter::create(output_directory, opening_balance_count)?,
             positions_table: create_table("positions.csv", "batch_id,member,asset,net")?,
@@ -124,7 +129,7 @@ impl ResultCollector {
             }
             (Event::FundingCalled(call), Some(member)) => {
                 let batch = self.partial_batches.entry(call.batch_id).or_default();
-                batch.positions.push((member, call.positions.clone()));
+                batch.calls.push((member, FundingCall::clone(call)));
             }
             (Event::Settled(certified), Some(member)) => {
                 let batch_id = certified.certificate.result.batch_id;
@@ -145,8 +150,8 @@ impl ResultCollector {
 
     /// Replaces the record of the trade's group, for a caller that has the trade itself.
     #[inline]
-    pub(crate) fn record_accepted_trade(&mut self, number: TradeNumber, trade_id: TradeId) {
-        self.outcomes.record_trade(number, trade_id);
+    pub(crate) fn record_accepted_trade(&mut self, trade: Trade, trade_id: TradeId) {
+        self.outcomes.record_trade(trade, trade_id);
     }
 
     /// Writes the rest of every file. Trades of incomplete batches are pending.
@@ -172,8 +177,8 @@ impl ResultCollector {
         let Outcome::Applied(receipt) = &recorded.outcome else { return Ok(()) };
         let (signer, command) = (recorded.command.signer, recorded.command.decode_command()?);
         match (signer, &command, receipt) {
-            (_, Command::SubmitTrades(group), Receipt::Trades(acks)) => {
-                self.outcomes.record_group(group, acks)?;
+            (Principal::Member(submitter), Command::SubmitTrades(group), Receipt::Trades(acks)) => {
+                self.outcomes.record_group(submitter, group, acks)?;
             }
             (Principal::Member(member), Command::Withdraw(withdrawal), _) => {
                 self.balances.adjust_balance(member, withdrawal.asset, -(withdrawal.amount as i64));
@@ -192,7 +197,14 @@ impl ResultCollector {
             && let Some((log_index, report)) = entry.get_mut().report.take()
         {
             let (batch_id, mut batch) = entry.remove_entry();
-            batch.positions.sort_unstable_by_key(|(member, _)| *member);
+            batch.calls.sort_unstable_by_key(|(member, _)| *member);
+            let is_carrying = batch.calls.iter().any(|(_, call)| call.carried.is_some());
+            let positions = batch.calls.into_iter().map(|(member, call)| {
+                let find_trade = |number| self.outcomes.find_rolled_trade(number);
+                Ok((member, self.carried.apply_call(member, call, find_trade)?))
+            });
+            let frozen_positions = positions.collect::<Result<Vec<_>, CollectError>>()?;
+            let carried = is_carrying.then_some(&mut self.carried);
             batch.statements.sort_unstable_by_key(|(member, _)| *member);
             let statements = (batch.statements.par_iter().with_min_len(8))
                 .map(|(member, certified)| certified.open_statement(*member));
@@ -205,7 +217,7 @@ impl ResultCollector {
                                 &mut self.positions_table,
                                 names,
                                 batch_id,
-                                &batch.positions,
+                                &frozen_positions,
                             )
                         },
                         || write_transfers(&mut self.transfers_table, names, statements),
@@ -213,7 +225,7 @@ impl ResultCollector {
                 },
                 || {
                     rayon::join(
-                        || self.outcomes.write_batch(batch_id, statements),
+                        || self.outcomes.write_batch(batch_id, statements, carried),
                         || self.balances.book_transfers(statements),
                     )
                 },

@@ -4,6 +4,7 @@ mod account_events;
 mod acks;
 mod balances;
 mod batch_rows;
+mod carried;
 mod collector;
 mod names;
 mod outcomes;

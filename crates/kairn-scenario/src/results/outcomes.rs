@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, path::Path};
 
 use hashbrown::HashMap;
-use kairn_protocol::{BatchId, Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber};
+use kairn_protocol::{
+    BatchId, MemberId, Statement, Trade, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{CollectError, OutputError, TableWriter};
+use super::{CollectError, OutputError, TableWriter, carried::CarriedPositions};
 
 /// The first three keys of `report.json`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,10 +21,10 @@ pub struct TradeTotals {
 pub(super) struct OutcomeWriter {
     table: TableWriter,
     /// The new trades of each incomplete batch, by their index in the batch.
-    new_trades: BTreeMap<BatchId, Vec<Option<TradeId>>>,
+    new_trades: BTreeMap<BatchId, Vec<Option<(Trade, TradeId)>>>,
     /// The emptied buffer of a complete batch, which saves the next one its page faults.
-    spare_buffer: Vec<Option<TradeId>>,
-    rolled_trades: HashMap<TradeNumber, TradeId>,
+    spare_buffer: Vec<Option<(Trade, TradeId)>>,
+    rolled_trades: HashMap<TradeNumber, (Trade, TradeId)>,
     settled_count: u64,
 }
 
@@ -32,14 +34,6 @@ fn sort_numbers(numbers: impl Iterator<Item = TradeNumber>) -> Vec<TradeNumber> 
     numbers.sort_unstable();
     numbers.dedup();
     numbers
-}
-
-fn iter_new_trades(
-    batch_id: BatchId,
-    trade_ids: &[Option<TradeId>],
-) -> impl Iterator<Item = (TradeNumber, TradeId)> {
-    let numbers = (0..).map(move |index| TradeNumber::new(batch_id, index));
-    numbers.zip(trade_ids).filter_map(|(number, trade_id)| Some((number, (*trade_id)?)))
 }
 
 impl OutcomeWriter {
@@ -56,47 +50,66 @@ impl OutcomeWriter {
 
     pub(super) fn record_group(
         &mut self,
+        submitter: MemberId,
         group: &TradeGroup,
         acks: &TradeAcks,
     ) -> Result<(), CollectError> {
         for (row, ack) in group.iter_rows().zip(acks.iter()) {
-            let trade_id = TradeId::from_parts(&group.id_prefix, row?.id_suffix);
+            let row = row?;
+            let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix);
             if let (TradeAck::Accepted(number), Some(trade_id)) = (ack, trade_id) {
-                self.record_trade(number, trade_id);
+                self.record_trade(row.terms.to_trade(submitter, number), trade_id);
             }
         }
         Ok(())
     }
 
     #[inline]
-    pub(super) fn record_trade(&mut self, number: TradeNumber, trade_id: TradeId) {
+    pub(super) fn record_trade(&mut self, trade: Trade, trade_id: TradeId) {
+        let number = trade.number;
         let trade_ids = self.new_trades.entry(number.batch_id());
         let trade_ids = trade_ids.or_insert_with(|| std::mem::take(&mut self.spare_buffer));
         let index = number.index_in_batch() as usize;
         trade_ids.resize(trade_ids.len().max(index + 1), None);
-        trade_ids[index] = Some(trade_id);
+        trade_ids[index] = Some((trade, trade_id));
+    }
+
+    pub(super) fn find_rolled_trade(&self, number: TradeNumber) -> Result<Trade, CollectError> {
+        self.rolled_trades
+            .get(&number)
+            .map(|(trade, _)| *trade)
+            .ok_or(CollectError::UnknownTrade(number))
     }
 
     /// Writes the trades that settled in `batch_id`, given the statements of all members.
+    /// It removes them from `carried`, which is present if the batch carries trades.
     pub(super) fn write_batch(
         &mut self,
         batch_id: BatchId,
         statements: &[Statement],
+        mut carried: Option<&mut CarriedPositions>,
     ) -> Result<(), CollectError> {
         let retried = statements.iter().flat_map(|it| it.retried.iter().chain(it.cancelled.iter()));
         let rolled = statements.iter().flat_map(|it| &it.rolled).flat_map(|(_, set)| set.iter());
+        let cancelled = sort_numbers(statements.iter().flat_map(|it| it.cancelled.iter()));
         let mut rolled = sort_numbers(rolled).into_iter().peekable();
         // Retried trades are older than new ones, so one pass over `rolled` serves both.
         for number in sort_numbers(retried) {
             if rolled.next_if_eq(&number).is_none() {
-                let trade_id = self.rolled_trades.remove(&number);
-                self.write_settled(trade_id.ok_or(CollectError::UnknownTrade(number))?, batch_id)?;
+                let (trade, trade_id) =
+                    self.rolled_trades.remove(&number).ok_or(CollectError::UnknownTrade(number))?;
+                self.write_settled(trade_id, batch_id)?;
+                if let Some(carried) = &mut carried
+                    && cancelled.binary_search(&number).is_err()
+                {
+                    carried.remove_settled_trade(&trade);
+                }
             }
         }
         let mut new_trades = self.new_trades.remove(&batch_id).unwrap_or_default();
-        for (number, trade_id) in iter_new_trades(batch_id, &new_trades) {
-            if rolled.next_if_eq(&number).is_some() {
-                self.rolled_trades.insert(number, trade_id);
+        for &(trade, trade_id) in new_trades.iter().flatten() {
+            if rolled.next_if_eq(&trade.number).is_some() {
+                self.rolled_trades.insert(trade.number, (trade, trade_id));
             } else {
                 self.write_settled(trade_id, batch_id)?;
             }
@@ -108,11 +121,9 @@ impl OutcomeWriter {
 
     /// Writes the pending trades.
     pub(super) fn finish(mut self) -> Result<TradeTotals, OutputError> {
-        let mut pending: Vec<_> = self.rolled_trades.into_iter().collect();
-        for (batch_id, trade_ids) in &self.new_trades {
-            pending.extend(iter_new_trades(*batch_id, trade_ids));
-        }
-        pending.sort_unstable_by_key(|(number, _)| *number);
+        let mut pending: Vec<_> = self.rolled_trades.into_values().collect();
+        pending.extend(self.new_trades.into_values().flatten().flatten());
+        pending.sort_unstable_by_key(|(trade, _)| trade.number);
         for (_, trade_id) in &pending {
             self.table
                 .push_text(trade_id.as_bytes())

@@ -114,7 +114,8 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
 
 /// Checks one member's view of one batch by itself.
 pub(super) fn check_net(batch: &BatchSummary, verdict: &mut Verdict) {
-    let is_net = batch.positions == batch.settled_net + batch.rolled_net;
+    let carried_net = if batch.is_carrying { batch.earlier_net } else { AssetDigest::default() };
+    let is_net = batch.positions + carried_net == batch.settled_net + batch.rolled_net;
     check!(verdict, FrozenPositions, is_net, "the positions are not the net of the trades");
     let is_net = batch.transfers_net == batch.settled_net;
     check!(verdict, Atomicity, is_net, "the transfers are not the net of the settled trades");

@@ -58,7 +58,10 @@ pub struct BatchSummary {
     /// The net of the batch's settled trades, and of its rolled ones.
     pub settled_net: AssetDigest,
     pub rolled_net: AssetDigest,
-    /// The frozen positions of the funding call.
+    /// The net of the earlier trades among those, and whether they were carried.
+    pub earlier_net: AssetDigest,
+    pub is_carrying: bool,
+    /// The positions of the funding call, which omit carried trades.
     pub positions: AssetDigest,
     pub transfers_net: AssetDigest,
     pub sent_transfers: SetDigest,
@@ -91,13 +94,16 @@ impl BatchSummary {
     #[inline]
     pub(crate) fn add_outcome(
         &mut self,
-        member: MemberId,
+        (member, batch_id): (MemberId, BatchId),
         trade: &Trade,
         status: TradeStatus,
         hash: u64,
     ) {
         let is_buyer = trade.buyer == member;
-        if let TradeStatus::Settled(batch_id) = status {
+        if trade.number.batch_id() < batch_id && !matches!(status, TradeStatus::Cancelled(_)) {
+            self.earlier_net.add_trade(trade, member);
+        }
+        if let TradeStatus::Settled(_) = status {
             self.settled_net.add_trade(trade, member);
             self.first_attempt_count += u64::from(is_buyer && trade.number.batch_id() == batch_id);
             return if is_buyer { self.bought.insert(hash) } else { self.sold.insert(hash) };
@@ -126,6 +132,7 @@ impl BatchSummary {
         statement: &Statement,
         certificate: &Certificate,
     ) {
+        self.is_carrying = call.carried.is_some();
         self.positions = call.positions.iter().map(|item| (item.asset, item.net)).collect();
         for &StatementTransfer { asset, counterparty, amount } in &statement.transfers {
             self.transfers_net.add_amount(asset, amount.into());

@@ -73,7 +73,7 @@ impl StreamRecord {
                     get_batch(&mut self.batches, trade.number.batch_id()).finalised.insert(hash);
                 }
                 get_batch(&mut self.batches, batch_id).add_outcome(
-                    self.member,
+                    (self.member, batch_id),
                     &trade,
                     status,
                     hash,

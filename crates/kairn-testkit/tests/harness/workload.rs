@@ -16,6 +16,7 @@ fn build_call(batch: u64, positions: Vec<Position>) -> FundingCall {
         batch_id: BatchId(batch),
         close_time_ms: 0,
         retried: Default::default(),
+        carried: None,
         positions,
         worst_case_cash: 1100,
         cash_headroom: 0,

@@ -102,6 +102,7 @@ fn format_entry(entry: &TraceEntry) -> String {
             "waits for the counterparty's submission".to_owned()
         }
         TradeStep::Frozen { batch_id } => format!("frozen in batch {batch_id}"),
+        TradeStep::Carried { batch_id } => format!("still lacked cover in batch {batch_id}"),
         TradeStep::Rolled { batch_id, buyer_reason, seller_reason } => format!(
             "rolled out of batch {batch_id}; the buyer's reason is {buyer_reason:?}, \
              the seller's {seller_reason:?}"

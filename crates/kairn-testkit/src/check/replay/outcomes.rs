@@ -1,7 +1,7 @@
 //! Checks whether each trade of a batch settles, rolls or is cancelled as the rules require.
 
 use kairn_protocol::{RollReason::*, *};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{MemberBatch, PendingTrade, Replay};
 use crate::check::check;
@@ -43,13 +43,25 @@ impl Replay {
             rolled.extend(numbers.iter().map(|number| (number, *reason)));
             self.verdict.add_count(&format!("rolled.{reason:?}"), numbers.iter().count() as u64);
         }
+        let retried: FxHashSet<_> = statement.retried.iter().collect();
         let in_batch = trades.iter().map(|trade| (trade.number, false));
         let cancelled = statement.cancelled.iter().map(|number| (number, true));
         for (number, is_cancelled) in in_batch.chain(cancelled) {
             let pending = self.pending.remove(&number).filter(|it| it.is_rolled == is_cancelled);
             check!(self.verdict, ExactlyOnce, pending.is_some(), "trade {number} is not pending");
             let Some(pending) = pending else { continue };
-            let reason = if is_cancelled { Some(Cancelling) } else { rolled.remove(&number) };
+            let is_unlisted = batch.summary.is_carrying
+                && !is_cancelled
+                && number.batch_id() < batch_id
+                && !retried.contains(&number);
+            let reason = if is_cancelled {
+                Some(Cancelling)
+            } else if is_unlisted {
+                // It still lacks cover, of whichever kind.
+                Some(COVER_REASONS[0])
+            } else {
+                rolled.remove(&number)
+            };
             let (status, count_name) = match reason {
                 _ if is_cancelled => (TradeStatus::Cancelled(batch_id), "trades_cancelled"),
                 Some(_) => (TradeStatus::Pending, "rolls"),
@@ -66,7 +78,14 @@ impl Replay {
                     "trade {number} is {status:?} for {reason:?}, expected {required_reason:?}"
                 );
             }
-            batch.summary.add_outcome(member, &trade, status, pending.compute_hash(member));
+            if !is_unlisted {
+                batch.summary.add_outcome(
+                    (member, batch_id),
+                    &trade,
+                    status,
+                    pending.compute_hash(member),
+                );
+            }
             if let Some(index) = pending.accepted_index {
                 self.history.accepted[index as usize].set_final_status(status);
             }

@@ -32,7 +32,11 @@ impl Replay {
         check!(self.verdict, OrderedFinality, is_in_order, "it froze out of order");
         self.last_frozen = batch_id;
         let (mut numbers, summary) = std::mem::take(&mut self.collected);
-        for number in call.retried.iter() {
+        let mut earlier: Vec<_> = call.retried.iter().collect();
+        if let Some(carried) = &call.carried {
+            earlier = self.list_carried_trades(&earlier, carried);
+        }
+        for number in earlier {
             let pending = self.pending.get_mut(&number);
             let was_rolled = pending.is_some_and(|pending| std::mem::take(&mut pending.is_rolled));
             check!(self.verdict, ExactlyOnce, was_rolled, "retried trade {number} had not rolled");
@@ -41,6 +45,49 @@ impl Replay {
         let trades = numbers.iter().filter_map(|it| Some(self.pending.get(it)?.trade)).collect();
         self.open_batches
             .insert(batch_id, OpenBatch { call, trades, summary, authorisation: None });
+    }
+
+    /// Returns the carried trades, which must be all rolled ones that may settle.
+    fn list_carried_trades(
+        &mut self,
+        joined: &[TradeNumber],
+        carried: &CarriedTrades,
+    ) -> Vec<TradeNumber> {
+        let eligible = self.pending.values().filter(|it| {
+            it.is_rolled
+                && it.trade.number.batch_id() <= self.get_last_settled()
+                && self.get_required_reason(it).is_none()
+        });
+        let trades: Vec<_> = eligible.map(|pending| pending.trade).collect();
+        let mut numbers: Vec<_> = trades.iter().map(|trade| trade.number).collect();
+        numbers.sort_unstable();
+        let is_carried = |number: &TradeNumber| numbers.binary_search(number).is_ok();
+        let older_count = numbers.partition_point(|it| it.batch_id() < self.get_last_settled());
+        let is_listed = joined.ends_with(&numbers[older_count..])
+            && !carried.withdrawn.iter().any(|number| is_carried(&number));
+        check!(self.verdict, Liveness, is_listed, "other trades are carried than can settle");
+        let positions =
+            self.net_trades(trades.iter()).into_iter().map(|(asset, net)| Position { asset, net });
+        let is_net =
+            CarriedTotals::from_positions(trades.len() as u64, positions) == carried.totals;
+        check!(
+            self.verdict,
+            FrozenPositions,
+            is_net,
+            "the totals are not the net of the carried trades"
+        );
+        // The caller reports a trade that joined without having rolled.
+        let unknown: Vec<_> = joined.iter().filter(|number| !is_carried(number)).collect();
+        numbers.extend(unknown);
+        numbers
+    }
+
+    fn net_trades<'a>(&self, trades: impl Iterator<Item = &'a Trade>) -> Amounts {
+        sum_by_asset(trades.flat_map(|trade| {
+            let sign = if trade.buyer == self.member { 1 } else { -1 };
+            let (quantity, amount) = (i128::from(trade.quantity), i128::from(trade.amount));
+            [(trade.instrument, sign * quantity), (AssetId::CASH, -sign * amount)]
+        }))
     }
 
     pub(super) fn close_funding(
@@ -65,9 +112,9 @@ impl Replay {
             summary: open.summary,
             ..MemberBatch::default()
         };
-        let call_digest = compute_call_digest(batch_id, self.member, &open.call.positions);
-        let is_same =
-            statement.call_digest == call_digest && statement.retried == open.call.retried;
+        let call_digest = open.call.compute_digest(self.member);
+        let is_same = statement.call_digest == call_digest
+            && (open.call.carried.is_some() || statement.retried == open.call.retried);
         check!(self.verdict, FrozenPositions, is_same, "the statement is for another call");
         batch.summary.add_statement(self.member, &open.call, &statement, &certified.certificate);
         self.resolve_trades(&open.trades, &statement, &mut batch);
@@ -85,11 +132,7 @@ impl Replay {
         let is_eligible = |trade: &&Trade| {
             self.pending.get(&trade.number).and_then(|it| self.get_required_reason(it)).is_none()
         };
-        let net = sum_by_asset(trades.iter().filter(is_eligible).flat_map(|trade| {
-            let sign = if trade.buyer == self.member { 1 } else { -1 };
-            let (quantity, amount) = (i128::from(trade.quantity), i128::from(trade.amount));
-            [(trade.instrument, sign * quantity), (AssetId::CASH, -sign * amount)]
-        }));
+        let net = self.net_trades(trades.iter().filter(is_eligible));
         net.into_iter().filter(|(_, amount)| *amount < 0).any(|(asset, amount)| {
             let holding = self.account.get_holding(asset);
             -amount > holding.balance.min(holding.standing_cap + get_amount(batch_caps, asset))

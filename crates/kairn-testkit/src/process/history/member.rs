@@ -153,7 +153,7 @@ impl Member {
         let FundingDecision { cash_cap, delivery_caps } =
             self.workload.decide_funding(self.id, call).context("the workload must fund")?;
         let batch_id = call.batch_id;
-        let call_digest = compute_call_digest(batch_id, self.id, &call.positions);
+        let call_digest = call.compute_digest(self.id);
         let authorisation = BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
         match self.client.execute(&Command::AuthoriseBatch(authorisation)).await {
             // Funding closes without the members that have no debit.

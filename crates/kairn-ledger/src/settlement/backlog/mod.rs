@@ -1,8 +1,10 @@
 //! The trades that rolled out of a settled batch and have not settled since.
 //!
 //! Trades stay where they were first stored, in order of number, and a two-byte tag holds the state
-//! of each. Choosing a slice reads only the tags, so the trades outside it cost little. Their parties
-//! are read only once for each set of absent members.
+//! of each. Before rules 4, choosing a slice reads all tags, and the trades' parties
+//! only once for each set of absent members.
+
+mod marks;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,6 +12,7 @@ use fixedbitset::{Block, FixedBitSet};
 use kairn_protocol::{BatchId, MemberId, Trade, TradeNumber};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::marks::Mark;
 use super::{
     retry_slice::{ABSENT_SLICE_DIVISOR, BUCKET_COUNT, RetryCursor, RetryPolicy, compute_bucket},
     trade_list::{TradeList, find_index},
@@ -79,6 +82,7 @@ fn for_each_match(
 struct Segment {
     list: Arc<TradeList>,
     tags: Arc<Vec<Tag>>,
+    marks: Arc<Vec<Mark>>,
     removed_count: usize,
     /// A cache of the indexes of the trades that have no party in [`Backlog::is_absent`].
     fundable_indexes: Option<Arc<FixedBitSet>>,
@@ -99,11 +103,11 @@ impl Segment {
         Arc::clone(indexes)
     }
 
-    fn iter_live(&self) -> impl Iterator<Item = (Trade, MemberId, Tag)> {
-        let items = self.list.iter().zip(self.tags.iter());
+    fn iter_marked(&self) -> impl Iterator<Item = ((Trade, MemberId, Tag), Mark)> {
+        let items = self.list.iter().zip(self.tags.iter().zip(self.marks.iter()));
         items
-            .filter(|(_, tag)| !tag.has_flag(Tag::REMOVED))
-            .map(|((trade, submitter), tag)| (*trade, *submitter, *tag))
+            .filter(|(_, (tag, _))| !tag.has_flag(Tag::REMOVED))
+            .map(|((trade, submitter), (tag, mark))| ((*trade, *submitter, *tag), *mark))
     }
 
     fn find_live_index(&self, number: TradeNumber) -> Option<usize> {
@@ -120,6 +124,7 @@ impl Extend<(Trade, MemberId, Tag)> for Segment {
             list.push(trade, submitter);
             tags.push(tag);
         }
+        Arc::make_mut(&mut self.marks).resize(tags.len(), Mark::default());
     }
 }
 
@@ -129,6 +134,9 @@ pub(super) struct Backlog {
     pub cursor: RetryCursor,
     /// By member: the absences that [`Segment::fundable_indexes`] are valid for.
     is_absent: Vec<bool>,
+    /// The trades that rolled, or were blocked or unblocked, since a batch last carried the backlog.
+    /// With `None`, they are found by reading all.
+    changed_numbers: Option<Vec<TradeNumber>>,
 }
 
 /// Appends trades whose numbers are above all that the backlog holds.
@@ -146,7 +154,7 @@ impl Extend<(Trade, MemberId, Tag)> for Backlog {
 impl Backlog {
     /// Returns the trades in ascending order of number.
     pub fn iter(&self) -> impl Iterator<Item = (Trade, MemberId, Tag)> {
-        self.segments.values().flat_map(Segment::iter_live)
+        self.segments.values().flat_map(Segment::iter_marked).map(|(item, _)| item)
     }
 
     /// Returns the trade and its submitter.
@@ -161,6 +169,7 @@ impl Backlog {
         self.segments.get(&number.batch_id()).is_some_and(|segment| {
             segment.find_live_index(number).is_some_and(|index| {
                 !segment.tags[index].has_flag(Tag::IN_BATCH[0] | Tag::IN_BATCH[1])
+                    && !segment.marks[index].is_carried()
             })
         })
     }
@@ -170,6 +179,7 @@ impl Backlog {
         let Some(segment) = self.segments.get_mut(&number.batch_id()) else { return false };
         let Some(index) = segment.find_live_index(number) else { return false };
         Arc::make_mut(&mut segment.tags)[index].set_flag(Tag::BLOCKED, is_blocked);
+        self.changed_numbers.iter_mut().for_each(|changed| changed.push(number));
         true
     }
 
@@ -179,6 +189,7 @@ impl Backlog {
             for (trade, tag) in segment.list.trades.iter().zip(Arc::make_mut(&mut segment.tags)) {
                 if trade.buyer == member || trade.seller == member {
                     tag.set_flag(Tag::BLOCKED, is_blocked(trade));
+                    self.changed_numbers.iter_mut().for_each(|it| it.push(trade.number));
                 }
             }
         }
@@ -298,6 +309,7 @@ impl Backlog {
     /// Ends the retry in `batch_id`. `results` tells, for each of its trades in order, whether it
     /// rolled again. The others are removed.
     pub fn end_retry(&mut self, batch_id: BatchId, mut results: impl Iterator<Item = bool>) {
+        self.changed_numbers = None;
         let flag = Tag::get_batch_flag(batch_id);
         for Segment { tags, removed_count, .. } in self.segments.values_mut() {
             for_each_match(
@@ -314,20 +326,13 @@ impl Backlog {
         assert_eq!(results.next(), None, "a retried trade of batch {batch_id} is not marked");
     }
 
-    pub fn remove_trade(&mut self, number: TradeNumber) {
-        let segment = self.segments.get_mut(&number.batch_id());
-        let segment = segment.expect("a cancelled trade is in the backlog");
-        let index = segment.find_live_index(number).expect("a cancelled trade is in the backlog");
-        Arc::make_mut(&mut segment.tags)[index].set_flag(Tag::REMOVED, true);
-        segment.removed_count += 1;
-    }
-
     /// Rewrites the segments that are more than half removed, so each trade is copied O(1) times.
     pub fn compact_segments(&mut self) {
         self.segments.retain(|_, segment| {
             if segment.removed_count > segment.tags.len() / 2 {
                 let mut compacted = Segment::default();
-                compacted.extend(segment.iter_live());
+                compacted.extend(segment.iter_marked().map(|(item, _)| item));
+                compacted.marks = Arc::new(segment.iter_marked().map(|(_, mark)| mark).collect());
                 *segment = compacted;
             }
             !segment.tags.is_empty()

@@ -1,6 +1,10 @@
 //! Times each stage of the ledger on a generated workload, without signatures, network or disk.
+//! Every member's books verify its stream.
 //!
 //! `cargo run --release -p kairn-ledger --example ledger_cost -- --workload dealer-default`
+
+mod books;
+mod flood;
 
 use std::{
     io::sink,
@@ -11,6 +15,8 @@ use clap::Parser;
 use kairn_ledger::*;
 use kairn_protocol::*;
 use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
+
+use crate::{books::MemberBooks, flood::FloodArguments};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -42,6 +48,16 @@ struct Arguments {
     /// Does no work ahead of `Freeze` and `CloseFunding`, as in a replay.
     #[arg(long)]
     no_preparation: bool,
+    /// Holds one new trade in each batch.
+    #[arg(long)]
+    hold_one: bool,
+    /// The number of further batches, without new trades.
+    #[arg(long, default_value_t = 0)]
+    idle_batches: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    flood: FloodArguments,
 }
 
 fn measure<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -71,6 +87,7 @@ struct Stages {
     settlement: Settlement,
     events: EventBuffer,
     times: StageTimes,
+    books: MemberBooks,
     last_sequence: u64,
     /// Chains the events of the control entries, to compare runs.
     events_digest: Digest,
@@ -97,6 +114,7 @@ impl Stages {
         for reply in output.replies.iter().chain(&applied.replies) {
             assert!(matches!(reply.outcome, Outcome::Applied(_)), "{reply:?}");
         }
+        self.books.append_events(&self.events);
         applied.progress
     }
 
@@ -104,6 +122,20 @@ impl Stages {
         for commands in commands.chunks(COMMANDS_PER_ENTRY) {
             let commands = commands.iter().map(|(signer, command)| {
                 self.last_sequence += 1;
+                // The books verify the signatures of all other commands.
+                if matches!(signer, Principal::Member(_))
+                    && !matches!(command, Command::SubmitTrades(_))
+                {
+                    let (network_id, key) =
+                        (self.admission.directory().network_id(), derive_key(*signer));
+                    return SignedCommand::sign(
+                        network_id,
+                        *signer,
+                        self.last_sequence,
+                        command,
+                        &key,
+                    );
+                }
                 let (payload, signature) = (encode(command).into(), Signature([0; 64]));
                 SignedCommand { signer: *signer, sequence: self.last_sequence, payload, signature }
             });
@@ -115,9 +147,10 @@ impl Stages {
     /// Returns the milliseconds that a control entry takes in both stages, until its events are
     /// complete.
     fn time_entry(&mut self, entry: Entry) -> (f64, Progress) {
-        let mut duration = Duration::ZERO;
-        let progress = measure(&mut duration, || self.apply(entry));
-        duration -= std::mem::take(&mut self.times.deferred).min(duration);
+        let get_total = |times: &StageTimes| times.prepare + times.admission + times.settlement;
+        let start = get_total(&self.times);
+        let progress = self.apply(entry);
+        let duration = get_total(&self.times) - start;
         for (_, event) in self.events.iter() {
             self.events_digest = Digest::hash_parts("events", &[&self.events_digest.0, event]);
         }
@@ -180,6 +213,7 @@ fn provision_stages(workload: &Workload, options: SettlementOptions) -> Stages {
         events: EventBuffer::default(),
         times: StageTimes::default(),
         last_sequence: 0,
+        books: MemberBooks::new(&genesis, scenario.members.len()),
         events_digest: Digest::ZERO,
     };
     stages.execute(&commands.collect::<Vec<_>>());
@@ -198,48 +232,39 @@ fn deposit_every_instrument(stages: &mut Stages, member: MemberId) {
     }
 }
 
-/// Answers the funding calls among `events` by the workload's policy.
-fn build_authorisations(workload: &Workload, events: &EventBuffer) -> Vec<(Principal, Command)> {
-    let calls = (0..).map(MemberId).zip(events.iter().skip(1));
-    let authorisations = calls.filter_map(|(member, (_, event))| {
-        let Ok(Event::FundingCalled(call)) = decode(event) else {
-            panic!("expected a funding call")
-        };
-        let decision = workload.decide_funding(member, &call)?;
-        let authorisation = BatchAuthorisation {
-            batch_id: call.batch_id,
-            call_digest: compute_call_digest(call.batch_id, member, &call.positions),
-            cash_cap: decision.cash_cap,
-            delivery_caps: decision.delivery_caps,
-        };
-        Some((Principal::Member(member), Command::AuthoriseBatch(authorisation)))
-    });
-    authorisations.collect()
-}
-
 fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_prepared: bool) {
     let trade_count = f64::from(stages.admission.collecting_trade_count().max(1));
     let StageTimes { prepare, admission, settlement, freeze_preparation, .. } =
         std::mem::take(&mut stages.times);
     let [prepare, admission, collect] =
         [prepare, admission, settlement].map(|time| time.as_secs_f64() * 1e9 / trade_count);
+    let books_ns = stages.books.read_events().as_secs_f64() * 1e9 / trade_count;
     let (freeze_ms, _) = stages.time_entry(Entry::Freeze { batch_id, time_ms: 0 });
     let mut close_preparation = Duration::ZERO;
     while is_prepared && measure(&mut close_preparation, || stages.settlement.prepare_close()) {}
     let [ahead_ms, funding_ms] =
         [freeze_preparation, close_preparation].map(|time| time.as_secs_f64() * 1e3);
-    stages.execute(&build_authorisations(workload, &stages.events));
+    let mut byte_count = stages.events.count_bytes();
+    let books_call_ms = stages.books.read_events().as_secs_f64() * 1e3;
+    stages.execute(&stages.books.build_authorisations(workload));
     let readiness_ms = stages.times.readiness.as_secs_f64() * 1e3;
     let (close_ms, _) = stages.time_entry(Entry::CloseFunding { batch_id });
-    let (settle_ms, Progress::Settled { report, .. }) =
-        stages.time_entry(stages.build_settle_entry())
-    else {
+    let entry = stages.build_settle_entry();
+    byte_count += encode(&entry).len();
+    let (settle_ms, Progress::Settled { report, .. }) = stages.time_entry(entry) else {
         panic!("expected a settled batch");
     };
-    let BatchCounts { trade_count, settled_count, backlog_count, .. } = report.counts;
+    let apply_ms = stages.times.deferred.as_secs_f64() * 1e3;
+    let books_settle_ms = stages.books.read_events().as_secs_f64() * 1e3;
+    let kilobytes = (byte_count + stages.events.count_bytes()) / 1000;
+    let tried_count = books::count_tried_trades(&stages.events);
+    let BatchCounts { trade_count, settled_count, backlog_count, settled_value, .. } =
+        report.counts;
     println!(
-        "{batch_id:>5} {trade_count:>9} {settled_count:>9} {backlog_count:>9} | {prepare:>7.0} {admission:>6.0} \
-         {collect:>7.0} | {ahead_ms:>7.1} {freeze_ms:>7.1} {funding_ms:>7.1} {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1}"
+        "{batch_id:>5} {trade_count:>9} {settled_count:>9} {backlog_count:>9} {tried_count:>8} {kilobytes:>6} | \
+         {prepare:>7.0} {admission:>6.0} {collect:>7.0} | {ahead_ms:>7.1} {freeze_ms:>7.1} {funding_ms:>7.1} \
+         {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1} {apply_ms:>7.1} | {books_ns:>8.0} \
+         {books_call_ms:>7.1} {books_settle_ms:>9.1} | {settled_value}"
     );
     stages.times = StageTimes::default();
 }
@@ -272,6 +297,7 @@ fn run_benchmark(arguments: &Arguments) {
         batch_count: arguments.batches,
         member_count: arguments.members,
         outage_batches: arguments.outage_batches,
+        seed: arguments.seed,
         ..WorkloadSpec::new(arguments.workload)
     };
     let (interval_us, members) =
@@ -284,13 +310,15 @@ fn run_benchmark(arguments: &Arguments) {
     if arguments.full_register {
         members.clone().for_each(|member| deposit_every_instrument(&mut stages, member));
     }
+    flood::submit_flood(&mut stages, &workload, &arguments.flood);
     stages.times = StageTimes::default();
     let mut sources: Vec<_> =
         members.map(|member| (member, workload.generate_trades(member).peekable())).collect();
 
-    println!("{:35} | ns a trade{:12} | ms a batch", "", "");
+    println!("{:51} | ns a trade{:12} | ms a batch{:44} | books of all members", "", "", "");
     println!(
-        "batch    trades   settled   backlog | prepare  admit collect |   ahead  freeze funding  ready   close  settle"
+        "batch    trades   settled   backlog    tried     kB | prepare  admit collect |   ahead  freeze funding  \
+         ready   close  settle   apply | ns/trade call_ms settle_ms | settled value"
     );
     for time_us in (1..=arguments.batches * interval_us / GROUP_INTERVAL_US)
         .map(|tick| tick * GROUP_INTERVAL_US)
@@ -309,6 +337,13 @@ fn run_benchmark(arguments: &Arguments) {
         }
         stages.execute(&groups);
         let is_prepared = !arguments.no_preparation;
+        if arguments.hold_one
+            && time_us % interval_us == GROUP_INTERVAL_US
+            && let Some((signer, _)) = groups.first()
+        {
+            let trade = TradeNumber::new(stages.admission.pipeline().collecting_batch(), 0);
+            stages.execute(&[(*signer, Command::Hold { trade })]);
+        }
         if time_us.is_multiple_of(interval_us) {
             finish_batch(&mut stages, &workload, BatchId(time_us / interval_us), is_prepared);
         } else if is_prepared {
@@ -317,6 +352,14 @@ fn run_benchmark(arguments: &Arguments) {
                 settlement.prepare_freeze(admission.directory())
             });
         }
+    }
+    for batch in 1..=arguments.idle_batches {
+        finish_batch(
+            &mut stages,
+            &workload,
+            BatchId(arguments.batches + batch),
+            !arguments.no_preparation,
+        );
     }
     println!("digest of the control entries' events: {}", stages.events_digest);
     time_snapshot(&stages);

@@ -1,0 +1,334 @@
+//! Resolves a batch from rules 4, together with the waiting trades that it carries.
+//!
+//! 1. Some waiting trades are retried. They join the batch's own trades, and the withheld ones leave.
+//! 2. Exclusion runs on those and the nets of the others. Waiting trades between two survivors join too.
+//! 3. Readmission chooses among the trades that joined.
+//! 4. Completion settles any other trade that is covered.
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use itertools::Itertools;
+use kairn_protocol::{AssetId, BatchCounts, MemberId, Side, Trade};
+
+use super::{
+    FindTrades, PositionKey, QueueKind, WaitingExposure, WaitingTrades, completion::Completion,
+    retry::take_retried_trades,
+};
+use crate::{
+    Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution, RollCause,
+    RolledTrade, Step,
+    exclusion::{ExclusionResult, exclude_members},
+    liquidity::Liquidity,
+    resolution::{list_withheld_trades, resolve_all_trades, resolve_exclusion, settle_all_trades},
+};
+
+/// Completion may read this many trades, and `COMPLETION_VISITS_PER_TRADE` for each of the batch.
+const BASE_COMPLETION_VISITS: u64 = 1 << 22;
+const COMPLETION_VISITS_PER_TRADE: u64 = 4;
+/// A buyer is *flooded* if it cannot pay for this many more purchases than twice its waiting sales.
+const MIN_FLOOD_TRADES: i64 = 1024;
+
+#[derive(Debug)]
+pub struct CarriedResolution {
+    /// Its trade indexes refer to `retried`, followed by the batch's trades. Its `edge_count` omits
+    /// the waiting trades.
+    pub resolution: Resolution,
+    /// The waiting trades that were tried, in ascending order of number. They no longer wait.
+    pub retried: Arc<Vec<Trade>>,
+    /// For each rolled trade, the queue to which the caller adds it.
+    pub queue_kinds: Vec<QueueKind>,
+    /// Whether the transfers are those of the `funded` argument, and no listed trade rolled.
+    pub is_funded: bool,
+    /// Whether each trade that waits for cover is known to lack it. If not, the caller makes them all
+    /// [`QueueKind::Due`] before the next batch with readmission.
+    pub is_complete: bool,
+}
+
+/// Like [`crate::resolve_batch`]. No trade of `waiting` may be withheld, or of a suspended member.
+/// `funded` is the result of [`crate::resolve_funded_batch`], if the caller has it.
+pub fn resolve_carrying_batch(
+    batch: &FrozenBatch,
+    (waiting, find_trades): (&mut WaitingTrades, FindTrades),
+    funding: &Funding<impl Cover>,
+    funded: Option<Resolution>,
+    parallelism: Parallelism,
+    mut on_step: impl FnMut(Step),
+) -> CarriedResolution {
+    waiting.extend_members(batch.member_count());
+    let carried_count = waiting.count_trades();
+    let carried_value: u128 = waiting.members.iter().map(|it| it.nets.gross_purchases).sum();
+    let trade_count = carried_count + batch.trades().len() as u64;
+    let retry = take_retried_trades(waiting, batch, funding, find_trades);
+    waiting.subtract_taken_trades(&retry.trades, find_trades);
+    let retried = Arc::new(retry.trades);
+    let mut resolver =
+        Resolver { batch, waiting, find_trades, funding, parallelism, retried, is_funded: false };
+    let mut resolution = resolver.resolve_joined_trades(funded, &mut on_step);
+
+    let (mut is_complete, mut flooded_cash) = (false, Vec::new());
+    if funding.readmission != Readmission::Disabled {
+        let visit_limit = BASE_COMPLETION_VISITS + COMPLETION_VISITS_PER_TRADE * trade_count;
+        is_complete = resolver.complete(&mut resolution, retry.changed_positions, visit_limit);
+        flooded_cash = resolver.find_flooded_buyers(&resolution);
+    }
+    let queue_kinds = resolution.rolled.iter().map(|rolled| {
+        let (trade, kind) = (resolver.get_trade(rolled), QueueKind::from(rolled.cause));
+        let cash = flooded_cash.get(trade.buyer.to_index()).copied().flatten();
+        let is_unpayable = cash.is_some_and(|cash| cash < trade.amount.into());
+        if is_unpayable && kind != QueueKind::Due { QueueKind::BuyerCash } else { kind }
+    });
+    let queue_kinds = queue_kinds.collect();
+    let listed_count = resolver.retried.len() + batch.trades().len();
+    let settled_count = (listed_count - resolution.rolled.len()) as u64;
+    resolution.counts = BatchCounts {
+        trade_count,
+        retried_count: carried_count,
+        edge_count: batch.edge_count(),
+        settled_count,
+        rolled_count: trade_count - settled_count,
+        value: batch.value() + carried_value,
+        ..resolution.counts
+    };
+    on_step(Step::Transfers);
+    let Resolver { retried, is_funded, .. } = resolver;
+    CarriedResolution { resolution, retried, queue_kinds, is_funded, is_complete }
+}
+
+struct Resolver<'a, C> {
+    batch: &'a FrozenBatch,
+    waiting: &'a mut WaitingTrades,
+    find_trades: FindTrades<'a>,
+    funding: &'a Funding<'a, C>,
+    parallelism: Parallelism,
+    retried: Arc<Vec<Trade>>,
+    is_funded: bool,
+}
+
+impl<C: Cover> Resolver<'_, C> {
+    #[inline]
+    fn get_trade(&self, rolled: &RolledTrade) -> &Trade {
+        rolled.get_trade(&self.retried, self.batch.trades())
+    }
+
+    fn limit_parallelism(&self) -> Parallelism {
+        self.parallelism.limit_to(self.retried.len() + self.batch.trades().len())
+    }
+
+    fn resolve_joined_trades(
+        &mut self,
+        funded: Option<Resolution>,
+        on_step: &mut impl FnMut(Step),
+    ) -> Resolution {
+        let (funding, withheld) = (self.funding, list_withheld_trades(self.batch, self.funding));
+        let removed_indexes: Vec<_> = withheld.iter().map(|it| it.trade_index).collect();
+        // Exclusion gives the same survivors after their trades have joined, so this repeats once at most.
+        let mut resolution = loop {
+            let parallelism = self.limit_parallelism();
+            let amended = (!withheld.is_empty() || !self.retried.is_empty())
+                .then(|| self.batch.amend(&removed_indexes, self.retried.clone(), parallelism));
+            let joined = amended.as_ref().unwrap_or(self.batch);
+            let is_covered = !joined.is_anybody_short(funding.cover, parallelism);
+            let mut exclusion = ExclusionResult::default();
+            if self.waiting.count_trades() > 0 {
+                on_step(Step::Cover);
+                let graph = &joined.take_graph(parallelism);
+                let (mut liquidity, mut exposure) =
+                    Liquidity::new(joined, graph, funding.cover, parallelism);
+                let waiting = WaitingExposure::new(
+                    self.waiting,
+                    (joined, graph),
+                    (&mut liquidity, &mut exposure),
+                    funding.cover,
+                    parallelism,
+                );
+                on_step(Step::Legs);
+                exclusion = exclude_members(joined, graph, &mut liquidity, &exposure, &waiting);
+                on_step(Step::Exclusion);
+                if self.retry_trades_of_survivors(&exclusion) {
+                    continue;
+                }
+                let has_trades_that_stay_out = exclusion
+                    .exclusions
+                    .iter()
+                    .any(|it| funding.is_staying_out(it.member) && joined.has_trades(it.member));
+                if !is_covered || has_trades_that_stay_out {
+                    let inputs = (joined, graph, liquidity);
+                    break resolve_exclusion(inputs, exclusion, funding, parallelism, on_step);
+                }
+            } else if !is_covered {
+                break resolve_all_trades(joined, funding, parallelism, on_step);
+            }
+            on_step(Step::Readmission);
+            let funded = funded.filter(|_| amended.is_none());
+            self.is_funded = funded.is_some();
+            let resolution = funded.unwrap_or_else(|| settle_all_trades(joined, parallelism));
+            break resolution.add_exclusion(exclusion);
+        };
+        let offset = self.retried.len() as u32;
+        let withheld = withheld
+            .into_iter()
+            .map(|rolled| RolledTrade { trade_index: rolled.trade_index + offset, ..rolled });
+        if withheld.len() > 0 {
+            let is_first =
+                |left: &RolledTrade, right: &RolledTrade| left.trade_index < right.trade_index;
+            resolution.rolled = withheld.merge_by(resolution.rolled, is_first).collect();
+        }
+        resolution
+    }
+
+    /// Returns whether any trade between two survivors was still waiting.
+    fn retry_trades_of_survivors(&mut self, exclusion: &ExclusionResult) -> bool {
+        let is_survivor = |member: MemberId| exclusion.by_member[member.to_index()].is_none();
+        let mut numbers = Vec::new();
+        for (member, state) in (0..).map(MemberId).zip(&mut self.waiting.members) {
+            if state.nets.pairs.keys().copied().any(is_survivor) && is_survivor(member) {
+                state.queues.retain(|_, queue| {
+                    queue.take_up_to_size(u128::MAX, &mut numbers, is_survivor);
+                    queue.count_trades() > 0
+                });
+            }
+        }
+        if numbers.is_empty() {
+            return false;
+        }
+        numbers.sort_unstable();
+        let trades = (self.find_trades)(&numbers);
+        self.waiting.subtract_taken_trades(&trades, self.find_trades);
+        for ((member, asset), _) in trades.iter().flat_map(super::get_credits) {
+            self.waiting.record_cover_increase(member, asset);
+        }
+        let is_first = |left: &Trade, right: &Trade| left.number < right.number;
+        self.retried = Arc::new(self.retried.iter().copied().merge_by(trades, is_first).collect());
+        true
+    }
+
+    /// Runs [`Completion`], and returns whether it ended within `visit_limit`.
+    fn complete(
+        &mut self,
+        resolution: &mut Resolution,
+        changed_positions: Vec<PositionKey>,
+        visit_limit: u64,
+    ) -> bool {
+        let mut stays_out = vec![false; self.batch.member_count()];
+        for exclusion in &resolution.exclusions {
+            stays_out[exclusion.member.to_index()] = self.funding.is_staying_out(exclusion.member);
+        }
+        let mut completion = Completion::new(self.funding.cover, resolution);
+        let mut rolled_indexes = Vec::new();
+        for (index, rolled) in resolution.rolled.iter().enumerate() {
+            let trade = self.get_trade(rolled);
+            if rolled.cause.get_short_side().is_some()
+                && !stays_out[trade.buyer.to_index()]
+                && !stays_out[trade.seller.to_index()]
+            {
+                completion.add_candidate(*trade, rolled.cause);
+                rolled_indexes.push(index);
+            }
+        }
+        let positions = changed_positions.into_iter().chain(self.waiting.list_changes());
+        for position in positions.filter(|(member, _)| !stays_out[member.to_index()]) {
+            completion.schedule_position(position);
+        }
+        let is_complete =
+            completion.settle_covered_trades(self.waiting, self.find_trades, visit_limit);
+        let Completion { candidates, trade_visits, .. } = completion;
+        resolution.counts.readmission_trade_visits += trade_visits;
+        if trade_visits > 0 {
+            let mut causes = vec![None; self.retried.len() + self.batch.trades().len()];
+            resolution
+                .rolled
+                .iter()
+                .for_each(|it| causes[it.trade_index as usize] = Some(it.cause));
+            let (tried, taken) = candidates.split_at(rolled_indexes.len());
+            for (index, (_, cause)) in rolled_indexes.into_iter().zip(tried) {
+                causes[resolution.rolled[index].trade_index as usize] = *cause;
+            }
+            self.revise_resolution(resolution, &causes, taken.to_vec());
+        }
+        is_complete
+    }
+
+    /// Replaces the outcomes with `causes`, by trade index, and adds the waiting trades `taken`.
+    fn revise_resolution(
+        &mut self,
+        resolution: &mut Resolution,
+        causes: &[Option<RollCause>],
+        mut taken: Vec<(Trade, Option<RollCause>)>,
+    ) {
+        taken.sort_unstable_by_key(|(trade, _)| trade.number);
+        let taken_trades: Vec<_> = taken.iter().map(|(trade, _)| *trade).collect();
+        self.waiting.subtract_taken_trades(&taken_trades, self.find_trades);
+        let (retried_causes, new_causes) = causes.split_at(self.retried.len());
+        let retried = self.retried.iter().copied().zip(retried_causes.iter().copied());
+        let (retried, mut causes): (Vec<_>, Vec<_>) =
+            retried.merge_by(taken, |left, right| left.0.number < right.0.number).unzip();
+        let settled = retried.iter().zip(&causes).filter(|(_, cause)| cause.is_none());
+        let settled = Arc::new(settled.map(|(trade, _)| *trade).collect());
+        let removed_indexes: Vec<_> =
+            new_causes.iter().positions(Option::is_some).map(|index| index as u32).collect();
+        causes.extend(new_causes);
+        (self.retried, self.is_funded) = (Arc::new(retried), false);
+
+        let parallelism = self.limit_parallelism();
+        let settled = self.batch.amend(&removed_indexes, settled, parallelism);
+        let Resolution { transfers, counts, .. } = settle_all_trades(&settled, parallelism);
+        let BatchCounts { transfer_count, transfer_lower_bound, settled_value, .. } = counts;
+        resolution.counts = BatchCounts {
+            transfer_count,
+            transfer_lower_bound,
+            settled_value,
+            ..resolution.counts
+        };
+        resolution.transfers = transfers;
+        resolution.rolled = crate::rolled::list_rolled_trades(&causes);
+        resolution.shortfalls = self.compute_shortfalls(resolution);
+    }
+
+    /// See [`Resolution::shortfalls`].
+    fn compute_shortfalls(&self, resolution: &Resolution) -> Vec<Vec<(AssetId, u128)>> {
+        let mut nets = HashMap::<PositionKey, i128>::new();
+        for rolled in &resolution.rolled {
+            let trade = self.get_trade(rolled);
+            let (member, sign) = match rolled.cause.get_short_side() {
+                Some(Side::Buy) => (trade.buyer, 1),
+                Some(Side::Sell) => (trade.seller, -1),
+                None => continue,
+            };
+            *nets.entry((member, trade.instrument)).or_default() +=
+                sign * i128::from(trade.quantity);
+            *nets.entry((member, AssetId::CASH)).or_default() -= sign * i128::from(trade.amount);
+        }
+        let mut shortfalls = vec![Vec::new(); self.batch.member_count()];
+        for ((member, asset), net) in nets.into_iter().sorted_unstable() {
+            let slack = net + resolution.compute_slack(self.funding.cover, member, asset);
+            if slack < 0 {
+                shortfalls[member.to_index()].push((asset, slack.unsigned_abs()));
+            }
+        }
+        shortfalls
+    }
+
+    /// Returns, for each flooded buyer, the cash that it has left. Its larger purchases wait for cash
+    /// even if their sellers are short too, so that the sellers' other business does not retry them.
+    fn find_flooded_buyers(&self, resolution: &Resolution) -> Vec<Option<i128>> {
+        let members = self.waiting.iter_members().take(self.batch.member_count());
+        let buyers = members.map(|(member, state)| {
+            let queued_count = state.queues.get(&AssetId::CASH).map_or(0, |it| it.count_trades());
+            let cash = resolution.compute_slack(self.funding.cover, member, AssetId::CASH);
+            (cash, queued_count as i64 - 2 * state.nets.sale_count as i64)
+        });
+        let mut buyers: Vec<_> = buyers.collect();
+        for rolled in resolution.rolled.iter().filter(|it| it.cause.get_short_side().is_some()) {
+            let trade = self.get_trade(rolled);
+            let (cash, excess_count) = &mut buyers[trade.buyer.to_index()];
+            *excess_count += i64::from(*cash < trade.amount.into());
+            buyers[trade.seller.to_index()].1 -= 2;
+        }
+        let buyers = buyers.into_iter().zip(self.funding.statuses);
+        let flooded = buyers.map(|((cash, excess_count), status)| {
+            (excess_count > MIN_FLOOD_TRADES && *status == MemberStatus::Active).then_some(cash)
+        });
+        flooded.collect()
+    }
+}
