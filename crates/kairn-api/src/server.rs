@@ -188,6 +188,8 @@ async fn serve_calls(
         .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        // A follower cancels its reads of late bundles together. The default of 20 ends the connection.
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
         .serve_connection(TokioIo::new(stream), service)
