@@ -151,9 +151,25 @@ impl TradeId {
     #[inline]
     pub fn compute_key(&self) -> TradeKey {
         // A trade id fits one block, which SHA instructions compress faster than BLAKE3 can.
-        let digest = <sha2::Sha256 as sha2::Digest>::digest(self.as_bytes());
-        TradeKey(u128::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
+        TradeKey(hash_short_message(&self.bytes, self.length.into()))
     }
+}
+
+/// Returns the first 16 bytes, little-endian, of the SHA-256 digest of `bytes[..length]`. Any other
+/// bytes must be 0. For one block, the library's buffering costs half as much as its compression.
+#[inline(always)]
+fn hash_short_message(bytes: &[u8], length: usize) -> u128 {
+    let mut state = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+    let mut block = [0; 64];
+    block[..55][..bytes.len()].copy_from_slice(bytes);
+    block[length] = 0x80;
+    block[56..].copy_from_slice(&(8 * length as u64).to_be_bytes());
+    sha2::block_api::compress256(&mut state, &[block]);
+    let words = state[..4].iter().rev();
+    words.fold(0, |digest, word| digest << 32 | u128::from(word.swap_bytes()))
 }
 
 impl std::fmt::Display for TradeId {
@@ -217,8 +233,7 @@ impl TradeKey {
         let [instrument, quantity, amount] = encode_terms(terms);
         let [low, high] = [self.0 as u64, (self.0 >> 64) as u64].map(u64::to_le_bytes);
         let words = [low, high, instrument, quantity, amount];
-        let digest = <sha2::Sha256 as sha2::Digest>::digest(words.as_flattened());
-        u64::from_le_bytes(*digest.first_chunk().expect("32 bytes"))
+        hash_short_message(words.as_flattened(), size_of_val(&words)) as u64
     }
 
     /// Returns the hash of rules 1, for which a counterparty can construct collisions.
@@ -256,6 +271,16 @@ impl IndexChecksum {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn key_of_every_id_length_is_its_sha256_digest() {
+        let characters: Vec<u8> = (b'0'..).take(MAX_TRADE_ID_BYTES).collect();
+        for length in 1..=MAX_TRADE_ID_BYTES {
+            let expected = <sha2::Sha256 as sha2::Digest>::digest(&characters[..length]);
+            let key = TradeId::new(&characters[..length]).unwrap().compute_key();
+            assert_eq!(key.0.to_le_bytes(), expected[..16]);
+        }
+    }
 
     #[test]
     fn group_stores_the_common_prefix_once() {
