@@ -9,7 +9,7 @@ use kairn_protocol::LogIndex;
 use kairn_storage::{PartialLookup, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::{Prepared, settlement::Admitted};
+use super::{Prepared, prepare_committed, settlement::Admitted};
 use crate::{
     ReplicaError,
     node::Node,
@@ -46,6 +46,11 @@ impl AdmissionStage {
             match prepared {
                 Prepared::Entries(entries) => {
                     for (point, entry) in entries {
+                        self.apply_entry(point, entry).await?;
+                    }
+                }
+                Prepared::SmallEntries(entries) => {
+                    for (point, entry) in prepare_committed(&self.node, entries)? {
                         self.apply_entry(point, entry).await?;
                     }
                 }

@@ -6,7 +6,11 @@ mod settlement;
 
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{self, BoxFuture},
+    stream,
+};
 use kairn_consensus::{ApplyPoint, Committed, Output, SnapshotPoint};
 use kairn_ledger::PreparedEntry;
 use kairn_protocol::{LogIndex, ReplicaId};
@@ -21,11 +25,18 @@ use crate::{
 
 /// The entries that may wait for `Settlement`. `AdmissionStage` also bounds their trades.
 const MAX_ADMITTED_ENTRIES: usize = 8192;
+/// The least payload that is worth two further changes of thread.
+const JOB_BYTES: usize = 32 << 10;
+
+type Job = BoxFuture<'static, Result<Prepared, ReplicaError>>;
+/// Entries of consensus itself have no `PreparedEntry`.
+type PreparedEntries = Vec<(ApplyPoint, Option<(PreparedEntry, PartialLookup)>)>;
 
 /// What preparation hands to `Admission`, in log order.
 enum Prepared {
-    /// Entries of consensus itself have no `PreparedEntry`.
-    Entries(Vec<(ApplyPoint, Option<(PreparedEntry, PartialLookup)>)>),
+    Entries(PreparedEntries),
+    /// Less than `JOB_BYTES`, which the thread of `Admission` prepares itself.
+    SmallEntries(Vec<Committed>),
     InstallSnapshot {
         snapshot: SnapshotPoint,
         sender: ReplicaId,
@@ -46,16 +57,8 @@ pub(crate) fn start_stages(
     let (admitted_sender, admitted) = mpsc::channel(MAX_ADMITTED_ENTRIES);
     let admission = AdmissionStage::new(node.clone(), trade_index, admitted_sender, index);
     let settlement = SettlementStage::new(node.clone(), history, index);
-    let (preparation, admission) =
-        (prepare_output(node.clone(), output, prepared_sender), admission.run(prepared));
-    // On one core, a further thread for preparation only adds context switches.
-    if node.core_count == 1 {
-        let stages = async { tokio::try_join!(biased; preparation, admission).map(drop) };
-        node.environment.spawn_worker("admission", supervisor.supervise(stages));
-    } else {
-        supervisor.spawn(preparation);
-        node.environment.spawn_worker("admission", supervisor.supervise(admission));
-    }
+    supervisor.spawn(prepare_output(node.clone(), output, prepared_sender));
+    node.environment.spawn_worker("admission", supervisor.supervise(admission.run(prepared)));
     node.environment.spawn_worker("settlement", supervisor.supervise(settlement.run(admitted)));
 }
 
@@ -64,18 +67,8 @@ async fn prepare_output(
     output: mpsc::Receiver<Output>,
     sender: mpsc::Sender<Prepared>,
 ) -> Result<(), ReplicaError> {
-    let jobs = ReceiverStream::new(output).flat_map(split_output).map(|output| async {
-        match output {
-            Output::Entries(entries) if node.core_count == 1 => prepare_committed(&node, entries),
-            Output::Entries(entries) => {
-                node.run_blocking(|node| prepare_committed(node, entries)).await
-            }
-            Output::InstallSnapshot { snapshot, sender, done } => {
-                Ok(Prepared::InstallSnapshot { snapshot, sender, done })
-            }
-        }
-    });
-    let mut jobs = jobs.buffered(node.core_count.min(8));
+    let jobs = ReceiverStream::new(output).flat_map(|it| stream::iter(create_jobs(&node, it)));
+    let mut jobs = jobs.boxed().buffered(node.core_count.min(8)).boxed();
     while let Some(prepared) = jobs.next().await {
         if sender.send(prepared?).await.is_err() {
             break;
@@ -85,16 +78,29 @@ async fn prepare_output(
 }
 
 /// Splits a run of entries into jobs of about `JOB_BYTES`, so that a backlog uses every core.
-fn split_output(output: Output) -> impl Stream<Item = Output> {
-    const JOB_BYTES: usize = 32 << 10;
-    let Output::Entries(entries) = output else { return stream::iter(vec![output]) };
+fn create_jobs(node: &Arc<Node>, output: Output) -> Vec<Job> {
     let get_length = |entry: &Committed| entry.payload.as_ref().map_or(0, |payload| payload.len());
-    let jobs =
-        split_by_size(&entries, JOB_BYTES, get_length).map(|job| Output::Entries(job.to_vec()));
-    stream::iter(jobs.collect::<Vec<_>>())
+    let create_job = |entries: &[Committed]| {
+        let (node, entries) = (node.clone(), entries.to_vec());
+        let prepare = |node: &Node| prepare_committed(node, entries).map(Prepared::Entries);
+        async move { node.run_blocking(prepare).await }.boxed()
+    };
+    let prepared = match output {
+        Output::Entries(entries) if entries.iter().map(get_length).sum::<usize>() >= JOB_BYTES => {
+            return split_by_size(&entries, JOB_BYTES, get_length).map(create_job).collect();
+        }
+        Output::Entries(entries) => Prepared::SmallEntries(entries),
+        Output::InstallSnapshot { snapshot, sender, done } => {
+            Prepared::InstallSnapshot { snapshot, sender, done }
+        }
+    };
+    vec![future::ok(prepared).boxed()]
 }
 
-fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared, ReplicaError> {
+fn prepare_committed(
+    node: &Node,
+    committed: Vec<Committed>,
+) -> Result<PreparedEntries, ReplicaError> {
     let payloads = committed.iter().filter_map(|entry| entry.payload.as_ref());
     node.snapshots.add_log_bytes(payloads.clone().map(|payload| payload.len() as u64).sum());
     let payloads =
@@ -113,5 +119,5 @@ fn prepare_committed(node: &Node, committed: Vec<Committed>) -> Result<Prepared,
     let entries = committed
         .into_iter()
         .map(|entry| (entry.point, entry.payload.and_then(|_| prepared.next())));
-    Ok(Prepared::Entries(entries.collect()))
+    Ok(entries.collect())
 }
