@@ -70,3 +70,34 @@ one thread, so the index is not the limit at 2,000,000. Huge pages are the next 
 
 Opening a second index in a process that has just dropped a large one, as a snapshot installation does, raised the resident size from 733 MiB
 to 1,258 MiB. The allocator probably keeps the old locators' memory in the worker's arena.
+
+## Format 2
+
+At 2,000,000 trades/s the index's 39 bytes were half the disk's budget, and lookups slowed with each 134 million keys.
+
+| option | bytes a key | verdict |
+|---|--:|---|
+| a fingerprint and a location in history | about 8 | Rejected on paper. A lost or archived chunk would stop de-duplication, and a rebuilt replica would need six days of history before it applies an entry. |
+| a 96-bit key | 23 | Rejected on paper. A member could construct a collision. |
+| **omit the 37 key bits that the position implies; pack the numbers** | 27.2 | Chosen. It loses nothing. A match also reads the block's fingerprints, so that all 128 bits are compared. |
+
+One locator now covers a whole date. Buckets have free slots, so a run is inserted in place instead of copying the locator. Beyond 256 runs the
+buckets double, and the tag gives a bit to the run number.
+
+`measure_storage /dev/shm index 1 400 3000000`, old and new side by side, with the product's allocator, at a load average of 30 to 50. It is one run; a pair before the first fix below agreed.
+
+| 400 million keys in one date | old | new |
+|---|--:|--:|
+| median ns a key, by quarter | 215, 315, 472, 600 | 203, 250, 299, 307 |
+| CPU ns a key: caller, worker | 428, 259 | 294, 216 |
+| the same for 60 million keys | 267, 259 | 294, 246 |
+| an old duplicate, us | 5.6 | 9.0 |
+| open, s | 3.9 | 13.9; 5.0 with three loads instead of twelve, on a quieter machine |
+
+So small dates gain no CPU time. The remaining growth is probably cache misses and false matches, which reach 0.3% of new keys.
+
+**Failed:** all shards doubled their buckets at the same run, and insertions waited for 8 and 12 s. Each shard now doubles at its own run; the slowest call took 124 ms.
+
+**Wrong guess:** that prefetch instructions would halve a lookup. They changed it by less than the noise.
+
+The worker now holds the locator's write lock while it inserts a block, so a worker that loses its core delays lookups. Under this load, p99.9 of a call was 11 to 24 ms, against 11 to 21 ms.

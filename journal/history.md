@@ -106,3 +106,9 @@ A replica counted every archived chunk up to its snapshot as its own history. Af
 but kept its archive would have served the abandoned trades. Refusing such an archive at the start would miss that
 replica, which cannot tell a restore from a lost disk. Fetching everything again would punish each lost disk. So the
 later chunks wait until one equals a peer's, whose certificate chains to all earlier ones.
+
+## With format 2
+
+One run at the full size, built without link-time optimisation, at a load average of 30 to 50: 255,323,814 trades settled and audited, a peak of 1,718 MiB (1,803 after
+a restart), six restarts in 3.5 to 5.3 s, and day ten 7% below day one. A trade took 4.2 to 4.7 us of CPU, of which the history and index workers had 10% and 5%.
+Release 0.4.0, with link-time optimisation, took 2.9 us on its first day beside it. That difference was not traced.

@@ -16,7 +16,9 @@ use super::{
 use crate::{Result, SnapshotStore, StoredFile};
 
 /// The number of runs whose summaries are in memory together on open.
-pub(super) const RUNS_PER_LOAD: usize = 64;
+const MIN_RUNS_PER_LOAD: usize = 64;
+/// Each load copies the locator.
+const MAX_LOAD_COUNT: usize = 3;
 /// The number of entries that are copied from the active memtable under one acquisition.
 const ENTRIES_PER_COPY: usize = 4096;
 
@@ -63,7 +65,10 @@ impl DateIndex {
     }
 
     /// `files` are all files of one date, in order. `summaries` is scratch space.
-    pub(super) fn open(files: &[(Header, StoredFile)], summaries: &mut [Vec<u8>]) -> Result<Self> {
+    pub(super) fn open(
+        files: &[(Header, StoredFile)],
+        summaries: &mut Vec<Vec<u8>>,
+    ) -> Result<Self> {
         let Header { date, layout, .. } = files[0].0;
         let run_count = files.iter().take_while(|(header, _)| header.is_run()).count();
         let run_length = layout.get_run_length() as u64;
@@ -80,13 +85,14 @@ impl DateIndex {
         }
 
         let mut runs = Runs::default();
-        for files in files[..run_count].chunks(RUNS_PER_LOAD) {
+        summaries.resize(MIN_RUNS_PER_LOAD.max(run_count.div_ceil(MAX_LOAD_COUNT)), Vec::new());
+        for files in files[..run_count].chunks(summaries.len()) {
             let first_run = runs.runs.len();
             for ((header, stored), summary) in files.iter().cloned().zip(&mut *summaries) {
                 runs.runs.push(Arc::new(Run::open(header, stored, summary)?));
             }
             if first_run == 0 {
-                runs.locator = Locator::new(layout);
+                runs.locator = Locator::new(layout, run_count);
             }
             let mut keys = Vec::new();
             for (number, shard) in runs.locator.shards.iter_mut().enumerate() {
@@ -251,7 +257,7 @@ impl DateIndex {
         let run = Arc::new(run);
         let run_number = self.runs.read().runs.len();
         if run_number == 0 {
-            let locator = Locator::new(self.layout);
+            let locator = Locator::new(self.layout, 1);
             self.runs.write().locator = locator;
         }
         self.runs.write().runs.push(Arc::clone(&run));

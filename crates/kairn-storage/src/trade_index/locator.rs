@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use super::entry::{Fingerprint, KeyHash, Layout};
-use crate::prefetch::prefetch_line;
+use crate::{packing::count_bits, prefetch::prefetch_line};
 
 const FIRST_BUCKET_COUNT: usize = 256;
 /// A shard that grows gets at least one free slot for this many keys.
@@ -36,6 +36,11 @@ impl Bucket {
     }
 }
 
+/// Returns the level of a shard with this `lead` once it holds `run`.
+fn compute_level(run: usize, lead: u8) -> u32 {
+    count_bits((run + run * usize::from(lead) / 64) as u64 >> u8::BITS)
+}
+
 #[derive(Clone)]
 pub(super) struct Shard {
     /// The number of times that the buckets have doubled.
@@ -58,7 +63,7 @@ impl Shard {
     }
 
     fn is_doubling_due(&self, run: usize) -> bool {
-        (run + run * usize::from(self.lead) / 64) >> u8::BITS >> self.level > 0
+        compute_level(run, self.lead) > self.level
     }
 
     /// Returns the bucket, and the element of `tags` without the run.
@@ -125,7 +130,7 @@ impl Shard {
 
     /// Returns a copy with free slots that also holds `keys`, each a fingerprint and a run.
     pub(super) fn grow(&self, keys: &[(Fingerprint, usize)]) -> Self {
-        if keys.iter().any(|(_, run)| self.is_doubling_due(*run)) {
+        if keys.iter().map(|(_, run)| *run).max().is_some_and(|run| self.is_doubling_due(run)) {
             return Self::new(self.level + 1, self.lead).grow(&[&self.list_keys(), keys].concat());
         }
         let bucket_count = self.buckets.len() - 1;
@@ -181,9 +186,14 @@ pub(super) struct Locator {
 }
 
 impl Locator {
-    pub(super) fn new(layout: Layout) -> Self {
+    /// Returns an empty locator with the buckets for `run_count` runs.
+    pub(super) fn new(layout: Layout, run_count: usize) -> Self {
         let leads = (0..64).cycle().take(layout.get_shard_count());
-        Self { shards: leads.map(|lead| Shard::new(0, lead)).collect() }
+        Self {
+            shards: leads
+                .map(|lead| Shard::new(compute_level(run_count - 1, lead), lead))
+                .collect(),
+        }
     }
 
     /// Calls `visit` with the position in `hashes` and the run of each possible match. There are at

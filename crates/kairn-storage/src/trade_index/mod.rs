@@ -41,7 +41,7 @@ use crate::{
 const PREFETCH_KEYS: usize = 64;
 /// Beyond this many unwritten memtables of one date, an insertion waits for the disk.
 const MAX_FULL_MEMTABLES: usize = 8;
-/// Each thread that opens dates holds up to 100 MiB of summaries.
+/// Each thread that opens dates holds up to 100 MiB of summaries, or one byte for each key.
 const MAX_OPEN_THREADS: usize = 3;
 /// Nearly all new trades have one of the newest two dates.
 const ACTIVE_DATE_COUNT: usize = 2;
@@ -270,7 +270,7 @@ fn open_dates(
     files: &[(Header, StoredFile)],
 ) -> Result<BTreeMap<TradeDate, Arc<DateIndex>>> {
     let open_in_turn = |dates: &[&[(Header, StoredFile)]]| -> Vec<Result<_>> {
-        let mut summaries = vec![Vec::new(); date::RUNS_PER_LOAD];
+        let mut summaries = Vec::new();
         let open = |files: &&[(Header, StoredFile)]| {
             Ok((files[0].0.date, Arc::new(DateIndex::open(files, &mut summaries)?)))
         };

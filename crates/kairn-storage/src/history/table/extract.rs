@@ -141,7 +141,7 @@ fn parse_row<'a>(input: &mut &'a [u8]) -> Option<(Row<'a>, bool)> {
     };
     let receiver = u16::try_from(read_varint(input)?).ok()?;
     let values = [read_varint(input)?, read_varint(input)?, read_varint(input)?];
-    let value_bytes: usize = values.map(count_varint_bytes).iter().sum();
+    let value_bytes: usize = values.iter().map(|value| count_varint_bytes(*value)).sum();
     let min_length = 2 + id_suffix.len() + count_varint_bytes(receiver.into()) + value_bytes;
     let row = Row { id_suffix, terms: Terms { side, receiver, values } };
     Some((row, input_length - input.len() == min_length))

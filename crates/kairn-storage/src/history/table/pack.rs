@@ -158,8 +158,8 @@ impl TileWriter {
         group: &Group,
         row: &Row,
     ) -> (&mut Tile, [BandPosition; 2], u64) {
-        let parties =
-            [group.origin.submitter, row.terms.receiver].map(|it| self.members[usize::from(it)]);
+        let get_position = |member: u16| self.members[usize::from(member)];
+        let parties = [get_position(group.origin.submitter), get_position(row.terms.receiver)];
         let tile = &mut self.tiles[parties[0].band * self.band_count + parties[1].band];
         let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
         (tile, parties, gap)
