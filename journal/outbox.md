@@ -1,0 +1,33 @@
+# Windows from the outbox to the network
+
+## The problem
+
+The path from a submission to the socket had three unbounded channels, a pacer with ten constants, and hedging. Both
+controllers read a slow reply as a fault. Once the leader holds back a heavy member's groups on purpose, a slow reply is
+normal. Only signed groups were stored, so the rest of a long outage's trades were lost in a crash.
+
+The books also waited for the disk after eight pages of statements. With every disk job held,
+`funds_every_batch_while_the_disk_stalls_and_then_stores_them_in_one_file` timed out waiting for a batch. It now settles
+30 trades, each in its own batch, and the statements take at most four files instead of one for each batch.
+
+## Options
+
+Those not chosen were rejected by reasoning, and not built. The gain of each choice in latency was not measured by itself.
+
+| question | chosen | rejected |
+|---|---|---|
+| When is a group signed? | After 15 ms, with at most three unanswered groups that are not full. Slow answers then make larger groups without any estimate of the round trip. | A fixed interval alone: an outage fills the 128 sequences with tiny groups within 2 s. |
+| Where does the excess wait? | Packed in memory and in the log, up to 5,000,000 trades. A trade that is signed before the next flush is written once. | Only on disk: a recovered outbox must be compared with the stream, which needs a key for each trade in memory anyway. |
+| What if statements outrun the disk? | Drop them at 32 MiB, and read them again with a second copy of the books. | Waiting, which is the fault. |
+| How is a slow server found? | A replica is asked for the batch 200 ms after its close, if the call has not come. | Hedging: it repeats commands just when the leader is throttling them, and never moved the event stream in time. |
+| How does a bulk client overlap requests? | The response's header marks the trades' place in the outbox. | Concurrent requests without it, which lose the order between rows with one id. |
+
+The cost of dropping hedging: in the client's test, a command whose replica goes silent is answered after 400 to 510 ms of
+virtual time, where it was 50 to 60. A follower that is slow by less than 500 ms keeps its members' acknowledgements slow until
+a funding call is overdue.
+
+## What failed
+
+The first version merged stored chunks into one group, and handed out the answers in order. Recovered chunks have no caller, so
+later callers got other rows' answers. The node's own tests passed; the simulation failed in about a quarter of its 200 seeds.
+Each caller's part now carries its first row.
