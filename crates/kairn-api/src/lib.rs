@@ -18,6 +18,7 @@ mod pair_key;
 mod priority;
 mod server;
 mod settlement;
+mod tick;
 mod tls;
 mod tls_connector;
 
@@ -32,6 +33,7 @@ pub use pair_key::{CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SealContext, Sub
 pub use priority::Prioritization;
 pub use server::{Caller, Listener, bind_tcp_listener, serve};
 pub use settlement::*;
+pub use tick::{Tick, TickHint};
 pub use tls_connector::TlsConnector;
 
 type HttpRequest = http::Request<tonic::body::Body>;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kairn_api::Tick;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{BundledCommand, Intake, intake::Resend};
@@ -12,6 +13,11 @@ pub const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The way to one leader.
 pub trait BundleSink: Send {
+    /// Returns the times at which bundles leave. With `None`, a first command leaves at once.
+    fn get_tick(&self) -> Option<Tick> {
+        None
+    }
+
     /// Returns the least time until the next bundle, or `None` if the way is broken.
     fn send_bundle(
         &mut self,
@@ -30,8 +36,17 @@ pub async fn forward_commands(
 ) {
     intake.resend_commands(Resend::All);
     let send = async {
+        let mut has_more = true;
         loop {
-            let (commands, has_more) = intake.take_bundle().await;
+            intake.wait_for_unsent().await;
+            if !has_more && let Some(tick) = sink.get_tick() {
+                sleep_until(tick.find_next(Instant::now())).await;
+            }
+            let commands;
+            (commands, has_more) = intake.take_bundle();
+            if commands.is_empty() {
+                continue;
+            }
             let start = Instant::now();
             let Some(interval) = sink.send_bundle(commands).await else { return };
             if has_more || interval.is_zero() {

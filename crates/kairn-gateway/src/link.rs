@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kairn_api::SubscriptionGrant;
+use kairn_api::{SubscriptionGrant, TickHint};
 use kairn_protocol::{
     Digest, GatewayInfo, HistoryEpochId, LogIndex, PublicKey, ReplicaInfo, StreamId,
 };
@@ -53,7 +53,11 @@ pub struct ReplicaState {
     /// The last `source_token` that the replica has received.
     pub source_token: u64,
     pub conditions: IntakeConditions,
-    /// The least time between two bundles of this gateway.
+    /// When to send bundles.
+    pub tick: TickHint,
+    /// The recent mean time from the preparation of an entry until its events are written.
+    pub apply_latency: Duration,
+    /// Without a tick, the least time between two bundles of this gateway.
     pub bundle_interval: Duration,
     /// The rate from which this gateway sends its bundles to the followers too.
     pub broadcast_bytes_per_second: u64,

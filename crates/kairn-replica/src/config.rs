@@ -50,7 +50,10 @@ pub struct Tuning {
     /// The gateways broadcast from the same total rate.
     #[serde(alias = "spread_bytes_per_second")]
     pub broadcast_bytes_per_second: u64,
-    /// The bundles a second that the leader asks of all gateways together, for every two cores or
+    /// While the network has gateways: the common period of groups, bundles and entries. With 0, each
+    /// hop has only its own least interval. See `journal/gateways.md`.
+    pub tick_interval_ms: u64,
+    /// Without a tick, the bundles a second that the leader asks of all gateways together, for every two cores or
     /// fewer. More lower the latency, and each costs a packet. See `journal/gateways.md`.
     pub bundles_per_second: u32,
     /// One member's quota of command bytes per second, for each core of the replica.
@@ -84,6 +87,7 @@ impl Default for Tuning {
         Self {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
+            tick_interval_ms: 15,
             bundles_per_second: 1_000,
             broadcast_bytes_per_second: 2 << 20,
             member_bytes_per_second_per_core: 4 << 20,
@@ -154,6 +158,7 @@ impl Validate for ReplicaConfig {
             ("id", self.id, 1..=u64::MAX),
             ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
             ("tuning.bundles_per_second", tuning.bundles_per_second.into(), 100..=100_000),
+            ("tuning.tick_interval_ms", tuning.tick_interval_ms, 0..=100),
             ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
             (
                 "tuning.member_bytes_per_second_per_core",

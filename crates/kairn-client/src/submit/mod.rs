@@ -18,6 +18,7 @@ use std::{
 };
 
 use futures::FutureExt;
+use kairn_api::Tick;
 use kairn_protocol::{Outcome, SignedCommand, limits::MAX_COMMAND_BYTES};
 use parking_lot::Mutex;
 pub use pending::SubmitDelay;
@@ -56,6 +57,8 @@ struct SharedState {
     open_servers: Vec<Arc<Server>>,
     /// The payload bytes that were submitted, which decay with each tick.
     recent_bytes: usize,
+    /// That of the best open server.
+    tick: Option<Tick>,
 }
 
 impl SharedState {
@@ -93,6 +96,10 @@ impl SubmitterHandle {
     /// Returns the best server with an open stream for which `is_eligible` holds.
     pub fn find_open_server(&self, is_eligible: impl Fn(&Server) -> bool) -> Option<Arc<Server>> {
         self.state.lock().open_servers.iter().find(|server| is_eligible(server)).cloned()
+    }
+
+    pub fn get_tick(&self) -> Option<Tick> {
+        self.state.lock().tick
     }
 
     pub fn get_delay(&self) -> Option<SubmitDelay> {

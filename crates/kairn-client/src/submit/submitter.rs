@@ -2,7 +2,10 @@
 
 use std::{future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
-use kairn_api::proto::Reply;
+use kairn_api::{
+    Tick, TickHint,
+    proto::{Reply, SubmitResponse},
+};
 use kairn_protocol::{Outcome, Refusal, decode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -67,6 +70,7 @@ impl Submitter {
                 _ = ticks.tick() => self.handle_tick(),
                 (index, has_changed, result) = response => {
                     let server = self.streams[index].server.id;
+                    let result = result.inspect(|it| self.refine_group_tick(server, it));
                     let result = result.and_then(|it| self.handle_replies(server, it.replies));
                     if let Err(status) = &result {
                         self.close_stream(index, status);
@@ -99,6 +103,15 @@ impl Submitter {
         }
         let random = self.servers.environment.generate_u64();
         self.arrange_streams(random.is_multiple_of(MEAN_OPENING_TICKS));
+    }
+
+    fn refine_group_tick(&self, server: ServerId, response: &SubmitResponse) {
+        let mut state = self.state.lock();
+        if state.open_servers.first().is_some_and(|best| best.id == server) {
+            let hint =
+                TickHint { period_us: response.tick_period_us, delay_us: response.tick_delay_us };
+            state.tick = Tick::refine_estimate(state.tick, hint, Instant::now());
+        }
     }
 
     /// Returns an error if the server should be left.

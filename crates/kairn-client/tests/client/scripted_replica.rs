@@ -123,6 +123,8 @@ impl Settlement for ScriptedReplica {
                 SubmitResponse {
                     replies,
                     topology_hash: 0,
+                    tick_delay_us: 0,
+                    tick_period_us: 0,
                     is_busy: replica.state.lock().leader == Some(replica.id),
                 }
             });

@@ -103,16 +103,15 @@ impl Intake {
         self.window.lock().get_waiting_bytes()
     }
 
-    /// Waits for the commands of the next bundle, and returns them and whether more are unsent.
-    /// It is cancel-safe.
-    pub(crate) async fn take_bundle(&self) -> (Vec<BundledCommand>, bool) {
-        loop {
-            let (commands, has_more) = self.window.lock().take_bundle(Instant::now());
-            if !commands.is_empty() {
-                return (commands, has_more);
-            }
+    pub(crate) async fn wait_for_unsent(&self) {
+        while !self.window.lock().has_unsent() {
             self.has_unsent.notified().await;
         }
+    }
+
+    /// Returns the commands of the next bundle, and whether more are unsent.
+    pub(crate) fn take_bundle(&self) -> (Vec<BundledCommand>, bool) {
+        self.window.lock().take_bundle(Instant::now())
     }
 
     pub(crate) fn resend_commands(&self, selection: Resend) {

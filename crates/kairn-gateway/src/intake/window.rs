@@ -162,7 +162,11 @@ impl Window {
                 turns.extend((!lane.unsent.is_empty()).then_some(signer));
             }
         }
-        (commands, self.classes.iter().any(|class| !class.turns.is_empty()))
+        (commands, self.has_unsent())
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.own_command.is_some() || self.classes.iter().any(|class| !class.turns.is_empty())
     }
 
     /// Queues the selected commands again, and forgets those for which no stream waits.

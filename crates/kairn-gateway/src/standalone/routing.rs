@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use kairn_api::Tick;
 use kairn_protocol::ReplicaId;
 use tokio::time::Instant;
 
@@ -9,6 +10,9 @@ use crate::{IntakeConditions, link::ReplicaState};
 
 /// A working source is left only once another has been preferred for this long.
 const REBALANCE_DELAY: Duration = Duration::from_secs(3);
+/// A follower is slow if its apply latency exceeds this multiple of the best one's, plus the margin.
+const SLOW_FACTOR: u32 = 2;
+const SLOW_MARGIN: Duration = Duration::from_millis(1);
 /// Members stay through an election. After this long without a route, they should go elsewhere.
 const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -39,11 +43,18 @@ pub(super) struct Routing {
     last_route_time: Option<Instant>,
     /// Those of the latest source.
     pub conditions: IntakeConditions,
+    /// When to send bundles, by the messages of the leader.
+    pub tick: Option<Tick>,
 }
 
 impl Routing {
     pub fn set_state(&mut self, replica: ReplicaId, state: ReplicaState) {
-        self.states.insert(replica, state);
+        let previous = self.states.insert(replica, state);
+        if self.find_leader().is_some_and(|(_, leader)| leader == replica) {
+            let is_same_term = previous.is_some_and(|it| it.leader_term == state.leader_term);
+            let estimate = self.tick.filter(|_| is_same_term);
+            self.tick = Tick::refine_estimate(estimate, state.tick, Instant::now());
+        }
     }
 
     pub fn remove_state(&mut self, replica: ReplicaId) {
@@ -66,13 +77,26 @@ impl Routing {
         self.states.iter().filter_map(|(id, state)| Some((state.leader_term?, *id))).max()
     }
 
-    /// Divides the gateways evenly among the serving followers. The leader is the last resort.
+    /// Divides the gateways evenly among the serving followers that are not slow. The leader is the
+    /// last resort.
     pub fn choose_source(&mut self, gateway_index: usize, now: Instant) {
         let serving = || self.states.iter().filter(|(_, state)| state.is_serving);
         let has_follower = serving().any(|(_, state)| state.leader_term.is_none());
         let candidates = serving().filter(|(_, state)| state.leader_term.is_none() == has_follower);
         let candidates: Vec<_> = candidates.map(|(id, _)| *id).collect();
-        let preferred = candidates.get(gateway_index % candidates.len().max(1)).copied();
+        let latencies = candidates.iter().map(|id| self.states[id].apply_latency);
+        let mut latencies: Vec<_> = latencies.collect();
+        latencies.sort_unstable();
+        // Two always remain, so that no replica draws every gateway to itself.
+        let max_latency = latencies.first_chunk().map_or(Duration::MAX, |[best, second]| {
+            best.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN).max(*second)
+        });
+        let is_fast = |id: &&ReplicaId| self.states[*id].apply_latency <= max_latency;
+        let fast: Vec<_> = candidates.iter().filter(is_fast).collect();
+        // The gateways of a fast follower stay when another follower becomes slow.
+        let home = candidates.get(gateway_index % candidates.len().max(1)).filter(is_fast);
+        let substitute = fast.get(gateway_index / candidates.len().max(1) % fast.len().max(1));
+        let preferred = home.or(substitute.copied()).copied();
         let current = self.source.map(|source| source.replica);
         if preferred != current {
             if current.is_some_and(|current| candidates.contains(&current))
@@ -123,6 +147,16 @@ mod tests {
         let sources =
             (0..8).map(|index| choose_source(&mut build_routing(), index, Instant::now()));
         assert_eq!(sources.collect::<Vec<_>>(), [2, 3, 4, 5, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn moves_only_the_gateways_of_a_slow_follower() {
+        let sources = (0..8).map(|index| {
+            let mut routing = build_routing();
+            routing.states.get_mut(&ReplicaId(3)).unwrap().apply_latency = 2 * SLOW_MARGIN;
+            choose_source(&mut routing, index, Instant::now())
+        });
+        assert_eq!(sources.collect::<Vec<_>>(), [2, 2, 4, 5, 2, 4, 4, 5]);
     }
 
     #[test]

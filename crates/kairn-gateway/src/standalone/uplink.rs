@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kairn_api::Tick;
 use kairn_protocol::{NetworkId, ReplicaId, verify_signatures};
 use tokio::sync::mpsc;
 
@@ -50,6 +51,10 @@ struct Uplink<'a> {
 }
 
 impl BundleSink for Uplink<'_> {
+    fn get_tick(&self) -> Option<Tick> {
+        self.gateway.upstream.lock().routing.tick
+    }
+
     async fn send_bundle(&mut self, mut commands: Vec<BundledCommand>) -> Option<Duration> {
         remove_invalid_authenticators(&mut commands, self.gateway.network_id);
         #[cfg(feature = "misbehavior")]

@@ -74,7 +74,13 @@ async fn run_attempt(
             }
             context.outbox.update(|state| state.handle_invalid_sequence(sequence, &identity));
         }
-        outcome => context.outbox.update(|it| it.complete_command(sequence, &outcome, false)),
+        outcome => {
+            let group_tick = context.client.get_group_tick();
+            context.outbox.update(|state| {
+                state.group_tick = group_tick;
+                state.complete_command(sequence, &outcome, false)
+            })
+        }
     }
     Ok(())
 }

@@ -39,6 +39,7 @@ pub(crate) struct OutboxState {
     pub(super) is_taking_over: bool,
     pub(super) queue: TradeQueue,
     last_group_time: Option<Instant>,
+    pub(super) group_tick: Option<kairn_api::Tick>,
     pub(super) sequences: Sequences,
     pub(super) applied_sequence: u64,
     pub(super) cursor: LogIndex,
@@ -63,6 +64,7 @@ impl OutboxState {
             is_taking_over: false,
             queue: TradeQueue::default(),
             last_group_time: None,
+            group_tick: None,
             sequences: Sequences::new(next_sequence),
             applied_sequence: 0,
             cursor: 0,
@@ -129,7 +131,7 @@ impl OutboxState {
         let is_partial = !self.queue.is_next_group_complete();
         let has_room = has_room_for_group(&self.open, &self.sequences, is_partial);
         (has_room && !self.is_suspended && !is_inherited).then(|| match is_partial {
-            true => get_partial_group_deadline(start_time, self.last_group_time),
+            true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
         })
     }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use kairn_api::Tick;
 use kairn_protocol::limits::SEQUENCE_WINDOW;
 use tokio::time::Instant;
 
@@ -18,7 +19,7 @@ const MAX_TRADES_IN_FLIGHT: usize = 1 << 16;
 /// A group costs the network as much as about 50 trades. With this many unanswered groups that had
 /// room for more, the next one keeps growing, so slower answers mean fewer and larger groups.
 const MAX_PARTIAL_GROUPS: usize = 3;
-/// How long a trade waits for others to join its group.
+/// How long a trade waits for others to join its group, unless a gateway gives a tick.
 const GROUP_INTERVAL: Duration = Duration::from_millis(15);
 /// The first trade after this long without a group is sent at once.
 const IDLE_TIME: Duration = Duration::from_secs(1);
@@ -88,9 +89,12 @@ pub(super) fn has_room_for_group(
 pub(super) fn get_partial_group_deadline(
     start_time: Instant,
     last_group_time: Option<Instant>,
+    tick: Option<Tick>,
 ) -> Instant {
     match last_group_time {
-        Some(time) if start_time < time + IDLE_TIME => start_time + GROUP_INTERVAL,
+        Some(time) if start_time < time + IDLE_TIME => {
+            tick.map_or(start_time + GROUP_INTERVAL, |tick| tick.find_next(start_time))
+        }
         _ => start_time,
     }
 }

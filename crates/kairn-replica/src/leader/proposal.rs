@@ -99,6 +99,10 @@ pub(super) async fn propose_commands(node: &Node) {
     let mut last_message = start;
     loop {
         queue.wait_for_bytes(1).await;
+        if let Some(tick) = crate::relay::get_tick(node) {
+            let deadline = tick.find_next(Instant::now());
+            let _ = tokio::time::timeout_at(deadline, queue.wait_for_bytes(ENTRY_BYTES)).await;
+        }
         while let Some(Some((index, sum))) = proposals.next().now_or_never() {
             windows.record_commit(index, sum);
         }

@@ -7,12 +7,13 @@ mod replies;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
-use kairn_api::PairKey;
+use kairn_api::{PairKey, Tick};
 use kairn_gateway::{
     IntakeConditions,
     link::{GatewayDirectory, compute_topology_hash},
@@ -23,9 +24,12 @@ use kairn_protocol::{
     limits::MAX_MEMBERS,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
-use self::replies::Origin;
+use self::replies::Origins;
 pub(crate) use self::{
     codec::ManifestCodec,
     forward::forward_own_commands,
@@ -46,7 +50,10 @@ pub(crate) struct Relay {
     /// By member key.
     pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
     /// Those of each entry's commands, from its preparation until `Settlement` has applied it.
-    origins: Mutex<BTreeMap<LogIndex, Arc<[Origin]>>>,
+    origins: Mutex<BTreeMap<LogIndex, (Instant, Origins)>>,
+    /// A moving average over the last few hundred entries.
+    pub apply_latency: Mutex<Duration>,
+    tick_origin: OnceLock<Instant>,
 }
 
 /// A gateway's newest `Link` call. Dropping it ends the call.
@@ -89,6 +96,13 @@ pub(crate) fn get_pair_key(node: &Node, member_key: PublicKey) -> Option<Arc<Pai
     }
     keys.insert(member_key, key.clone());
     Some(key)
+}
+
+/// Returns when this replica proposes while it leads, if the network has gateways.
+pub(crate) fn get_tick(node: &Node) -> Option<Tick> {
+    let period = Duration::from_millis(node.config.tuning.tick_interval_ms);
+    let tick = Tick::new(*node.relay.tick_origin.get_or_init(Instant::now), period);
+    tick.filter(|_| !node.relay.directory.borrow().gateways.is_empty())
 }
 
 pub(crate) fn get_intake_conditions(node: &Node) -> IntakeConditions {

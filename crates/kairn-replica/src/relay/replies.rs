@@ -1,14 +1,21 @@
 //! Checks the endorsements of committed commands, and routes each reply to where it is awaited.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kairn_api::CommandId;
 use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
 use kairn_protocol::{DecodeError, Entry, GatewayId, LogIndex, Outcome, PublicKey, Signature};
+use tokio::time::Instant;
 
 use super::get_pair_key;
 use crate::node::Node;
+
+/// The entries over which the apply latency is averaged, and the most that one of them counts for.
+const LATENCY_ENTRY_COUNT: u32 = 256;
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(30);
+
+pub(super) type Origins = Arc<[Origin]>;
 
 pub(super) struct Origin {
     signature: Signature,
@@ -59,7 +66,7 @@ fn record_origins(
         Origin { signature: command.signature, route }
     });
     let origins = origins.collect();
-    node.relay.origins.lock().insert(index, origins);
+    node.relay.origins.lock().insert(index, (Instant::now(), origins));
 }
 
 /// Sends the `replies` of the entry at `index`. `Settlement` is the last stage that has any.
@@ -73,7 +80,15 @@ pub(crate) fn deliver_replies(
         origins if is_last_stage => origins.remove(&index),
         origins => origins.get(&index).cloned(),
     };
-    let Some(origins) = origins.filter(|_| !replies.is_empty()) else { return };
+    let Some((preparation_time, origins)) = origins else { return };
+    if is_last_stage {
+        let sample = preparation_time.elapsed().min(MAX_LATENCY_SAMPLE);
+        let mut latency = node.relay.apply_latency.lock();
+        *latency = (*latency * (LATENCY_ENTRY_COUNT - 1) + sample) / LATENCY_ENTRY_COUNT;
+    }
+    if replies.is_empty() {
+        return;
+    }
     let get_key = |reply: &kairn_ledger::Reply| {
         let signature = origins[reply.index_in_entry as usize].signature;
         let command = CommandId { digest: reply.command_digest, signature };

@@ -40,9 +40,9 @@ impl Submitter for Access {
 
     fn create_heartbeat(&self) -> SubmitResponse {
         SubmitResponse {
-            replies: Vec::new(),
             is_busy: self.node.consensus.watch_status().borrow().role == Role::Leader,
             topology_hash: self.node.relay.topology_hash.load(Ordering::Relaxed),
+            ..SubmitResponse::default()
         }
     }
 }

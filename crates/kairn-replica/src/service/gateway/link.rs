@@ -22,12 +22,14 @@ use tonic::{Status, Streaming};
 
 use crate::{
     node::Node,
-    relay::{LinkHandle, RelayedReply, get_intake_conditions, get_pair_key},
+    relay::{LinkHandle, RelayedReply, get_intake_conditions, get_pair_key, get_tick},
     service::{ResponseStream, access::Access, to_invalid_argument, to_unavailable},
 };
 
 /// The entries whose replies may wait for the gateway to read them.
 const MAX_QUEUED_ENTRIES: usize = 1024;
+/// A round trip to a gateway, and its verification of a bundle.
+const BUNDLE_LEAD_TIME: Duration = Duration::from_millis(5);
 const MAX_STATUS_BYTES: usize = 1024;
 /// The most by which a gateway's copy of the conditions is out of date.
 const MAX_STATE_AGE_MS: u64 = 2_000;
@@ -173,13 +175,17 @@ impl Link {
         let mut conditions = get_intake_conditions(node);
         conditions.max_time_ms =
             conditions.max_time_ms.map(|it| it.saturating_add(MAX_STATE_AGE_MS));
+        let tick = get_tick(node).map(|tick| tick.to_hint(Instant::now(), BUNDLE_LEAD_TIME));
+        let paced_count = if tick.is_some() { 0 } else { gateway_count };
         ReplicaState {
+            tick: tick.unwrap_or_default(),
+            apply_latency: *node.relay.apply_latency.lock(),
             leader_term: (status.role == Role::Leader).then_some(status.term),
             has_majority: status.has_majority,
             is_serving: *self.is_serving.borrow_and_update(),
             source_token,
             conditions,
-            bundle_interval: (Duration::from_secs(gateway_count.into()) / bundles_per_second)
+            bundle_interval: (Duration::from_secs(paced_count.into()) / bundles_per_second)
                 .max(Duration::from_millis(tuning.forward_interval_ms)),
             broadcast_bytes_per_second: (tuning.broadcast_bytes_per_second)
                 .saturating_mul(follower_count.into())
