@@ -13,7 +13,7 @@ use tokio::time::Instant;
 const MAX_PERIOD_US: u32 = 100_000;
 /// Messages can only be late, so an early one moves the estimate further than a late one.
 const MAX_ADVANCE: Duration = Duration::from_micros(900);
-const MAX_POSTPONEMENT: Duration = Duration::from_micros(200);
+const MAX_POSTPONEMENT: Duration = Duration::from_micros(500);
 
 /// A [`Tick`] as a message carries it. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

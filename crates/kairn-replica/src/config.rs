@@ -87,7 +87,7 @@ impl Default for Tuning {
         Self {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
-            tick_interval_ms: 15,
+            tick_interval_ms: 0,
             bundles_per_second: 1_000,
             broadcast_bytes_per_second: 2 << 20,
             member_bytes_per_second_per_core: 4 << 20,

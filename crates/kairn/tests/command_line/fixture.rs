@@ -131,7 +131,7 @@ impl Workspace {
         self.get_json(&format!("keygen network/{name}"))["public_key"].as_str().unwrap().to_owned()
     }
 
-    fn start_node(&mut self, name: &str, role: &str) {
+    pub fn start_node(&mut self, name: &str, role: &str) {
         fs::copy(
             self.get_path("network/network.toml"),
             self.get_path(&format!("network/{name}/network.toml")),

@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod fixture;
+mod gateways;
 mod input_files;
 mod keys;
 mod member;
