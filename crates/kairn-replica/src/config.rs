@@ -51,7 +51,8 @@ pub struct Tuning {
     #[serde(alias = "spread_bytes_per_second")]
     pub broadcast_bytes_per_second: u64,
     /// While the network has gateways: the common period of groups, bundles and entries. With 0, each
-    /// hop has only its own least interval. See `journal/gateways.md`.
+    /// hop has only its own least interval. 15 gives a third of the entries, for leaders that packets
+    /// saturate. It is off because its latency is not measured on separate machines. See `journal/gateways.md`.
     pub tick_interval_ms: u64,
     /// Without a tick, the bundles a second that the leader asks of all gateways together, for every two cores or
     /// fewer. More lower the latency, and each costs a packet. See `journal/gateways.md`.
