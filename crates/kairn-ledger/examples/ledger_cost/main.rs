@@ -51,6 +51,8 @@ struct Arguments {
     /// Holds one new trade in each batch.
     #[arg(long)]
     hold_one: bool,
+    #[arg(long, default_value_t = RULES_VERSION)]
+    rules: u32,
     /// The number of further batches, without new trades.
     #[arg(long, default_value_t = 0)]
     idle_batches: u64,
@@ -174,12 +176,12 @@ impl Stages {
     }
 }
 
-fn provision_stages(workload: &Workload, options: SettlementOptions) -> Stages {
+fn provision_stages(workload: &Workload, rules_version: u32, options: SettlementOptions) -> Stages {
     let scenario = workload.build_scenario();
     let get_key = |principal| derive_key(principal).public_key();
     let genesis = Genesis {
         currency: scenario.settings.currency.clone(),
-        rules_version: RULES_VERSION,
+        rules_version,
         time_ms: 0,
         operator_key: get_key(Principal::Operator),
         central_bank_key: get_key(Principal::Issuer(IssuerId::CENTRAL_BANK)),
@@ -305,6 +307,7 @@ fn run_benchmark(arguments: &Arguments) {
     let workload = Workload::new(spec).unwrap();
     let mut stages = provision_stages(
         &workload,
+        arguments.rules,
         SettlementOptions { is_parallel: arguments.threads > 1, ..Default::default() },
     );
     if arguments.full_register {
