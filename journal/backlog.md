@@ -1,86 +1,65 @@
 # The backlog of rolled trades
 
+Rules 4 carries the backlog by reference. [retry-slices.md](retry-slices.md) has the design of rules 1 to 3.
+
 ## Problem
 
-With the 30% dealer out for 60 batches at peak, 7 million trades are pending. Retrying them all would make each batch 18 times
-larger. A retry must be bounded, keep each leg whole, vary, starve no trade, and drain the backlog within 15 batches once the dealer
-funds. Holds and status queries must still find any trade by number.
+Each batch netted and listed up to a million waiting trades again, and took a larger backlog in slices by instrument. A swap of 1.1 million trades never
+settled, because its cash offset across slices. A two-trade swap waited behind another member's 10 million unpayable trades. An unchanged backlog wrote
+18 GiB a day to its passive counterparty.
 
-## Choosing a slice
+## Options
 
-The first three options were rejected by reasoning, and not built.
+Only the last was built.
 
 | option | verdict |
 |---|---|
-| The oldest trades first | Trades that cannot settle are retried for ever, and the rest starve. |
-| A queue by age | Splits legs: a purchase and the sale that funds it land in different slices. |
-| Hash each leg | Legs stay whole, but a dealer's purchase from one member and its sale to another do not. |
-| Hash each instrument into 4,096 buckets, and pass a cursor over them | Every leg, chain and cycle of an instrument stays together. Chosen. |
+| Waiting trades stay outside the batches until a change of cover selects them | A funding policy authorises what its call shows, so it would never authorise them. Rolled trades would not rejoin together in `positions.csv`. |
+| Carry the nets, but run exclusion only on the tried trades | Exclusion would no longer follow from the frozen positions, so nobody could check it. |
+| Try all of a member's trades when anything of that member changes | An active member changes in every batch. |
+| Carry the nets per pair and instrument, and queue each trade by the position that lacks cover | Chosen. |
 
-Each pass takes the buckets in another order. A bucket larger than a slice is split between legs, and such a leg by age. A leg that
-grows faster than it is retried would hold the cursor for ever, so a split leg is cut off at the newest trade that existed when its
-split began.
+Exclusion runs on the new trades and the carried legs, and reads a leg only if its position can go short. A queue gives the oldest trades that its cover and
+credits could pay for, and 32 probes. A constant number of probes follows a cycle exactly as far as the cycle pays for itself. A multiple of the budget would also
+follow cycles that lose money, in every batch. A last step settles any trade that fits alone, which gives the auditor a rule to check.
 
-Slices are nearly full: in batches 56 to 64 of the run below, seven of nine held more than 990,000 of the 1,000,000 allowed, and the
-smallest 523,450 (the next bucket was a very popular instrument).
+The first version broke `kairn verify`: with no trade listed, a daily statement could omit pending trades unnoticed. Statements now have their count and
+checksum. Neither that checksum nor the one in a call is cryptographic.
 
-The cost of this choice: while the backlog exceeds a slice, an ordinary member's rolled trade also waits for its bucket, about one
-batch per million pending trades. Cash is not kept together, so a slice can need more cash than the whole backlog would.
+## Results
 
-## Storage
+`cargo run --release -p kairn-ledger --example ledger_cost -- ...`, built without LTO, on one thread of a 32-core machine with a load of 40 to 90. Every member's
+books verify every event. Each row is one run. Counts and bytes are exact; times are inflated by the load.
 
-Storing trades by bucket would make a slice free to select, but it needs a sort by number for each batch and a second index for holds.
-Instead trades stay in order of number, one segment per batch, with a two-byte tag each: the bucket and four flags. Selection scans only
-the tags (14 MB for 7 million trades), and its output is already sorted. Totals per agreement are updated trade by trade.
+`--flood-trades N --batches 5 --idle-batches 4`: purchases without cash, from all 320 members. Bytes are all calls, statements and the `Settle` entry, from the third batch.
 
-We guessed that the scans would cost 1 ns a trade. The first version cost much more: matches are scattered, so each mispredicted a branch,
-and ending a retry read the stored trades to compare numbers. Now a 64-bit mask is built per chunk, and the tag names the batch (two flags,
-since at most two frozen batches are unsettled).
+| backlog | trades tried | kB beside 400,000 new trades | kB idle | `CloseFunding` beside new trades | idle |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 0 | 6,433 to 6,457 | 230 | 3 ms | 0.5 ms |
+| 100,000 | 0 | 6,446 to 6,470 | 243 | 95 to 121 ms | 2 to 8 ms |
+| 1,000,000 | 0 | 6,446 to 6,470 | 243 | 68 to 120 ms | 2 to 3 ms |
+| 10,000,000 | 0 | 6,447 to 6,471 | 244 | 62 to 89 ms | 2 to 3 ms |
 
-`ledger_cost --workload dealer-default --batches 64 --outage-batches 60`, one thread, the two versions side by side in one run on a heavily
-shared 32-core EPYC. Batches 57 to 61: 1.4 million trades each, and a backlog of 6.7 to 7.2 million.
+Every new trade settled in its own batch. The batch in which all 10 million first rolled took 23 s to close and 13 s to queue them, and reading that snapshot took 13 s.
 
-| version | `Freeze` | `CloseFunding` | `Settle` |
-|---|--:|--:|--:|
-| a branch per tag, numbers compared | 139 to 257 ms | 167 to 278 ms | 56 to 74 ms |
-| masks, batch in the tag | 100 to 116 ms | 151 to 167 ms | 15 to 20 ms |
+`--workload dealer-default --batches 64 --outage-batches 60 --rules R`, and `--workload delivery-fails --batches 8 --seed S --rules R`:
 
-`CloseFunding` did not change; its difference is noise. The size of the backlog is not entirely free: selection is still linear in the tags,
-and gathering a slice misses the cache more often in a larger backlog.
+| | rules 3 | rules 4 |
+|---|--:|--:|
+| backlog three batches after the dealer's return | 5,101,655 | 0, after the first |
+| that first batch: `Freeze` to `Settle`; all 320 books together | | 3.7 s; 4.7 s |
+| trades tried in a late batch of the default | 72,000 to 100,000 | 5,600 to 9,000 |
+| `CloseFunding` in such a batch | 99 to 145 ms | 401 to 517 ms |
+| trades settled up to the return | 17,203,224 | 17,198,663 |
+| their value, in 10^9 | 71,494 | 71,418 |
+| delivery fails, trades settled, seeds 1 and 2 | 3,196,255; 3,196,157 | 3,196,254; 3,196,158 |
 
-## Result
+## What it costs
 
-In a run of 76 batches with the first version (the slices are the same in both), the backlog peaked at 7,221,698 trades and the process at
-0.9 GB. It drained in 8 batches, in each of which every new trade settled too. A snapshot with 4.3 million pending trades has 96 MB, and
-took 0.3 s to write and 0.5 s to read.
-
-## Slices in a long default (rules 3)
-
-With the dealer out, each slice held a million trades of which nearly all were the dealer's, and could not settle. That had two costs. Another member's
-rolled trade was retried only once in seven batches. And each close took 240 to 350 ms of a core that was already 55% busy, so some of the 59 batches
-took more than 1 s. Its profile was flat: the largest line had 16 ms.
-
-| Option | Result |
-|---|---|
-| Scheduling alone ([peak.md](peak.md#the-priority-of-settlement)) | batches with a full slice took 610 to 1,014 ms in a run of 22, and up to 1,267 ms in others |
-| Smaller slices for everybody while a member is absent | not built: the other members' retries would be rarer still |
-| An absent member's trades wait outside the batches, like a suspended one's | not built: a member without new trades is not waited for, so its answers could always be late and its trades could starve |
-| All other trades, and a tenth of a slice of the absent members' (chosen) | 260 to 640 ms for those batches, in two runs of 60 on a quiet machine |
-
-The rule applies only above `max_retry_trades`, so the slowest batches of a default are now the few in which the backlog approaches that limit. It changes
-results, hence the new rules version.
-The auditor checks the rule; the independent check verifies only the size of a slice.
-
-The selection first read the parties of the whole backlog in each batch, and counted the tags twice. The tags have no bit left, so each segment now
-caches a bit per trade until the set of absent members changes, and marking decrements the counts. These are the times of `begin_retry` in five
-batches with 6.8 to 7.3 million trades waiting, in alternate runs of `ledger_cost --workload dealer-default --batches 64 --outage-batches 61` with a
-temporary timer, on one core of a loaded machine. All six runs gave the same digest of events.
-
-| Run | Before, ms | After, ms | Slowest batch of the default, before and after |
-|--:|---|---|---|
-| 1 | 48 to 65 | 31 to 34 | 121 and 81 |
-| 2 | 38 to 51 | 30 to 34 | 100 and 78 |
-| 3 | 31 to 39 | 20 to 22 | 92 and 50 |
-
-The two changes were not timed apart. Two passes over the tags remain. Counts that every change of a tag maintains would remove one, but would
-add an invariant to six functions for a step that runs once per batch, ahead of `Freeze`.
+- A close with a shortage and a backlog takes two to four times as long as under rules 3. The tried trades are known only at the close, so the indexes of exclusion
+  cannot be built while members answer, and each new debit is looked up among the carried legs.
+- The long default settled 0.1% less value before the return. The workload's caps follow the call, which now holds the dealer's whole backlog, so the two runs
+  do not have equal cover. That cause was not isolated.
+- We guessed that counting a buyer's purchases against its sales would recognise a flood. With `--flood-has-sales` it did not: the purchases waited for the sellers'
+  instruments, whose every change probed them, 430,000 trades a batch. The test now compares values. A flood whose sales are worth over half its purchases is still probed
+  like that while its counterparties trade.

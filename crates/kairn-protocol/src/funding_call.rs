@@ -57,7 +57,7 @@ pub struct CarriedTotals {
     /// The net cash. It is negative if the member pays.
     pub cash: i128,
     /// A linear checksum of the nets in instruments, so that one trade updates it in constant time.
-    pub checksum: u64,
+    pub checksum: [u8; 8],
 }
 
 impl CarriedTotals {
@@ -67,7 +67,8 @@ impl CarriedTotals {
             self.cash += net;
         } else {
             let weight = xxhash_rust::xxh3::xxh3_64(&asset.0.to_le_bytes()) | 1;
-            self.checksum = self.checksum.wrapping_add(weight.wrapping_mul(net as u64));
+            let term = weight.wrapping_mul(net as u64);
+            self.checksum = u64::from_le_bytes(self.checksum).wrapping_add(term).to_le_bytes();
         }
     }
 

@@ -51,7 +51,7 @@ fn detects_a_wrong_summary_of_the_carried_trades() {
         |chunk| chunk.get_call_mut(0).carried = None,
         |chunk| get_carried_mut(chunk).totals.trade_count += 1,
         |chunk| get_carried_mut(chunk).totals.cash += 1,
-        |chunk| get_carried_mut(chunk).totals.checksum ^= 1,
+        |chunk| get_carried_mut(chunk).totals.checksum[0] ^= 1,
         |chunk| get_carried_mut(chunk).withdrawn = TradeNumberSet::default(),
         |chunk| get_carried_mut(chunk).withdrawn = [UNPAYABLE, HELD].into_iter().collect(),
     ];

@@ -148,7 +148,9 @@ fn deposit_settles_the_oldest_trades_and_reads_few_others() {
 fn business_of_a_flooded_seller_retries_no_trade_of_the_flood() {
     let mut network = create_network(4);
     submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 5000));
-    run_batch(&mut network, None);
+    let sales = iter_flood(Side::Sell, BOB, 5000).map(|terms| TradeTerms { amount: 1, ..terms });
+    submit_many(&mut network, ALICE, sales);
+    (0..2).for_each(|_| _ = run_batch(&mut network, None));
     network.deposit(BOB, CASH, 48_000);
     (3..=50).for_each(|asset| _ = network.deposit(CAROL, AssetId(asset), 1));
     submit_many(&mut network, BOB, iter_flood(Side::Buy, CAROL, 48));

@@ -284,7 +284,10 @@ fn refuses_carried_trades_that_differ_from_its_own() {
             edit(find_last!(stream, Event::FundingCalled(call) => call).carried.as_mut().unwrap())
         })
     };
-    assert_eq!(edit_call(&|it| it.totals.checksum ^= 1), BooksError::PositionsMismatch(BatchId(3)));
+    assert_eq!(
+        edit_call(&|it| it.totals.checksum[0] ^= 1),
+        BooksError::PositionsMismatch(BatchId(3))
+    );
     assert_eq!(edit_call(&|it| it.withdrawn.push(held)), BooksError::UnexpectedTrade(held));
     // This call is consistent, but not the certified one.
     let withdraw = |it: &mut CarriedTrades| {

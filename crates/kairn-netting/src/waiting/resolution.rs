@@ -26,8 +26,9 @@ use crate::{
 /// Completion may read this many trades, and `COMPLETION_VISITS_PER_TRADE` for each of the batch.
 const BASE_COMPLETION_VISITS: u64 = 1 << 22;
 const COMPLETION_VISITS_PER_TRADE: u64 = 4;
-/// A buyer is *flooded* if it cannot pay for this many more purchases than twice its waiting sales.
-const MIN_FLOOD_TRADES: i64 = 1024;
+/// A buyer is *flooded* if it cannot pay for more than this many purchases, and its waiting purchases
+/// have more than twice the value of its waiting sales.
+const MIN_FLOOD_TRADES: usize = 1024;
 
 #[derive(Debug)]
 pub struct CarriedResolution {
@@ -316,18 +317,23 @@ impl<C: Cover> Resolver<'_, C> {
         let buyers = members.map(|(member, state)| {
             let queued_count = state.queues.get(&AssetId::CASH).map_or(0, |it| it.count_trades());
             let cash = resolution.compute_slack(self.funding.cover, member, AssetId::CASH);
-            (cash, queued_count as i64 - 2 * state.nets.sale_count as i64)
+            let purchases = state.nets.gross_purchases as i128;
+            (cash, queued_count, purchases - 2 * (purchases + state.nets.totals.cash))
         });
         let mut buyers: Vec<_> = buyers.collect();
         for rolled in resolution.rolled.iter().filter(|it| it.cause.get_short_side().is_some()) {
             let trade = self.get_trade(rolled);
-            let (cash, excess_count) = &mut buyers[trade.buyer.to_index()];
-            *excess_count += i64::from(*cash < trade.amount.into());
-            buyers[trade.seller.to_index()].1 -= 2;
+            let (cash, unpayable_count, excess_value) = &mut buyers[trade.buyer.to_index()];
+            *unpayable_count += usize::from(*cash < trade.amount.into());
+            *excess_value += i128::from(trade.amount);
+            buyers[trade.seller.to_index()].2 -= 2 * i128::from(trade.amount);
         }
         let buyers = buyers.into_iter().zip(self.funding.statuses);
-        let flooded = buyers.map(|((cash, excess_count), status)| {
-            (excess_count > MIN_FLOOD_TRADES && *status == MemberStatus::Active).then_some(cash)
+        let flooded = buyers.map(|((cash, unpayable_count, excess_value), status)| {
+            (unpayable_count > MIN_FLOOD_TRADES
+                && excess_value > 0
+                && *status == MemberStatus::Active)
+                .then_some(cash)
         });
         flooded.collect()
     }
