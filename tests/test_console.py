@@ -166,6 +166,7 @@ def check_member_page(page, member, directory):
     for text in [MARKUP_TRADE_ID, "our cash was short", "€46,116,860,184,273,879.05"]:
         expect(page.locator("#pending")).to_contain_text(text)
     expect(page.locator("#pending img")).to_have_count(0)
+    expect(page.locator("#final-trades tbody tr")).to_contain_text("smallsettled")
     expect(page.locator("#balances")).to_contain_text("EUR")
     expect(page.locator("#batches tbody tr")).to_have_count(10)
 

@@ -208,6 +208,7 @@ def test_console_says_when_a_default_has_ended(network, page):
     network.open_page(page, CONSOLE)
     network.submit_trade(amount=2**62)
     expect(page.locator("#cascade")).to_contain_text(re.compile(r"Ongoing since .*:\d\d UTC"))
+    expect(page.locator("#member-backlog tbody tr")).to_have_count(2)
     for bic in [BUYER, SELLER]:
         network.run_command("cancel", TRADE_ID, "--as", bic)
     expect(page.locator("#cascade")).to_contain_text("Ended")

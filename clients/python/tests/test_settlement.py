@@ -185,3 +185,23 @@ def test_repeated_key_gets_its_result_after_the_id_became_ambiguous(
     other = build_trade(trade_id="T2", trade_date=trade.trade_date - timedelta(days=1))
     settle_trade(buyer, other)
     assert cluster.run_command(*arguments) == "trade T2 is cancelled\n"
+
+
+def test_saved_statement_lists_each_settled_trade(cluster, buyer, seller, build_trade, tmp_path):
+    trades = [build_trade(amount=amount) for amount in range(1, 1001)]
+    first_batch = seller.submit_trades(trades)[0].batch_id
+    details = buyer.wait_for_settlement(trades[-1].trade_id, trades[-1].trade_date)
+    assert details.trade.amount == 1000
+    path = tmp_path / "statement.json"
+    buyer.save_statement(datetime.now(UTC).date(), path, first_batch=first_batch)
+    assert kairn.verify_statement_file(
+        path, cluster.network, cluster.executable
+    ).are_trades_certified
+    listed = {
+        line.trade.trade_id: line.trade.amount for line in kairn.iterate_statement_trades(path)
+    }
+    assert listed.items() >= {(trade.trade_id, trade.amount) for trade in trades}
+    path.write_text(json.dumps(json.loads(path.read_text()), sort_keys=True, indent=1))
+    assert (
+        kairn.verify_statement_file(path, cluster.network, cluster.executable).trade_count >= 1000
+    )

@@ -1,7 +1,7 @@
 //! One member's balances and standing caps, and the netting of its trades.
 
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, BacklogSummary, Digest, MemberId, Position, Trade};
+use kairn_protocol::{AssetId, BacklogSummary, BlockHasher, Digest, MemberId, Position, Trade};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holding {
@@ -13,6 +13,8 @@ pub(crate) struct Holding {
 pub(crate) struct Account {
     pub(crate) holdings: HashMap<AssetId, Holding>,
     pub(crate) movements_digest: Digest,
+    /// The hash of the member's trades in the collecting batch.
+    pub(crate) trade_hasher: BlockHasher,
     /// Whether the member missed a funding call, and has not answered or reported ready since.
     pub(crate) is_absent: bool,
     /// The funding switch. Only a command under rules 4 changes it.
@@ -26,6 +28,7 @@ impl Account {
         Self {
             holdings: HashMap::new(),
             movements_digest: Digest::ZERO,
+            trade_hasher: BlockHasher::default(),
             is_absent: false,
             is_funding_enabled: true,
             backlog: BacklogSummary::default(),

@@ -5,7 +5,7 @@
 
 use kairn_protocol::{
     AssetAmount, AuditorId, Command, Event, Instruction, IssuerId, MemberAdmission, MemberId,
-    Outcome, Principal, RULES_4, Receipt, SignedCommand, extend_movements_digest,
+    Outcome, Principal, RULES_4, Receipt, SignedCommand, StreamId, extend_movements_digest,
 };
 
 use crate::{
@@ -144,9 +144,16 @@ impl Auditor {
                 account.movements_digest =
                     extend_movements_digest(account.movements_digest, false, &[*withdrawal]);
                 *self.supplies.entry(withdrawal.asset).or_default() -= withdrawal.amount;
+                if has_rules_4 {
+                    let event = Event::Redeemed { member, withdrawal: *withdrawal };
+                    streams.expect_event(StreamId::NETWORK, "Redeemed", &event)?;
+                }
             }
             Command::RequireMatch { trades } => {
                 self.replay_require_match(member, trades, streams)?
+            }
+            Command::Instruct { instruction, trades } => {
+                return self.replay_instructions(origin, trades, *instruction, streams);
             }
             Command::Hold { trade } => {
                 return self.replay_instruction(origin, *trade, Instruction::Hold, streams);

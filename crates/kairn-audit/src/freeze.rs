@@ -81,6 +81,10 @@ impl Auditor {
             self.workers.try_map_items(jobs, |((member, call), (trade_indexes, announced))| {
                 check_call(&batch, member, *call, trade_indexes, announced)
             })?;
+        for (call, account) in batch.calls.iter_mut().zip(&mut self.accounts) {
+            let hasher = std::mem::take(&mut account.trade_hasher);
+            call.trades_digest = (previous_version >= RULES_4).then(|| hasher.compute_digest());
+        }
         self.trace.record_batch(self.log_position.0, &batch, |_| TradeStep::Frozen { batch_id });
         self.pending.frozen.push_back(batch);
         Ok(())
@@ -120,6 +124,7 @@ fn check_call(
         is_carrying: carried.is_some(),
         digest: call.compute_digest(member),
         positions,
+        trades_digest: None,
         authorisation: None,
         is_automatic: false,
         answer_sequence: 0,

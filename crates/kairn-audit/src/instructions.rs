@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{Event, Instruction, MemberId, RULES_4, Receipt, Trade, TradeNumber};
+use kairn_protocol::{
+    Event, Instruction, InstructionResult, MemberId, RULES_4, Receipt, Trade, TradeNumber,
+};
 
 use crate::{
     Auditor, TradeStep,
@@ -74,6 +76,31 @@ impl Auditor {
         instructions.has_hold[party_index] = instruction == Instruction::Hold;
         instructions.hold_sequences[party_index] = sequence;
         Ok(Receipt::Done)
+    }
+
+    pub(crate) fn replay_instructions(
+        &mut self,
+        (member, sequence): (MemberId, u64),
+        numbers: &[TradeNumber],
+        instruction: Instruction,
+        streams: &mut Streams,
+    ) -> Check<Receipt> {
+        let results = numbers.iter().map(|&number| {
+            let validity = match instruction {
+                Instruction::Cancel => self.validate_cancellation(member, number),
+                Instruction::Hold | Instruction::Release => {
+                    self.validate_hold(member, sequence, number)
+                }
+            };
+            if validity.is_err() {
+                return Ok(InstructionResult::Skipped);
+            }
+            Ok(match self.replay_instruction((member, sequence), number, instruction, streams)? {
+                Receipt::Cancellation { is_complete: true } => InstructionResult::Cancelled,
+                _ => InstructionResult::Applied,
+            })
+        });
+        results.collect::<Check<_>>().map(Receipt::Instructions)
     }
 
     pub(crate) fn replay_require_match(

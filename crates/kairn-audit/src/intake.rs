@@ -106,6 +106,16 @@ impl Auditor {
             match actual {
                 TradeAck::Accepted(_) => {
                     self.accept_trade(pending, &mut effects);
+                    let trade_id = trade_id.expect("the row has no defect");
+                    for party in get_parties(&pending.trade) {
+                        let hasher = &mut self.accounts[party.to_index()].trade_hasher;
+                        hasher.add_trade(
+                            number,
+                            trade_date,
+                            &trade_id,
+                            &pending.trade.to_terms(party),
+                        );
+                    }
                     let stream = row.terms.counterparty.into();
                     deferred.push_received_event(streams.take_event(stream, "TradeReceived")?);
                 }

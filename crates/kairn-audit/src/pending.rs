@@ -77,6 +77,7 @@ pub(crate) struct MemberCall {
     /// With the carried trades.
     pub(crate) positions: Vec<Position>,
     pub(crate) digest: Digest,
+    pub(crate) trades_digest: Option<Digest>,
     pub(crate) authorisation: Option<BatchAuthorisation>,
     /// Whether a stop of funding removes `authorisation`.
     pub(crate) is_automatic: bool,

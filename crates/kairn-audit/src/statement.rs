@@ -78,6 +78,7 @@ impl StatementContext<'_> {
             ("certificate", certified.certificate == *self.certificate),
             ("close_time_ms", self.certificate.result.close_time_ms == batch.close_time_ms),
             ("call_digest", statement.call_digest == call.digest),
+            ("trades_digest", statement.extension.trades_digest == call.trades_digest),
             ("retried", call.is_carrying || statement.retried == call.retried),
             ("balances", stated_balances.eq(balances)),
             ("standing_draws", statement.standing_draws == standing_draws),
@@ -99,7 +100,7 @@ impl StatementContext<'_> {
             shortage_reasons: [RollReason::OwnCash, RollReason::OwnSecurities]
                 .map(|reason| self.refine_shortage(reason, &statement.shortfalls)),
             salt: statement.salt,
-            backlog: statement.backlog,
+            backlog: statement.extension.backlog,
         })
     }
 

@@ -43,6 +43,7 @@ impl Auditor {
             Command::ClaimEpoch { .. }
             | Command::RequireMatch { .. }
             | Command::DepositOnce(_)
+            | Command::Instruct { .. }
             | Command::SetGateway(_)
             | Command::RemoveGateway { .. }
             | Command::RewindClock => RULES_4,
@@ -126,7 +127,9 @@ impl Auditor {
             | Command::ClaimEpoch { .. }
             | Command::ReportReady
             | Command::ReportFundingEnabled { .. } => Ok(()),
-            Command::RequireMatch { trades } => validate_item_count(trades.len()),
+            Command::RequireMatch { trades } | Command::Instruct { trades, .. } => {
+                validate_item_count(trades.len())
+            }
             Command::Hold { trade } | Command::Release { trade } => {
                 self.validate_hold(member, sequence, *trade)
             }

@@ -65,6 +65,8 @@ pub(crate) struct AdmittedFreeze {
     pub retry_rules: Option<RetryRules>,
     /// The rules that become active with this entry, if members are told of them.
     pub activated_rules: Option<u32>,
+    /// Whether the batch collected its trades under rules 4 or later.
+    pub certifies_trades: bool,
 }
 
 /// How one batch retries rolled trades before rules 4.
@@ -171,6 +173,7 @@ pub(crate) enum Request {
     Revoke(MemberId, AssetId),
     AuthoriseBatch { member: MemberId, authorisation: BatchAuthorisation, is_automatic: bool },
     Instruct(MemberId, TradeNumber, Instruction),
+    InstructEach(MemberId, Vec<TradeNumber>, Instruction),
     RequireMatch(MemberId, Vec<TradeNumber>),
 }
 

@@ -155,7 +155,7 @@ fn main() {
             shortfalls: Vec::new(),
             movements_digest,
             salt: Digest::ZERO,
-            backlog: BacklogSummary::default(),
+            extension: Default::default(),
         };
         if batch_id.0 <= 2 {
             for Position { asset, net } in call.positions.iter().copied() {
@@ -174,7 +174,9 @@ fn main() {
                 trades.iter().map(|(number, _)| *number).collect(),
             ));
             backlog.extend(trades);
-            backlog.iter().for_each(|(number, _)| statement.backlog.add_trade(*number, 1));
+            backlog
+                .iter()
+                .for_each(|(number, _)| statement.extension.backlog.add_trade(*number, 1));
         }
         let call_ms = stream.apply_events([Event::FundingCalled(Box::new(call))]);
         let authorisation = Command::AuthoriseBatch(BatchAuthorisation {

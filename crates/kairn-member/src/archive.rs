@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! checkpoint                       the verified books
-//! statements/2027-01-08/opening    balances and backlog before the date's first batch
-//! statements/2027-01-08/backlog-date   the earlier date whose opening has that backlog instead
+//! statements/2027-01-08/opening-40 balances and backlog before batch 40, which changed the date
+//! statements/2027-01-08/backlog-40 the earlier opening that has that backlog instead
 //! statements/2027-01-08/000…042    the certified statement of batch 42, with its movements
 //! statements/2027-01-08/…043-…050  those of several batches that were stored together
 //! ```
@@ -35,12 +35,14 @@ fn get_day_directory(date: TradeDate) -> PathBuf {
     PathBuf::from(STATEMENTS_DIRECTORY).join(date.to_string())
 }
 
-fn get_opening_file(date: TradeDate) -> ValueFile {
-    ValueFile::new(get_day_directory(date).join("opening"), b"KAIRNMDO")
+/// Format 1 has one opening per date, without `first_batch` in its name.
+fn get_opening_file(date: TradeDate, first_batch: Option<BatchId>) -> ValueFile {
+    let name = first_batch.map_or_else(|| "opening".to_owned(), |it| format!("opening-{it}"));
+    ValueFile::new(get_day_directory(date).join(name), b"KAIRNMDO")
 }
 
-fn get_backlog_date_file(date: TradeDate) -> ValueFile {
-    ValueFile::new(get_day_directory(date).join("backlog-date"), b"KAIRNMBD")
+fn get_backlog_source_file(date: TradeDate, first_batch: BatchId) -> ValueFile {
+    ValueFile::new(get_day_directory(date).join(format!("backlog-{first_batch}")), b"KAIRNMBD")
 }
 
 /// The newest certificate that the member holds.
@@ -69,18 +71,17 @@ impl Disk {
         &self,
     ) -> Result<(Option<Checkpoint>, Option<HeldCertificate>), MemberError> {
         self.environment.file_system.create_directory(&self.resolve(STATEMENTS_DIRECTORY))?;
-        let mut held = None;
-        for date in self.list_dates()?.into_iter().rev() {
-            let Some(batch_id) = self.list_batches(date)?.pop() else { continue };
-            held = ignore_corruption(self.read_statement(date, batch_id))?.map(|record| {
-                HeldCertificate {
-                    batch_id,
-                    digest: record.certified.certificate.result.compute_digest(),
-                }
-            });
-            break;
+        let checkpoint: Option<Checkpoint> = ignore_corruption(self.read(&get_checkpoint_file()))?;
+        // After the correction of a clock, the newest batch is not that of the last date.
+        let (first_date, mut newest) =
+            (checkpoint.as_ref().map(|checkpoint| checkpoint.date), None);
+        for date in self.list_dates()?.into_iter().filter(|date| Some(*date) >= first_date) {
+            newest = newest.max(self.list_batches(date)?.pop().map(|batch_id| (batch_id, date)));
         }
-        Ok((ignore_corruption(self.read(&get_checkpoint_file()))?, held))
+        let Some((batch_id, date)) = newest else { return Ok((checkpoint, None)) };
+        let record = ignore_corruption(self.read_statement(date, batch_id))?;
+        let digest = record.map(|record| record.certified.certificate.result.compute_digest());
+        Ok((checkpoint, digest.map(|digest| HeldCertificate { batch_id, digest })))
     }
 
     /// Returns the size of the file.
@@ -97,9 +98,10 @@ impl Disk {
     pub fn write_opening(&self, opening: &DayOpening) -> Result<(), MemberError> {
         let directory = self.resolve(get_day_directory(opening.date));
         self.environment.file_system.create_directory(&directory)?;
-        let (date, file) = (opening.date, get_opening_file(opening.date));
-        let Some(backlog_date) = opening.backlog_date else { return self.write(&file, opening) };
-        self.write(&get_backlog_date_file(date), &backlog_date)?;
+        let (date, file) =
+            (opening.date, get_opening_file(opening.date, Some(opening.first_batch)));
+        let Some(source) = opening.backlog_source else { return self.write(&file, opening) };
+        self.write(&get_backlog_source_file(date, opening.first_batch), &source)?;
         self.write(
             &file,
             &DayOpening {
@@ -110,14 +112,23 @@ impl Disk {
         )
     }
 
-    pub fn read_opening(&self, date: TradeDate) -> Result<Option<DayOpening>, MemberError> {
-        let Some(opening) = self.read::<DayOpening>(&get_opening_file(date))? else {
-            return Ok(None);
+    pub fn read_opening(
+        &self,
+        date: TradeDate,
+        first_batch: BatchId,
+    ) -> Result<Option<DayOpening>, MemberError> {
+        let Some(opening) = self.read::<DayOpening>(&get_opening_file(date, Some(first_batch)))?
+        else {
+            let opening = self.read::<DayOpening>(&get_opening_file(date, None))?;
+            return Ok(opening.filter(|opening| opening.first_batch == first_batch));
         };
-        let Some(backlog_date) = self.read(&get_backlog_date_file(date))? else {
+        let Some((source_date, source_batch)) =
+            self.read(&get_backlog_source_file(date, first_batch))?
+        else {
             return Ok(Some(opening));
         };
-        let earlier = self.read::<DayOpening>(&get_opening_file(backlog_date))?;
+        let earlier =
+            self.read::<DayOpening>(&get_opening_file(source_date, Some(source_batch)))?;
         Ok(earlier.map(|earlier| DayOpening { backlog: earlier.backlog, ..opening }))
     }
 

@@ -135,6 +135,10 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let result = books
             .apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update)
             .and_then(|()| check_statements_complete(&books, &identity));
+        // An embedded node has no API that could serve the trades, and its observer has seen them.
+        if observer.is_some() {
+            update.statements.iter_mut().for_each(|record| record.trades = None);
+        }
         let mut current_index = previous.current_index;
         if result.is_err() {
             books.rewind();

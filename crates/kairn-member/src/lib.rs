@@ -52,4 +52,6 @@ pub use outbox::{
 };
 pub use process::{run_member, run_process};
 pub use role::NodeRole;
-pub use statement::{VerificationError, VerificationReport, format_csv, verify_daily_statement};
+pub use statement::{
+    VerificationError, VerificationReport, verify_daily_statement, verify_statement_file,
+};

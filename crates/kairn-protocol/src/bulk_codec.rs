@@ -139,8 +139,8 @@ impl Statement {
         }
         self.cancelled.copy_encoding(&mut buffer);
         encode_into(&(&self.shortfalls, self.movements_digest, self.salt), &mut buffer);
-        if !self.backlog.is_empty() {
-            encode_into(&self.backlog, &mut buffer);
+        if !self.extension.is_empty() {
+            encode_into(&self.extension, &mut buffer);
         }
         buffer
     }
@@ -205,7 +205,10 @@ mod tests {
             shortfalls: vec![(AssetId(4), u128::MAX)],
             movements_digest: Digest([2; 32]),
             salt: Digest([3; 32]),
-            backlog: BacklogSummary { trade_count: 5, checksum: [4; 8] },
+            extension: StatementExtension {
+                backlog: BacklogSummary { trade_count: 5, checksum: [4; 8] },
+                trades_digest: Some(Digest([5; 32])),
+            },
         };
         assert_eq!(statement.encode(), encode(&statement));
         assert_eq!(decode(&statement.encode()), Ok(statement));

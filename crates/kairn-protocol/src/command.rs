@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AssetId, AuditorId, BatchId, DecodeError, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo,
-    IssuerId, MemberId, NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4, ReplicaId,
-    ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next, encode,
-    encode_into,
+    Instruction, IssuerId, MemberId, NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4,
+    ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next,
+    encode, encode_into,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -93,6 +93,9 @@ pub enum Command {
     SetGateway(GatewayInfo),
     /// Operator, from rules 4: removes a gateway and revokes its key.
     RemoveGateway { gateway: GatewayId },
+    /// Member, from rules 4: a `Hold`, `Release` or `Cancel` of each of `trades`. It skips those for
+    /// which that command would be rejected.
+    Instruct { instruction: Instruction, trades: Vec<TradeNumber> },
 }
 
 impl Command {
@@ -103,6 +106,7 @@ impl Command {
             Self::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
             Self::ClaimEpoch { .. }
             | Self::RequireMatch { .. }
+            | Self::Instruct { .. }
             | Self::DepositOnce(_)
             | Self::SetPaused { .. }
             | Self::SetGateway(_)

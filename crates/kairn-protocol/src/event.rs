@@ -54,6 +54,8 @@ pub enum Event {
     /// The network stream, and from rules 4 each member's: a `BeginEpoch` applied, and settlement
     /// is paused.
     EpochBegan(HistoryEpoch),
+    /// Network stream, from rules 4: a `Withdraw` of `member` applied.
+    Redeemed { member: MemberId, withdrawal: AssetAmount },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

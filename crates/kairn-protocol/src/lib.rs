@@ -4,6 +4,7 @@
 //! wire and disk formats: append variants, and never reorder or remove one.
 
 mod batch_verification;
+mod block_hasher;
 mod bulk_codec;
 mod certificate;
 mod codec;
@@ -27,6 +28,7 @@ mod trade;
 mod trade_number_set;
 
 pub use batch_verification::verify_signatures;
+pub use block_hasher::BlockHasher;
 pub use bulk_codec::EncodedPositions;
 pub use certificate::*;
 pub use codec::*;

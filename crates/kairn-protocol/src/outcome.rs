@@ -34,6 +34,28 @@ pub enum Receipt {
     Deposits {
         duplicate_rows: Vec<u32>,
     },
+    /// One result for each trade of an `Instruct`.
+    Instructions(Vec<InstructionResult>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InstructionResult {
+    Skipped,
+    Applied,
+    /// A `Cancel` applied, and both parties have now agreed.
+    Cancelled,
+}
+
+impl Receipt {
+    /// Returns those `trades` of an `Instruct` to which it applied.
+    pub fn select_instructed<'a>(
+        &'a self,
+        trades: &'a [TradeNumber],
+    ) -> impl Iterator<Item = TradeNumber> + 'a {
+        let results = if let Self::Instructions(results) = self { &results[..] } else { &[] };
+        let applied = trades.iter().zip(results).filter(|it| *it.1 != InstructionResult::Skipped);
+        applied.map(|(number, _)| *number)
+    }
 }
 
 /// The results of a trade group. The rows without an exception were accepted, and have consecutive

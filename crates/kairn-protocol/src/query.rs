@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Agreement, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest, FundingCall,
-    GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId, Outcome,
-    Parameters, Principal, ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId, TradeNumber,
+    Agreement, AssetAmount, AssetId, BatchId, BatchReport, Certificate, CertifiedStatement, Digest,
+    FundingCall, GatewayView, HistoryEpoch, IssuerId, LogIndex, MemberId, NodeEpoch, NodeId,
+    Outcome, Parameters, Principal, ReplicaId, ReplicaInfo, StorageStatus, TradeDate, TradeId,
+    TradeNumber,
 };
 
 /// A read. A member may name only itself; an auditor may name any member.
@@ -41,6 +42,13 @@ pub enum Query {
     /// What the answering replica knows to be wrong, outages first. It answers even without a
     /// majority. Only the operator and auditors get the warnings.
     Problems,
+    /// The rolled trades of each member that has any, for the operator and auditors. Linearizable.
+    Backlog,
+    /// The non-zero supplies of the calling issuer's assets. An auditor gets all. Linearizable.
+    Supply,
+    /// The first deposits and redemptions of those assets in the log after `after_index`, and none after
+    /// `max_index`. Linearizable.
+    Movements { after_index: LogIndex, max_index: LogIndex },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -59,6 +67,17 @@ pub enum Answer {
     Request(Option<RequestView>),
     Gateways(Vec<GatewayView>),
     Problems(Vec<Problem>),
+    Backlog(Vec<MemberBacklog>),
+    /// The supplies after the entry at `log_index`.
+    Supply {
+        log_index: LogIndex,
+        supplies: Vec<AssetAmount>,
+    },
+    /// All movements up to `through_index`, in log order.
+    Movements {
+        through_index: LogIndex,
+        movements: Vec<SupplyMovement>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -281,4 +300,24 @@ pub struct BatchView {
 pub struct StatementView {
     pub call: FundingCall,
     pub statement: Option<CertifiedStatement>,
+}
+
+/// The rolled trades to which `member` is a party.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberBacklog {
+    pub member: MemberId,
+    pub trade_count: u64,
+    /// The sum of their cash amounts.
+    pub value: u128,
+}
+
+/// A deposit or a redemption.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupplyMovement {
+    pub log_index: LogIndex,
+    pub is_deposit: bool,
+    pub member: MemberId,
+    pub asset: AssetId,
+    pub amount: u64,
+    pub reference: Option<String>,
 }

@@ -99,18 +99,32 @@ pub struct Statement {
     /// A constant that no other member knows. Another member's proof holds this statement's digest,
     /// and without the salt that member could confirm a guess of its contents.
     pub salt: Digest,
-    /// From rules 4: all the member's trades of this and earlier batches that are unsettled after it.
-    /// The encoding omits an empty summary.
     #[serde(
         default,
-        skip_serializing_if = "BacklogSummary::is_empty",
+        skip_serializing_if = "StatementExtension::is_empty",
         deserialize_with = "read_optional_end"
     )]
+    pub extension: StatementExtension,
+}
+
+/// The fields that rules 4 added. The encoding omits them if all are empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementExtension {
+    /// All the member's trades of this and earlier batches that are unsettled after it.
     pub backlog: BacklogSummary,
+    /// The [`crate::BlockHasher`] digest of the member's trades that the batch acknowledged, in order of
+    /// number. It is present if the batch collected them under rules 4 or later.
+    pub trades_digest: Option<Digest>,
+}
+
+impl StatementExtension {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// Reads the last field of a value that fills its bytes exactly, and may end before that field.
-fn read_optional_end<'de, D: serde::Deserializer<'de>, T: Default + Deserialize<'de>>(
+pub fn read_optional_end<'de, D: serde::Deserializer<'de>, T: Default + Deserialize<'de>>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())

@@ -1,6 +1,6 @@
 //! The subcommands, and the dispatch to their modules.
 
-use crate::{commands::*, logging::LogFormat, output::Output};
+use crate::{commands::*, logging::LogFormat, output::Output, session::SessionArgs};
 
 /// Kairn settles matched trades in netted batches, on a replicated ledger.
 #[derive(Debug, clap::Parser)]
@@ -41,6 +41,10 @@ pub enum Command {
     BackOffice(back_office::BackOfficeCommand),
     /// Issuer: credit cash or securities to members
     Deposit(deposit::DepositArgs),
+    /// Issuer: show the supply of each of its assets
+    Supply(SessionArgs),
+    /// Issuer: list the deposits and redemptions of its assets, from a cursor
+    Movements(issuer::MovementsArgs),
     /// Operator: admit, list, suspend, schedule, and change parameters and replicas
     Operator(operator::OperatorArgs),
     /// Generate a key, and for a member also a recovery key and an admission request
@@ -79,6 +83,8 @@ impl Command {
             Self::Directory(args) => directory::run(args, output),
             Self::BackOffice(command) => back_office::run(command, output),
             Self::Deposit(args) => deposit::run(args, output),
+            Self::Supply(args) => issuer::show_supply(args, output),
+            Self::Movements(args) => issuer::list_movements(args, output),
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Key(args) => key::run(args, output),

@@ -32,6 +32,8 @@ from .models import (
     AgreementMode,
     Balances,
     FundingCall,
+    Instruction,
+    InstructionReport,
     NodeStatus,
     PendingPage,
     PendingTrade,
@@ -94,6 +96,10 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
         # Otherwise the thread that sends waits 5 ms for the interpreter lock after each socket call.
         time.sleep(0)
     return request
+
+
+def _get_statement_path(statement_date: date) -> str:
+    return f"/v1/statements/{check_date('statement_date', statement_date):%Y-%m-%d}"
 
 
 def _encode_limit(limit: AgreementLimit) -> object:
@@ -307,8 +313,29 @@ class MemberClient:
         last_batch: int | None = None,
     ) -> bytes:
         """Return a UTC date's statement as a file. Pass the JSON form to `verify_statement`."""
-        path = f"/v1/statements/{check_date('statement_date', statement_date):%Y-%m-%d}"
+        path = _get_statement_path(statement_date)
         return self._get(path, format=file_format, first_batch=first_batch, last_batch=last_batch)
+
+    def save_statement(
+        self,
+        statement_date: date,
+        output_path: str | PathLike[str],
+        file_format: Literal["json", "csv"] = "json",
+        *,
+        first_batch: int | None = None,
+        last_batch: int | None = None,
+    ) -> None:
+        """Write a UTC date's statement of any size to a file, which appears once it is complete."""
+        path, partial_path = _get_statement_path(statement_date), Path(f"{Path(output_path)}.part")
+        query = {"format": file_format, "first_batch": first_batch, "last_batch": last_batch}
+        partial_path.touch()
+        try:
+            self._transport.send_request(
+                "GET", path, self._timeout_seconds, query=query, output_path=partial_path
+            )
+            partial_path.replace(output_path)
+        finally:
+            partial_path.unlink(missing_ok=True)
 
     def get_statement(
         self, statement_date: date, *, first_batch: int | None = None, last_batch: int | None = None
@@ -361,6 +388,41 @@ class MemberClient:
         result = self._instruct_trade("cancel", trade_id, trade_date, idempotency_key)
         return bool(result["is_cancellation_complete"])
 
+    def instruct_trades(
+        self, instruction: Instruction, trades: Iterable[tuple[str, date]]
+    ) -> InstructionReport:
+        """Hold, release or cancel any number of pending trades, each given by its id and date."""
+        references = [
+            {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
+            for trade_id, trade_date in trades
+        ]
+        reports: list[InstructionReport] = []
+        for start in range(0, len(references), REQUEST_TRADES):
+            try:
+                reports.append(
+                    self._send_instruction(
+                        instruction, trades=references[start : start + REQUEST_TRADES]
+                    )
+                )
+            except (ApiError, UnavailableError) as error:
+                if not reports:
+                    raise
+                raise OutcomeUnknownError(
+                    f"the first {start} trades were answered, then: {error}. Repeat the call"
+                ) from error
+        return InstructionReport(
+            sum(report.applied_count for report in reports),
+            sum(report.cancelled_count for report in reports),
+            sum(report.failed_count for report in reports),
+            [failure for report in reports for failure in report.failures],
+        )
+
+    def instruct_counterparty_trades(
+        self, instruction: Instruction, counterparty: str
+    ) -> InstructionReport:
+        """Hold, release or cancel all pending trades with the member whose BIC is given."""
+        return self._send_instruction(instruction, counterparty=counterparty)
+
     def set_agreements(
         self,
         limits: Mapping[str, AgreementLimit],
@@ -395,6 +457,13 @@ class MemberClient:
 
     def _get(self, path: str, **query: object) -> bytes:
         return self._transport.send_request("GET", path, self._timeout_seconds, query=query)
+
+    def _send_instruction(self, instruction: Instruction, **selection: object) -> InstructionReport:
+        body = {"instruction": instruction, **selection}
+        response = self._transport.send_request(
+            "POST", "/v1/instructions", self._timeout_seconds, body=body
+        )
+        return decode_json(response, InstructionReport)
 
     def _instruct_trade(
         self, action: str, trade_id: str, trade_date: date, idempotency_key: str | None

@@ -13,6 +13,7 @@ Model = TypeVar("Model")
 AgreementLimit = int | Literal["unlimited", "revoked"]
 # A "matched" trade settles once both parties have submitted it, and a "trusted" one needs only one.
 AgreementMode = Literal["matched", "trusted"]
+Instruction = Literal["hold", "release", "cancel"]
 
 
 def decode_json(document: bytes | msgspec.Raw, model: type[Model]) -> Model:
@@ -112,6 +113,8 @@ class TradeDetails:
     acknowledged_batch: int
     final_batch: int | None
     pending: PendingTrade | None
+    # The terms, unless the node does not have them.
+    trade: AcceptedTrade | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -243,3 +246,25 @@ class Projection:
     # Cash is first.
     assets: list[ProjectedAsset]
     limits: list[Limit]
+
+
+@dataclass(frozen=True, slots=True)
+class TradeReference:
+    trade_id: str
+    trade_date: date
+
+
+@dataclass(frozen=True, slots=True)
+class InstructionFailure:
+    trade: TradeReference
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class InstructionReport:
+    applied_count: int
+    # The applied cancellations to which both parties have now agreed.
+    cancelled_count: int
+    failed_count: int
+    # Empty for a counterparty's trades, which fail only if they are already settling.
+    failures: list[InstructionFailure]

@@ -2,10 +2,14 @@
 
 import subprocess
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from datetime import date
 from os import PathLike
 from pathlib import Path
+from typing import Literal
+
+import msgspec
 
 from .errors import KairnError, VerificationError
 from .models import AcceptedTrade, Movement, decode_json
@@ -26,6 +30,13 @@ class PendingLine:
 
 
 @dataclass(frozen=True, slots=True)
+class FinalTrade:
+    trade: AcceptedTrade
+    status: Literal["settled", "cancelled"]
+    final_batch: int
+
+
+@dataclass(frozen=True, slots=True)
 class Statement:
     """A member's account over the batches that closed on one UTC date."""
 
@@ -39,6 +50,9 @@ class Statement:
     movements: list[Movement]
     # None if the date has batches after `last_batch`.
     pending: list[PendingLine] | None
+    trades: list[FinalTrade] = field(default_factory=list)
+    # False if `trades` omits those of batches that release 0.4.0 stored.
+    has_all_trades: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,41 +64,66 @@ class VerifiedStatement:
     uncertified_assets: list[str]
     # False before rules 4, whose certificates cover `member_id` and `asset_id` but no BIC or ISIN.
     are_names_certified: bool
+    # False if a trade may have been accepted before rules 4.
+    are_trades_certified: bool
 
 
 @dataclass(frozen=True, slots=True)
-class _Report:
+class VerificationReport:
+    """The fields are those of `VerifiedStatement`."""
+
     settlement_digest: str
     uncertified_assets: list[str]
+    # None before rules 4.
     certified_bic: str | None = None
+    trade_count: int = 0
+    are_trades_certified: bool = False
+
+
+def verify_statement_file(
+    path: str | PathLike[str],
+    network: str | PathLike[str],
+    executable: str | PathLike[str] = "kairn",
+) -> VerificationReport:
+    """Check a JSON statement of any size against the replicas' signatures.
+
+    `network` is a `network.toml`, or its directory. The check is `kairn verify`, so that the
+    cryptography has one implementation; it contacts no node.
+    """
+    command = (executable, "verify", "--network", network, "--json", "--", path)
+    try:
+        process = subprocess.run(command, check=False, capture_output=True)
+    except OSError as error:
+        raise KairnError(f"cannot run executable {str(executable)!r}: {error}") from error
+    if process.returncode != 0:
+        raise VerificationError(process.stderr.decode(errors="replace").strip())
+    return decode_json(process.stdout, VerificationReport)
 
 
 def verify_statement(
     document: bytes, network: str | PathLike[str], executable: str | PathLike[str] = "kairn"
 ) -> VerifiedStatement:
-    """Check a JSON statement against the replicas' signatures, and return its contents.
-
-    `network` is a `network.toml`, or its directory. The check is `kairn verify`, so that the
-    cryptography has one implementation; it contacts no node.
-    """
+    """Like `verify_statement_file`, for a statement in memory, whose contents it also returns."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "statement.json")
         path.write_bytes(document)
-        try:
-            process = subprocess.run(
-                [executable, "verify", path, "--network", network, "--json"],
-                check=False,
-                capture_output=True,
-            )
-        except OSError as error:
-            raise KairnError(f"cannot run executable {str(executable)!r}: {error}") from error
-    if process.returncode != 0:
-        raise VerificationError(process.stderr.decode(errors="replace").strip())
-    report = decode_json(process.stdout, _Report)
-    statement = decode_json(document, Statement)
+        report = verify_statement_file(path, network, executable)
     return VerifiedStatement(
-        statement,
+        decode_json(document, Statement),
         report.settlement_digest,
         report.uncertified_assets,
         report.certified_bic is not None,
+        report.are_trades_certified,
     )
+
+
+def iterate_statement_trades(path: str | PathLike[str]) -> Iterator[FinalTrade]:
+    """Yield the settled and cancelled trades of a JSON statement, as the node wrote it."""
+    decoder = msgspec.json.Decoder(FinalTrade, strict=False)
+    with open(path, "rb") as file:
+        if b'"trades":[\n' in file:
+            for line in file:
+                if line.startswith(b"]"):
+                    return
+                yield decoder.decode(line.rstrip(b",\n"))
+    raise ValueError(f"{path} has no complete array of trades with one trade per line")

@@ -220,8 +220,16 @@ impl Generator {
         let Some(&Trade { number: trade, buyer, seller, .. }) = recent.choose(&mut self.rng) else {
             return;
         };
-        let command = match self.rng.random_range(0..5) {
+        let command = match self.rng.random_range(0..6) {
             0 => Command::Hold { trade },
+            3 => Command::Instruct {
+                instruction: self.draw_item(&[
+                    Instruction::Hold,
+                    Instruction::Release,
+                    Instruction::Cancel,
+                ]),
+                trades: self.draw_list(|it| it.draw_item(&recent).number),
+            },
             1 => Command::Cancel { trade },
             2 => {
                 Command::RequireMatch { trades: self.draw_list(|it| it.draw_item(&recent).number) }

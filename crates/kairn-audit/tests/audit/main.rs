@@ -11,4 +11,5 @@ mod tampered_backlog;
 mod tampered_commands;
 mod tampered_control;
 mod tampered_matching;
+mod tampered_reports;
 mod tampering;

@@ -102,7 +102,7 @@ fn detects_a_statement_that_lists_other_trades() {
 #[test]
 fn detects_a_wrong_summary_of_the_backlog() {
     let kind = audit_edit(|chunk| {
-        chunk.certify_edit(|statements, _| statements[0].backlog.add_trade(HELD, -1))
+        chunk.certify_edit(|statements, _| statements[0].extension.backlog.add_trade(HELD, -1))
     });
     assert_eq!(kind, WrongStatement { member: BUYER, field: "backlog" });
 }

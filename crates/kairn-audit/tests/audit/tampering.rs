@@ -335,7 +335,12 @@ fn detects_debits_beyond_balance_or_authorisation() {
     assert_detects!(Overdraft { debit: 70, available: 69, .. }, |chunk, network| {
         let withdrawal = AssetAmount { asset: AssetId::CASH, amount: 31 };
         let is_match = |it: &Command| matches!(it, Command::Authorise(_));
+        let index = chunk.find_record(|event| matches!(event, Event::CommandRecorded(it) if is_match(&it.command.decode_command().unwrap())));
         replace_command(chunk, network, is_match, |it| *it = Command::Withdraw(withdrawal));
+        let mut notice = chunk.records[index].clone();
+        (notice.stream, notice.event) =
+            (StreamId::NETWORK, Event::Redeemed { member: MemberId(0), withdrawal });
+        chunk.records.insert(index + 1, notice);
     });
     assert_detects!(WrongReceipt { .. }, |chunk, _| {
         let revocation = chunk.get_command_mut(|it| matches!(it, Command::Revoke { .. }));
@@ -386,9 +391,9 @@ fn detects_the_loss_of_any_one_event() {
     for (index, record) in records.iter().enumerate() {
         chunks[1].records = [&records[..index], &records[index + 1..]].concat();
         let is_detected = audit_chunks(Auditor::new(&network.genesis), &chunks).is_err();
-        // These commands follow `CloseFunding`, so only the next certificate covers their effects.
+        // This command follows `CloseFunding`, so only the next certificate covers its effect.
         let is_uncertified = matches!(&record.event, Event::CommandRecorded(recorded)
-            if matches!(recorded.command.decode_command(), Ok(Command::Revoke { .. } | Command::Withdraw(_))));
+            if matches!(recorded.command.decode_command(), Ok(Command::Revoke { .. })));
         assert_eq!(is_detected, !is_uncertified, "{:?}", record.event);
     }
 }

@@ -140,6 +140,10 @@ impl Admission {
                 self.check_asset_amounts(&[withdrawal])?;
                 Request::Withdraw(member, withdrawal)
             }
+            Command::Instruct { instruction, trades } => {
+                check_item_count(trades.len())?;
+                Request::InstructEach(member, trades, instruction)
+            }
             Command::Hold { trade } => Request::Instruct(member, trade, Instruction::Hold),
             Command::Release { trade } => Request::Instruct(member, trade, Instruction::Release),
             Command::Cancel { trade } => Request::Instruct(member, trade, Instruction::Cancel),

@@ -128,6 +128,7 @@ impl Admission {
             time_ms,
             close_time_ms,
             retry_rules: RetryRules::new(&self.directory, batch_id),
+            certifies_trades: previous_rules >= RULES_4,
             activated_rules: (has_rules_4 && rules_version != previous_rules)
                 .then_some(rules_version),
         }))

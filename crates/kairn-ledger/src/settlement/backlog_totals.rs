@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{AgreementBacklog, BacklogSummary, MemberId, Trade};
+use kairn_protocol::{AgreementBacklog, BacklogSummary, MemberBacklog, MemberId, Trade};
 
 use super::trade_list::get_counterparty;
 use crate::member_table::{get_or_extend, iter_member_ids};
@@ -53,6 +53,23 @@ impl BacklogTotals {
         for party in [trade.buyer, trade.seller] {
             get_or_extend(&mut self.summaries, party).add_trade(trade.number, sign);
         }
+    }
+
+    pub fn sum_by_member(&self, member_count: usize) -> Vec<MemberBacklog> {
+        let members = iter_member_ids().take(member_count);
+        let mut sums: Vec<_> =
+            members.map(|member| MemberBacklog { member, ..Default::default() }).collect();
+        for (submitter_index, row) in self.totals.iter().enumerate() {
+            for (counterparty_index, total) in row.iter().enumerate() {
+                for index in [submitter_index, counterparty_index] {
+                    sums[index].trade_count += total.trade_count;
+                    sums[index].value += total.value;
+                }
+            }
+        }
+        sums.retain(|sum| sum.trade_count > 0);
+        sums.sort_by_key(|sum| std::cmp::Reverse(sum.value));
+        sums
     }
 
     /// Returns the totals that changed since the last call, or all non-zero ones.

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    Event, EventBuffer, Instruction, MemberId, Outcome, Receipt, RecordedCommand, Rejection,
-    Signature, SignedCommand, TradeAck, TradeAcks, TradeNumber, TradeRejection,
+    Event, EventBuffer, Instruction, InstructionResult, MemberId, Outcome, RULES_4, Receipt,
+    RecordedCommand, Rejection, Signature, SignedCommand, StreamId, TradeAck, TradeAcks,
+    TradeNumber, TradeRejection,
 };
 
 use super::{MemberState, Settlement, register::Account};
 use crate::{
     admitted::{Action, AdmittedCommand, ConflictingGroup, Effect, Reply, Request},
+    member_table::get_or_extend,
     prepare::PreparedGroup,
 };
 
@@ -32,6 +34,7 @@ impl Settlement {
         events: &mut EventBuffer,
     ) -> Option<Reply> {
         let (signer, sequence) = (command.signed.signer, command.signed.sequence);
+        let rules_version = command.rules_version;
         match std::mem::replace(&mut command.action, Action::Repeated) {
             Action::Repeated => {
                 let outcome = self.outcomes.get(&signer).and_then(|window| window.get(sequence));
@@ -42,19 +45,26 @@ impl Settlement {
                 if !(self.options.skips_trade_events && matches!(effect, Effect::Trades(..))) {
                     record_command(command.index_in_entry, command.signed, outcome.clone(), events);
                 }
-                self.apply_effect(effect, &outcome, signature, events);
+                self.apply_effect(effect, &outcome, signature, rules_version, events);
                 None
             }
             Action::Deferred(request) => {
                 let mut notices = Notices::new();
                 let result =
                     self.apply_request(&request, command.get_ordered_sequence(), &mut notices);
+                let is_applied = result.is_ok();
                 let outcome = result.map_or_else(Outcome::Rejected, Outcome::Applied);
                 Arc::make_mut(self.outcomes.entry(signer).or_default())
                     .insert(sequence, outcome.clone());
                 let reply = command.build_reply(outcome.clone());
                 record_command(command.index_in_entry, command.signed, outcome, events);
                 push_notices(notices, events);
+                if let Request::Withdraw(member, withdrawal) = request
+                    && is_applied
+                    && rules_version >= RULES_4
+                {
+                    events.push(StreamId::NETWORK, &Event::Redeemed { member, withdrawal });
+                }
                 Some(reply)
             }
             Action::Conflicts(ConflictingGroup { submitter, group, acks, conflicts }) => {
@@ -72,7 +82,7 @@ impl Settlement {
                     reply.outcome.clone(),
                     events,
                 );
-                self.collect_trades(submitter, &group, &acks, events);
+                self.collect_trades(submitter, &group, &acks, rules_version, events);
                 push_notices(notices, events);
                 Some(reply)
             }
@@ -91,13 +101,14 @@ impl Settlement {
         effect: Effect,
         outcome: &Outcome,
         signature: Signature,
+        rules_version: u32,
         events: &mut EventBuffer,
     ) {
         match effect {
             Effect::None => {}
             Effect::Trades(submitter, group) => {
                 if let Outcome::Applied(Receipt::Trades(acks)) = outcome {
-                    self.collect_trades(submitter, &group, acks, events);
+                    self.collect_trades(submitter, &group, acks, rules_version, events);
                 }
             }
             Effect::AdmitMembers(keys) => {
@@ -169,6 +180,22 @@ impl Settlement {
                 notices.push((counterparty, Event::CounterpartyInstruction { trade, instruction }));
                 return Ok(receipt);
             }
+            Request::InstructEach(member, ref trades, instruction) => {
+                let results = trades.iter().map(|trade| {
+                    match self.apply_request(
+                        &Request::Instruct(member, *trade, instruction),
+                        sequence,
+                        notices,
+                    ) {
+                        Ok(Receipt::Cancellation { is_complete: true }) => {
+                            InstructionResult::Cancelled
+                        }
+                        Ok(_) => InstructionResult::Applied,
+                        Err(_) => InstructionResult::Skipped,
+                    }
+                });
+                return Ok(Receipt::Instructions(results.collect()));
+            }
             Request::RequireMatch(member, ref numbers) => {
                 notices.extend(self.require_match(member, numbers).into_notices(false));
             }
@@ -201,6 +228,7 @@ impl Settlement {
         submitter: MemberId,
         group: &PreparedGroup,
         acks: &TradeAcks,
+        rules_version: u32,
         events: &mut EventBuffer,
     ) {
         let collecting = Arc::make_mut(&mut self.collecting);
@@ -212,6 +240,17 @@ impl Settlement {
             collecting.push(trade, submitter);
             self.accepted_trade_count += 1;
             changes_matches |= row.is_unmatched;
+            if rules_version >= RULES_4 {
+                for party in [submitter, row.terms.counterparty] {
+                    let hasher = get_or_extend(&mut self.trade_hashers, party);
+                    hasher.add_trade(
+                        number,
+                        group.trade_date,
+                        &row.trade_id,
+                        &trade.to_terms(party),
+                    );
+                }
+            }
             if !self.options.skips_trade_events {
                 let receiver = row.terms.counterparty;
                 let event = Event::TradeReceived {

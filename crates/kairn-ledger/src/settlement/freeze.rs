@@ -37,6 +37,8 @@ pub(super) struct Frozen {
     /// By member, like `call_digests`.
     pub retried: Vec<TradeNumberSet>,
     pub call_digests: Vec<Digest>,
+    /// See [`kairn_protocol::StatementExtension::trades_digest`]. It is empty if the batch has none.
+    pub trades_digests: Vec<Digest>,
     pub batch_salt: Digest,
     pub positions_digest: Digest,
     /// Present if the batch also holds the waiting trades, which `netted` omits.
@@ -82,6 +84,7 @@ impl Frozen {
             retried_count,
             retried,
             call_digests,
+            trades_digests: Vec::new(),
             batch_salt,
             positions_digest,
             carried: None,
@@ -139,8 +142,9 @@ impl Settlement {
         freeze: &AdmittedFreeze,
         events: &mut EventBuffer,
     ) -> Progress {
-        let AdmittedFreeze { batch_id, time_ms, close_time_ms, retry_rules, activated_rules } =
-            *freeze;
+        let AdmittedFreeze {
+            batch_id, time_ms, close_time_ms, retry_rules, activated_rules, ..
+        } = *freeze;
         assert_eq!(batch_id, self.get_collecting_batch(), "the stages disagree on the phase");
         let new_trades = Arc::unwrap_or_clone(std::mem::take(&mut self.collecting));
         let new_count = new_trades.trades.len();
@@ -166,6 +170,12 @@ impl Settlement {
             &self.register.accounts,
             parallelism,
         );
+
+        if freeze.certifies_trades {
+            let mut hashers = std::mem::take(&mut self.trade_hashers);
+            hashers.resize_with(member_count, Default::default);
+            frozen.trades_digests = hashers.iter().map(|hasher| hasher.compute_digest()).collect();
+        }
 
         events.push(StreamId::NETWORK, &Event::BatchFrozen { batch_id, time_ms });
         if let Some(version) = activated_rules {

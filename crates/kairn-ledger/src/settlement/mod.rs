@@ -30,8 +30,8 @@ use std::{
 use kairn_netting::{Parallelism, WaitingTrades};
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
-    CertificateChain, Digest, Event, EventBuffer, Genesis, MemberId, Outcome, Principal, StreamId,
-    Trade, TradeKey, TradeNumber,
+    BlockHasher, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog, MemberId,
+    Outcome, Principal, StreamId, Trade, TradeKey, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,8 @@ pub struct Settlement {
     /// In place of the outcome of a group with conflicts: the indexes of the exceptions that held a trade.
     held_conflicts: BTreeMap<Principal, Arc<SequenceWindow<Arc<[u16]>>>>,
     collecting: Arc<TradeList>,
+    /// By member, the hash of its trades in `collecting` that arrived under rules 4. It grows on demand.
+    trade_hashers: Vec<BlockHasher>,
     prepared_freeze: Cache<PreparedFreeze>,
     /// The frozen batches whose funding has not closed, oldest first.
     open_batches: VecDeque<OpenBatch>,
@@ -151,6 +153,7 @@ impl Settlement {
             outcomes: BTreeMap::new(),
             held_conflicts: BTreeMap::new(),
             collecting: Arc::default(),
+            trade_hashers: Vec::new(),
             prepared_freeze: Cache::default(),
             open_batches: VecDeque::new(),
             closed_batch: None,
@@ -267,6 +270,15 @@ impl Settlement {
         for (member, account) in iter_member_ids().zip(&self.register.accounts) {
             account.balances.iter().for_each(|(asset, amount)| visit(member, asset, amount));
         }
+    }
+
+    pub fn get_supply(&self, asset: AssetId) -> u64 {
+        self.register.supplies.get(asset)
+    }
+
+    /// Returns the members that have rolled trades, in descending order of value.
+    pub fn list_member_backlogs(&self) -> Vec<MemberBacklog> {
+        self.backlog_totals.sum_by_member(self.members.len())
     }
 
     pub fn is_trade_pending(&self, number: TradeNumber) -> bool {

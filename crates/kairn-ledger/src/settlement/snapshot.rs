@@ -1,7 +1,7 @@
 //! Snapshots of `Settlement`. They hold no derived data: positions are netted again on reading.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io::{self, Read, Write},
     sync::Arc,
 };
@@ -40,6 +40,10 @@ impl SettlementSnapshot {
         let mut sections = Sections::default();
         sections.insert("unmatched", &state.instructions.unmatched);
         sections.insert("hold_sequences", &state.instructions.hold_sequences);
+        sections.insert("trade_hashers", &state.trade_hashers);
+        let certifying = state.iter_frozen().filter(|batch| !batch.trades_digests.is_empty());
+        let trades_digests = certifying.map(|batch| (batch.batch_id, batch.trades_digests.clone()));
+        sections.insert("trades_digests", &BTreeMap::from_iter(trades_digests));
         sections.insert("held_conflicts", &state.held_conflicts);
         sections.insert("funding_switches", &state.funding_switches);
         sections.insert("authorisation_origins", &state.authorisation_origins);
@@ -115,6 +119,10 @@ impl Settlement {
         let mut open_batches = open_batches.collect::<io::Result<VecDeque<_>>>()?;
         let collecting = Arc::new(reader.collect_items()?);
         let mut sections = reader.read_sections()?;
+        let mut trades_digests: BTreeMap<BatchId, _> = sections.take("trades_digests")?;
+        for frozen in open_batches.iter_mut().filter_map(|batch| Arc::get_mut(&mut batch.frozen)) {
+            frozen.trades_digests = trades_digests.remove(&frozen.batch_id).unwrap_or_default();
+        }
         instructions.unmatched = sections.take("unmatched")?;
         instructions.hold_sequences = sections.take("hold_sequences")?;
         instructions.index_cancelled_trades();
@@ -148,6 +156,7 @@ impl Settlement {
             instructions,
             accepted_trade_count,
             settled_trade_count,
+            trade_hashers: sections.take("trade_hashers")?,
             held_conflicts: sections.take("held_conflicts")?,
             funding_switches: sections.take("funding_switches")?,
             authorisation_origins: sections.take("authorisation_origins")?,

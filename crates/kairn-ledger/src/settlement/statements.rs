@@ -7,7 +7,7 @@ use itertools::Itertools;
 use kairn_netting::{Parallelism, RollCause};
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Side, Statement,
-    StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,
+    StatementExtension, StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,
 };
 
 use super::{
@@ -181,7 +181,10 @@ pub(super) fn build_member_result(
         shortfalls,
         movements_digest: account.movements_digest,
         salt: account.statement_salt,
-        backlog,
+        extension: StatementExtension {
+            backlog,
+            trades_digest: frozen.trades_digests.get(member.to_index()).copied(),
+        },
     };
     let encoded = Bytes::from(statement.encode());
     Some(MemberResult {

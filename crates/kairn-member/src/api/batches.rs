@@ -1,18 +1,23 @@
-//! Summarises the member's most recent statements.
+//! The member's most recent batches and final trades.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State};
 use kairn_protocol::{AssetId, BatchId, BatchResult, Statement};
 
 use super::{
     ApiState,
-    error::{ApiError, ApiResult},
-    types::{BatchSummary, I128},
+    error::ApiResult,
+    names::Names,
+    statements::{read_archive, wait_for_archive},
+    types::{BatchSummary, FinalTradeLine, I128},
 };
-use crate::{MemberError, books::StatementRecord, disk::Disk};
 
 const LISTED_BATCH_COUNT: usize = 10;
+const LISTED_TRADE_COUNT: usize = 50;
+const SEARCHED_BATCH_COUNT: u64 = 360;
+/// After this, a read takes the archive as it is. It can lag for long while a gap is filled.
+pub(super) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Lists the last 10 verified batches, newest first.
 #[utoipa::path(get, path = "/v1/batches",
@@ -21,32 +26,44 @@ pub(super) async fn list_batches(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<BatchSummary>> {
     let node = state.get_ready_node()?;
-    let (member, last_batch) = (node.member_id(), node.read_books(|it| it.settled_batch()).await);
-    let summaries = node.context().disk.run(move |disk| {
-        let records = read_newest_statements(disk, last_batch)?;
-        let summaries = records.iter().map(|StatementRecord { certified, .. }| {
-            let statement = certified.open_statement(member).map_err(ApiError::internal)?;
-            Ok(summarise_batch(&certified.certificate.result, &statement))
-        });
-        Ok(summaries.collect::<Result<_, ApiError>>())
+    let last_batch = node.read_books(|books| books.settled_batch()).await;
+    wait_for_archive(&node, ARCHIVE_TIMEOUT).await;
+    let summaries = read_archive(&node, move |mut reader| {
+        let mut summaries = Vec::new();
+        for batch_id in (1..=last_batch.0).rev().take(LISTED_BATCH_COUNT) {
+            let batch = reader.read_batch(BatchId(batch_id))?;
+            summaries
+                .extend(batch.map(|(record, it)| {
+                    summarise_batch(&record.certified.certificate.result, &it)
+                }));
+        }
+        Ok(summaries)
     });
-    Ok(Json(summaries.await??))
+    Ok(Json(summaries.await?))
 }
 
-fn read_newest_statements(
-    disk: &Disk,
-    last_batch: BatchId,
-) -> Result<Vec<StatementRecord>, MemberError> {
-    let mut records = Vec::new();
-    for date in disk.list_dates()?.into_iter().rev() {
-        for batch_id in disk.list_batches(date)?.into_iter().rev().filter(|id| *id <= last_batch) {
-            records.extend(disk.read_statement(date, batch_id)?);
-            if records.len() == LISTED_BATCH_COUNT {
-                return Ok(records);
-            }
-        }
-    }
-    Ok(records)
+/// Lists the last 50 trades that the last 360 batches settled or cancelled, newest first.
+#[utoipa::path(get, path = "/v1/final-trades",
+    responses((status = OK, description = "The trades", body = Vec<FinalTradeLine>)))]
+pub(super) async fn list_final_trades(
+    State(state): State<Arc<ApiState>>,
+) -> ApiResult<Vec<FinalTradeLine>> {
+    let node = state.get_ready_node()?;
+    let BatchId(last_batch) = node.read_books(|books| books.settled_batch()).await;
+    let batches = last_batch.saturating_sub(SEARCHED_BATCH_COUNT) + 1..=last_batch;
+    wait_for_archive(&node, ARCHIVE_TIMEOUT).await;
+    let trades =
+        read_archive(&node, |mut reader| reader.list_newest_trades(batches, LISTED_TRADE_COUNT))
+            .await?;
+    let describe = |names: &Names, trades: &Vec<(_, _, BatchId)>| {
+        let lines = trades.iter().map(|(trade, status, batch_id)| FinalTradeLine {
+            trade: names.describe_trade(trade),
+            status: *status,
+            final_batch: batch_id.0,
+        });
+        lines.collect()
+    };
+    Ok(Json(state.convert(&node, trades, describe).await?))
 }
 
 fn summarise_batch(result: &BatchResult, statement: &Statement) -> BatchSummary {

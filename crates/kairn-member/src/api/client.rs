@@ -12,7 +12,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url, redirect::Poli
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{commands::IDEMPOTENCY_KEY_HEADER, types::*};
+use super::{commands::IDEMPOTENCY_KEY_HEADER, instructions::MAX_LISTED_TRADES, types::*};
 use crate::MemberConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -229,6 +229,29 @@ impl ApiClient {
         receive_json(request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key)).await
     }
 
+    /// Sends a long list of trades in several requests. After an error, repeat the call.
+    pub async fn instruct_trades(
+        &self,
+        mut request: InstructionRequest,
+    ) -> Result<InstructionReport, ApiClientError> {
+        let mut total = InstructionReport::default();
+        loop {
+            let remaining =
+                request.trades.as_mut().map(|it| it.split_off(it.len().min(MAX_LISTED_TRADES)));
+            let report: InstructionReport =
+                receive_json(self.create_request(Method::POST, &["instructions"]).json(&request))
+                    .await?;
+            total.applied_count += report.applied_count;
+            total.cancelled_count += report.cancelled_count;
+            total.failed_count += report.failed_count;
+            total.failures.extend(report.failures);
+            request.trades = remaining.filter(|trades| !trades.is_empty());
+            if request.trades.is_none() {
+                return Ok(total);
+            }
+        }
+    }
+
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), ApiClientError> {
         let request = self.create_request(Method::PUT, &["funding"]);
         send_request(request.json(&FundingSetting { is_enabled })).await.map(drop)
@@ -258,7 +281,25 @@ impl ApiClient {
         self.get_statement_range(date, None, None).await
     }
 
-    /// Returns a part of a date that is too large for [`Self::get_statement`].
+    /// Copies the statement to `output` as it arrives. `format` is `json` or `csv`.
+    pub async fn download_statement(
+        &self,
+        date: &str,
+        format: &str,
+        (first_batch, last_batch): (Option<u64>, Option<u64>),
+        output: &mut impl std::io::Write,
+    ) -> anyhow::Result<()> {
+        let query = (("first_batch", first_batch), ("last_batch", last_batch), ("format", format));
+        let mut response =
+            send_request(self.create_request(Method::GET, &["statements", date]).query(&query))
+                .await?;
+        while let Some(chunk) = response.chunk().await.map_err(ApiClientError::from)? {
+            output.write_all(&chunk)?;
+        }
+        Ok(output.flush()?)
+    }
+
+    /// Returns a part of a date.
     pub async fn get_statement_range(
         &self,
         date: &str,

@@ -238,6 +238,11 @@ fn describe_command(names: &Names, recorded: &RecordedCommand, views: &mut Vec<E
                 amount: U64(amount),
             });
         }
+        (Command::Instruct { instruction, trades }, _) => views.extend(
+            receipt
+                .select_instructed(&trades)
+                .map(|it| describe_instruction(it, instruction, true)),
+        ),
         (Command::Hold { trade }, _) => {
             views.push(describe_instruction(trade, Instruction::Hold, true))
         }

@@ -9,6 +9,7 @@ mod cursor;
 mod earlier_spelling;
 mod error;
 mod events;
+mod instructions;
 mod monitoring;
 pub(crate) mod names;
 mod problems;

@@ -6,7 +6,7 @@ use kairn_client::Directory;
 use kairn_protocol::{AssetId, MemberId, Position, RollReason, TradeNumber, TradeNumberSet};
 
 use super::types::{AssetTotal, I128, PendingTradeView, PositionView, TradeView, U64, U128};
-use crate::{BookedTrade, PendingTrade, TradeInstructions};
+use crate::{BookedTrade, PendingTrade, TradeInstructions, statement::describe_trade};
 
 pub(crate) struct InstructedTrade {
     pub pending: PendingTrade,
@@ -58,18 +58,7 @@ impl Names {
     }
 
     pub fn describe_trade(&self, booked: &BookedTrade) -> TradeView {
-        let trade = booked.terms.to_trade(self.member, booked.number);
-        TradeView {
-            trade_id: booked.trade_id.as_str().to_owned(),
-            trade_date: booked.trade_date.to_string(),
-            trade_number: U64(trade.number.0),
-            batch_id: trade.number.batch_id().0,
-            buyer: self.get_bic(trade.buyer),
-            seller: self.get_bic(trade.seller),
-            isin: self.get_asset_name(trade.instrument),
-            quantity: U64(trade.quantity),
-            amount: U64(trade.amount),
-        }
+        describe_trade(self, self.member, booked)
     }
 
     pub fn describe_pending(

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use axum::{Router, body::Bytes, http::header::CONTENT_TYPE, middleware, routing::get};
+use axum::{
+    Router, body::Bytes, extract::DefaultBodyLimit, http::header::CONTENT_TYPE, middleware,
+    routing::get,
+};
 use kairn_http::{Server, Token, create_page_routes, require_token};
 use kairn_platform::Environment;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,7 +22,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     ApiState, account, agreements, batches, commands,
     error::ApiError,
-    events, monitoring,
+    events, instructions, monitoring,
     problems::track_problems,
     projection,
     responses::{ResponseLimit, encode_json, limit_responses},
@@ -39,11 +42,14 @@ struct Specification;
 /// The handlers that `read_responses` does not cover here choose their own limit.
 fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<ApiState>> {
     OpenApiRouter::new()
+        .routes(routes!(instructions::instruct_trades))
+        .route_layer(DefaultBodyLimit::max(instructions::MAX_BODY_BYTES))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_funding_calls))
         .routes(routes!(projection::get_projection))
         .routes(routes!(agreements::list_agreements))
         .routes(routes!(batches::list_batches))
+        .routes(routes!(batches::list_final_trades))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
         .routes(routes!(account::get_status))
         .routes(routes!(submission::submit_trades))

@@ -12,9 +12,11 @@ use utoipa::IntoParams;
 
 use super::{
     ApiState, MAX_REQUEST_TRADES,
+    batches::ARCHIVE_TIMEOUT,
     error::{ApiError, ApiResult, Query},
     names::{InstructedTrade, Names},
     responses::stream_named_items,
+    statements::{read_archive, wait_for_archive},
     types::{PendingPage, TradeDetails, TradeState, U64},
 };
 use crate::{Books, MemberNode, PendingTrade};
@@ -165,6 +167,17 @@ pub(super) async fn get_trade(
         }
         _ => (TradeState::Pending, None),
     };
+    let booked = match &pending {
+        Some(instructed) => Some(instructed.pending.trade),
+        None if final_batch.is_none() => None,
+        None => {
+            wait_for_archive(&node, ARCHIVE_TIMEOUT).await;
+            read_archive(&node, move |mut reader| reader.find_trade(number)).await?
+        }
+    };
+    let describe =
+        |names: &Names, booked: &Option<_>| booked.as_ref().map(|it| names.describe_trade(it));
+    let trade = state.convert(&node, booked, describe).await?;
     let parties = (found.buyer, found.seller, pending);
     let named =
         state.convert(&node, parties, |names, (buyer, seller, pending): &(_, _, Option<_>)| {
@@ -184,6 +197,7 @@ pub(super) async fn get_trade(
         status,
         acknowledged_batch: number.batch_id().0,
         final_batch,
+        trade,
         pending,
     }))
 }

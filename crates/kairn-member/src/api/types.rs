@@ -306,6 +306,9 @@ pub struct TradeDetails {
     pub acknowledged_batch: u64,
     /// The batch that settled or cancelled the trade.
     pub final_batch: Option<u64>,
+    /// The terms. They are null for a moment after the acknowledgement, and for a final trade that the
+    /// node's archive lacks.
+    pub trade: Option<TradeView>,
     pub pending: Option<PendingTradeView>,
 }
 
@@ -579,8 +582,60 @@ pub struct DailyStatement {
     pub balances: Vec<BalanceLine>,
     pub counterparties: Vec<CounterpartyLine>,
     pub movements: Vec<MovementView>,
+    /// The trades that these batches settled or cancelled.
+    #[serde(default)]
+    pub trades: Vec<FinalTradeLine>,
+    /// False if `trades` omits those of batches that release 0.4.0 stored.
+    #[serde(default)]
+    pub has_all_trades: bool,
     /// The trades still unsettled after `last_batch`; null if the date has later batches.
     pub pending: Option<Vec<PendingLine>>,
-    /// The certificates and certified statements, in hexadecimal, for `kairn verify`.
+    /// The header of the proof, in hexadecimal, for `kairn verify`.
     pub proof: String,
+    /// The certificates, statements and trades of the batches, likewise. This field must follow `proof`.
+    #[serde(default)]
+    pub proof_batches: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TradeReference {
+    pub trade_id: String,
+    /// Without it, the id must be pending on only one date.
+    pub trade_date: Option<String>,
+}
+
+/// It has either `counterparty` or `trades`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InstructionRequest {
+    pub instruction: InstructionKind,
+    pub counterparty: Option<String>,
+    pub trades: Option<Vec<TradeReference>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct InstructionReport {
+    pub applied_count: u64,
+    /// The applied cancellations to which both parties have now agreed.
+    pub cancelled_count: u64,
+    /// With `counterparty`, these trades are settling or have just settled.
+    pub failed_count: u64,
+    /// The failed items of `trades`, in their order.
+    pub failures: Vec<InstructionFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct InstructionFailure {
+    pub trade: TradeReference,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinalTradeLine {
+    pub trade: TradeView,
+    /// `settled` or `cancelled`.
+    pub status: TradeState,
+    pub final_batch: u64,
 }

@@ -42,7 +42,11 @@ impl StatementRecord {
     pub(super) fn estimate_size(&self) -> usize {
         const CERTIFICATE_BYTES: usize = 1024;
         let amount_count: usize = self.movements.iter().map(|it| it.amounts.len() + 2).sum();
-        CERTIFICATE_BYTES + self.certified.statement.len() + amount_count * size_of::<AssetAmount>()
+        let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
+        CERTIFICATE_BYTES
+            + trade_bytes
+            + self.certified.statement.len()
+            + amount_count * size_of::<AssetAmount>()
     }
 }
 

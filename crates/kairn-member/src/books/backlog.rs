@@ -34,7 +34,7 @@ impl Backlog {
         self.0.values().map(|table| &**table)
     }
 
-    pub(super) fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {
+    pub fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {
         self.0.get(&batch_id).map(|table| &**table)
     }
 

@@ -27,7 +27,7 @@ pub struct Checkpoint<A = AccountExtension, E = CheckpointExtension> {
     pub(crate) settled_batch: BatchId,
     pub(crate) settled_digest: Digest,
     pub(crate) signers: SignerHistory,
-    /// The date of `settled_batch`: that of its close, and never earlier than the one before it.
+    /// The date of the close of `settled_batch`.
     pub(crate) date: TradeDate,
     pub(crate) backlog: Backlog,
     /// In format 1, the net cash debits of the batches of `date`.
@@ -53,8 +53,8 @@ pub struct CheckpointExtension {
     pub(super) early_requests: EarlyRequests,
     /// The state of a trade before each change that an event of the tail made, in log order.
     pub(super) match_undo_log: Vec<(LogIndex, TradeNumber, MatchState)>,
-    /// The first date whose opening has `backlog`, if no statement has changed it since.
-    pub(super) backlog_date: Option<TradeDate>,
+    /// The date and first batch of the first opening with `backlog`, if no statement has changed it since.
+    pub(super) backlog_source: Option<(TradeDate, BatchId)>,
     /// Present only from rules 4.
     pub(super) shortage_reasons: Option<ShortageReasons>,
 }

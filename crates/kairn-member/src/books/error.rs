@@ -31,6 +31,8 @@ pub enum BooksError {
     PositionsMismatch(BatchId),
     #[error("the transfers of batch {0} differ from the net of the member's settled trades")]
     TransfersMismatch(BatchId),
+    #[error("the certified trades of batch {0} differ from the member's own")]
+    TradesMismatch(BatchId),
     #[error("the trades that batch {0} leaves unsettled differ from the member's own")]
     BacklogMismatch(BatchId),
     #[error("the deposits and withdrawals before batch {0} differ from the certified ones")]

@@ -126,7 +126,7 @@ impl Books {
                 self.collecting_batch = first_batch;
                 self.add_change(AccountChange::Admitted(key))?;
             }
-            Event::BatchFrozen { .. } | Event::BatchSettled(_) => {
+            Event::BatchFrozen { .. } | Event::BatchSettled(_) | Event::Redeemed { .. } => {
                 return Err(BooksError::UnexpectedEvent("it belongs to the network stream"));
             }
         }
@@ -147,6 +147,7 @@ impl Books {
             return Err(BooksError::UnexpectedTrade(trade.number));
         }
         self.collecting.trades.push(trade);
+        trade.add_to_hasher(&mut self.collecting.trade_hasher);
         self.collecting.net.add_trade(&trade.terms);
         Ok(())
     }
@@ -183,6 +184,14 @@ impl Books {
         }
         match command {
             Command::Cancel { trade } => self.apply_sole_cancellation(trade, true)?,
+            Command::Instruct { instruction, trades } => {
+                return receipt.select_instructed(&trades).try_for_each(|trade| {
+                    if instruction == Instruction::Cancel {
+                        self.apply_sole_cancellation(trade, true)?;
+                    }
+                    self.add_change(AccountChange::Instructed { trade, instruction, is_own: true })
+                });
+            }
             Command::ClaimEpoch { .. } => update.has_epoch_changed = true,
             Command::ReportFundingEnabled { .. } | Command::SetAgreements(_) => {
                 update.has_funding_changed = true

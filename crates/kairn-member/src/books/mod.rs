@@ -39,8 +39,8 @@ pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    BatchId, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, HistoryEpochId,
-    LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis,
+    HistoryEpochId, LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 pub(crate) use requests::{FinishedRequest, to_final_result};
@@ -60,6 +60,7 @@ use self::{
 #[derive(Debug, Default)]
 struct Period {
     trades: TradeTable,
+    trade_hasher: BlockHasher,
     net: Net,
     changes: Vec<AccountChange>,
 }
@@ -116,18 +117,21 @@ pub(crate) struct StatementRecord {
     pub date: TradeDate,
     pub certified: CertifiedStatement,
     pub movements: Vec<Movement>,
+    /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
+    #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
+    pub trades: Option<Arc<trade_table::Rows>>,
 }
 
-/// The books after the last batch before `date`.
+/// The books before `first_batch`, whose `date` differs from that of the batch before it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DayOpening {
     pub date: TradeDate,
     pub first_batch: BatchId,
     pub balances: Amounts,
     pub backlog: Backlog,
-    /// An earlier date whose opening has the same large backlog, which is then not stored again.
+    /// The date and first batch of an earlier opening with the same large backlog, which is then not stored again.
     #[serde(skip)]
-    pub backlog_date: Option<TradeDate>,
+    pub backlog_source: Option<(TradeDate, BatchId)>,
 }
 
 impl Books {

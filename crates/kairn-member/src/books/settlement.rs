@@ -34,6 +34,7 @@ impl Books {
         let has_earlier_trades =
             !verified.outcomes.earlier.is_empty() || self.frozen[0].call.carried.is_some();
         let batch = self.frozen.pop_front().expect("the batch was verified");
+        let trades = Some(batch.period.trades.share_rows());
         self.backlog_nets = verified.backlog_nets;
         self.checkpoint.backlog.apply_batch(&batch.call, batch.period.trades, &verified.outcomes);
         for account in [&mut verified.frozen_account, &mut verified.account] {
@@ -55,9 +56,10 @@ impl Books {
         }
         let is_backlog_unchanged =
             verified.outcomes.earlier.is_empty() && verified.outcomes.new_rolled.is_empty();
-        let opening_date = verified.opening.as_ref().map(|opening| opening.date);
-        extension.backlog_date =
-            extension.backlog_date.or(opening_date).filter(|_| is_backlog_unchanged);
+        let opening_id =
+            verified.opening.as_ref().map(|opening| (opening.date, opening.first_batch));
+        extension.backlog_source =
+            extension.backlog_source.or(opening_id).filter(|_| is_backlog_unchanged);
         extension.history_epoch = result.context.map(|context| context.epoch);
         extension.match_undo_log.retain(|(log_index, ..)| *log_index > batch.freeze_index);
         checkpoint.date = verified.date;
@@ -73,7 +75,7 @@ impl Books {
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);
-        update.statements.push(StatementRecord { date, certified, movements });
+        update.statements.push(StatementRecord { date, certified, movements, trades });
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_protocol::{RollReason, TradeDate, TradeId, TradeNumber, TradeTerms};
+use kairn_protocol::{BlockHasher, RollReason, TradeDate, TradeId, TradeNumber, TradeTerms};
 use serde::{Deserialize, Serialize};
 
 /// An acknowledged trade to which the member is a party.
@@ -13,6 +13,13 @@ pub struct BookedTrade {
     pub trade_id: TradeId,
     pub terms: TradeTerms,
     pub is_own_submission: bool,
+}
+
+impl BookedTrade {
+    #[inline]
+    pub(crate) fn add_to_hasher(&self, hasher: &mut BlockHasher) {
+        hasher.add_trade(self.number, self.trade_date, &self.trade_id, &self.terms);
+    }
 }
 
 /// A trade that no certified statement has settled.
@@ -63,6 +70,18 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
+    pub fn estimate_size(&self) -> usize {
+        size_of_val(&*self.rows) + self.trade_ids.len()
+    }
+
+    pub fn iter_trades(&self) -> impl Iterator<Item = BookedTrade> {
+        (0..self.rows.len()).map(|index| self.get_trade(index))
+    }
+
+    pub fn find_trade(&self, number: TradeNumber) -> Option<BookedTrade> {
+        self.rows.binary_search_by_key(&number, |row| row.number).ok().map(|it| self.get_trade(it))
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }

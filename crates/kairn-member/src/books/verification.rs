@@ -92,6 +92,13 @@ impl Books {
         {
             return Err(BooksError::PositionsMismatch(batch_id));
         }
+        if statement
+            .extension
+            .trades_digest
+            .is_some_and(|it| it != batch.period.trade_hasher.compute_digest())
+        {
+            return Err(BooksError::TradesMismatch(batch_id));
+        }
         let outcomes = self.resolve_outcomes(batch, &statement)?;
         let nets = sum_transfers(&statement);
         let (settled_nets, backlog_nets) = self.net_outcomes(batch, &outcomes);
@@ -121,7 +128,7 @@ impl Books {
         verify_account(&account, batch, &statement, &nets)?;
         self.verify_instructions(&account, &statement, &outcomes)?;
         self.verify_matches(batch, &outcomes)?;
-        if result.rules_version >= RULES_4 && statement.backlog != backlog_nets.summary {
+        if result.rules_version >= RULES_4 && statement.extension.backlog != backlog_nets.summary {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
         let (shortfalls, shortage_reasons) = if result.rules_version >= RULES_4 {
@@ -135,8 +142,9 @@ impl Books {
             (statement.shortfalls.clone(), None)
         };
 
-        let date = TradeDate::from_time_ms(result.close_time_ms).max(self.checkpoint.date);
-        let is_new_day = date > self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
+        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let is_new_day =
+            date != self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
         let opening = is_new_day.then(|| self.open_day(date, batch_id, &account)).transpose()?;
         let movements = account.movements.clone();
         let effects = Arc::new(BatchEffects {
@@ -343,12 +351,12 @@ impl Books {
         }
         let backlog = self.checkpoint.backlog.clone();
         let trade_count: usize = backlog.iter_tables().map(TradeTable::pending_count).sum();
-        let backlog_date = self
+        let backlog_source = self
             .checkpoint
             .extension
-            .backlog_date
+            .backlog_source
             .filter(|_| trade_count >= MIN_SHARED_BACKLOG_TRADES);
-        Ok(DayOpening { date, first_batch, balances, backlog, backlog_date })
+        Ok(DayOpening { date, first_batch, balances, backlog, backlog_source })
     }
 }
 

@@ -1,174 +1,189 @@
-//! Builds a daily statement from the archive.
+//! Reads the batches of one statement from the archive, once per section.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
-use kairn_protocol::{BatchId, Genesis, NetworkId, Statement, TradeDate, encode};
+use bytes::Bytes;
+use kairn_client::Directory;
+use kairn_protocol::{BatchId, Genesis, NetworkId, RollReason, Statement, TradeDate, TradeNumber};
 
 use super::{
-    FORMAT_WITH_DIRECTORY, FORMAT_WITHOUT_DIRECTORY, Proof, apply_batch, describe_batch,
-    directory::CertifiedDirectory,
+    ArchiveReader, ReadError,
+    balances::{BalanceReplay, describe_movements},
+    directory::ProofDirectory,
+    proof::{ProofBatch, ProofHeader, encode_trades},
+    trades::{TradeReplay, collect_rolled},
 };
 use crate::{
-    BooksError, Checkpoint, MemberError,
-    api::{
-        names::{Names, describe_roll_reason},
-        types::{BalanceLine, CounterpartyLine, DailyStatement, PendingLine, U64},
-    },
-    books::{Amounts, Backlog, StatementRecord},
-    disk::Disk,
+    Checkpoint,
+    api::types::{FinalTradeLine, MovementView},
+    books::{Backlog, StatementRecord},
 };
 
-/// The most bytes of certified statements in one daily statement, whose JSON is about ten times
-/// that.
-const MAX_PROOF_BYTES: usize = 32 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum ReadError {
-    #[error("the member has no settled batch in this range on {0}")]
-    NoBatches(TradeDate),
-    #[error(
-        "the statement is too large; request it in parts, the first with last_batch={last_batch}"
-    )]
-    TooLarge { last_batch: BatchId },
-    #[error(
-        "a file under statements/ is missing; remove the checkpoint file and restart to rebuild it"
-    )]
-    MissingFile,
-    #[error(transparent)]
-    Disk(#[from] MemberError),
-    #[error("the stored statements are inconsistent: {0}")]
-    Inconsistent(#[from] BooksError),
-}
-
 pub(crate) struct Day {
-    network_id: NetworkId,
-    date: TradeDate,
-    opening: Amounts,
-    closing: Amounts,
-    /// The opened form of each record of `proof`. It is not empty.
-    statements: Vec<Statement>,
-    proof: Proof,
-    backlog: Option<Backlog>,
+    reader: ArchiveReader,
+    pub(super) network_id: NetworkId,
+    pub(super) date: TradeDate,
+    pub(super) batches: RangeInclusive<u64>,
+    /// Whether the date has no later batch in this series, so that the pending trades are listed.
+    pub(super) is_series_end: bool,
+    pub(super) header: ProofHeader,
+    pub(super) balances: BalanceReplay,
+    /// The unsettled trades before the first batch, in ascending order.
+    opening_pending: Vec<(TradeNumber, RollReason)>,
+    /// The backlogs at both ends of the series. They have some trades of a batch that stores none.
+    backlogs: [Backlog; 2],
 }
 
-fn read_record(
-    disk: &Disk,
-    date: TradeDate,
-    batch_id: BatchId,
-) -> Result<StatementRecord, ReadError> {
-    disk.read_statement(date, batch_id)?.ok_or(ReadError::MissingFile)
+impl Day {
+    /// Opens the part of `date` that is in `requested`. The archive holds the batch of `checkpoint`,
+    /// and `directory` is at least as new.
+    pub fn open(
+        mut reader: ArchiveReader,
+        (genesis, directory): (&Genesis, &Directory),
+        checkpoint: Checkpoint,
+        date: TradeDate,
+        requested: RangeInclusive<u64>,
+    ) -> Result<Self, ReadError> {
+        let (disk, settled_batch) = (reader.disk.clone(), checkpoint.settled_batch.0);
+        let select = |series: &RangeInclusive<u64>| {
+            *series.start().max(requested.start())
+                ..=settled_batch.min(*series.end().min(requested.end()))
+        };
+        let mut all_series =
+            if disk.list_dates()?.contains(&date) { reader.list_series(date)? } else { Vec::new() };
+        all_series.retain(|series| !select(series).is_empty());
+        let series = match &all_series[..] {
+            [] => return Err(ReadError::NoBatches(date)),
+            [series] => series,
+            _ => return Err(ReadError::SeveralSeries(all_series)),
+        };
+        let read_opening =
+            |date, batch_id| disk.read_opening(date, batch_id)?.ok_or(ReadError::MissingFile);
+        let (batches, opening) = (select(series), read_opening(date, BatchId(*series.start()))?);
+        let next_batch = BatchId(series.end() + 1);
+        let closing_backlog = if next_batch.0 > settled_batch {
+            checkpoint.backlog
+        } else {
+            read_opening(reader.find_date(next_batch)?.ok_or(ReadError::MissingFile)?, next_batch)?
+                .backlog
+        };
+
+        let pending = opening.backlog.iter_pending();
+        let mut pending: BTreeMap<_, _> =
+            pending.filter_map(|it| Some((it.trade.number, it.roll_reason?))).collect();
+        let (mut balances, mut context) = (BalanceReplay::new(opening.balances), None);
+        for batch_id in *series.start()..=*batches.end() {
+            let (record, statement) = read_stored_batch(&mut reader, batch_id)?;
+            if batch_id < *batches.start() {
+                for number in statement.retried.iter().chain(statement.cancelled.iter()) {
+                    pending.remove(&number);
+                }
+                pending.extend(collect_rolled(&statement));
+            } else if batch_id == *batches.start() {
+                balances = BalanceReplay::new(balances.closing);
+            }
+            balances.apply_batch(&record.movements, &statement)?;
+            context = record.certified.certificate.result.context;
+        }
+        let previous = reader.read_batch(BatchId(batches.start() - 1))?.map(|it| it.0.certified);
+        let first_proven = BatchId(batches.start() - u64::from(previous.is_some()));
+        let header = ProofHeader {
+            member: checkpoint.member,
+            signer_changes: checkpoint.signers.truncate(genesis, first_proven).changes,
+            previous,
+            opening: balances.opening.clone(),
+            directory: ProofDirectory::new(directory, context),
+        };
+        Ok(Self {
+            reader,
+            network_id: checkpoint.signers.network_id,
+            date,
+            is_series_end: *batches.end() == settled_batch.min(*series.end()),
+            batches,
+            header,
+            balances,
+            opening_pending: pending.into_iter().collect(),
+            backlogs: [opening.backlog, closing_backlog],
+        })
+    }
+
+    pub(super) fn for_each_movement(
+        &mut self,
+        mut write: impl FnMut(MovementView) -> io::Result<()>,
+    ) -> Result<(), ReadError> {
+        for batch_id in self.batches.clone() {
+            let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
+            describe_movements(&self.header.directory, &record.movements, &statement)
+                .try_for_each(&mut write)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the replay, which has the trades that are still pending.
+    pub(super) fn for_each_final_trade(
+        &mut self,
+        mut write: impl FnMut(FinalTradeLine) -> io::Result<()>,
+    ) -> Result<TradeReplay, ReadError> {
+        let mut replay = TradeReplay::default();
+        self.for_each_proof_batch(|header, batch, statement| {
+            match batch {
+                ProofBatch::Earlier { trades, pending, .. } => {
+                    replay.add_earlier_batch(Some(statement), trades, pending)?
+                }
+                ProofBatch::Listed { trades, has_all_trades, .. } => replay
+                    .apply_batch(header, statement, trades, *has_all_trades)?
+                    .try_for_each(&mut write)?,
+            }
+            Ok(())
+        })?;
+        Ok(replay)
+    }
+
+    pub(super) fn for_each_proof_batch(
+        &mut self,
+        mut visit: impl FnMut(&ProofHeader, &ProofBatch, &Statement) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        for pending in
+            self.opening_pending.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id())
+        {
+            let (record, statement) =
+                read_stored_batch(&mut self.reader, pending[0].0.batch_id().0)?;
+            let (trades, pending) = (self.encode_known_trades(&record), pending.to_vec());
+            let batch = ProofBatch::Earlier { certified: Some(record.certified), trades, pending };
+            visit(&self.header, &batch, &statement)?;
+        }
+        for batch_id in self.batches.clone() {
+            let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
+            let (trades, has_all_trades) =
+                (self.encode_known_trades(&record), record.trades.is_some());
+            let StatementRecord { certified, movements, .. } = record;
+            visit(
+                &self.header,
+                &ProofBatch::Listed { certified, movements, trades, has_all_trades },
+                &statement,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn encode_known_trades(&self, record: &StatementRecord) -> Bytes {
+        if let Some(rows) = &record.trades {
+            return encode_trades(rows.iter_trades());
+        }
+        let batch_id = record.certified.certificate.result.batch_id;
+        let table = self.backlogs.iter().find_map(|backlog| backlog.get_table(batch_id));
+        encode_trades(
+            table.iter().flat_map(|it| it.iter_pending(TradeNumber(0))).map(|it| it.trade),
+        )
+    }
 }
 
-/// Reads the part of `date` that is in `batches`. The archive must hold the batch of `checkpoint`.
-pub(crate) fn read_day(
-    disk: &Disk,
-    genesis: &Genesis,
-    checkpoint: Checkpoint,
-    date: TradeDate,
-    batches: RangeInclusive<BatchId>,
-) -> Result<Day, ReadError> {
-    let mut dates = disk.list_dates()?;
-    dates.retain(|date| *date <= checkpoint.date);
-    let date_index = dates.binary_search(&date).map_err(|_| ReadError::NoBatches(date))?;
-    let opening = disk.read_opening(date)?.ok_or(ReadError::MissingFile)?;
-    let (last_of_date, backlog) = match dates.get(date_index + 1) {
-        Some(next_date) => {
-            let next = disk.read_opening(*next_date)?.ok_or(ReadError::MissingFile)?;
-            (next.first_batch.0 - 1, next.backlog)
-        }
-        None => (checkpoint.settled_batch.0, checkpoint.backlog),
-    };
-    let first_batch = opening.first_batch.max(*batches.start());
-    let last_batch = BatchId(last_of_date).min(*batches.end());
-    if first_batch > last_batch {
-        return Err(ReadError::NoBatches(date));
-    }
-    let previous_date =
-        if first_batch > opening.first_batch { Some(&date) } else { dates[..date_index].last() };
-    let previous = previous_date
-        .map(|date| read_record(disk, *date, BatchId(first_batch.0 - 1)))
-        .transpose()?;
-    let previous = previous.map(|record| record.certified);
-    let first_proven =
-        previous.as_ref().map_or(first_batch, |certified| certified.certificate.result.batch_id);
-    let signer_changes = checkpoint.signers.truncate(genesis, first_proven).changes;
-
-    let mut day = Day {
-        network_id: checkpoint.signers.network_id,
-        date,
-        opening: Amounts::default(),
-        closing: opening.balances,
-        statements: Vec::new(),
-        proof: Proof { signer_changes, previous, records: Vec::new() },
-        backlog: (last_batch.0 == last_of_date).then_some(backlog),
-    };
-    let mut proof_bytes = 0;
-    for batch_id in (opening.first_batch.0..=last_batch.0).map(BatchId) {
-        if batch_id == first_batch {
-            day.opening = day.closing.clone();
-        } else if proof_bytes > MAX_PROOF_BYTES {
-            return Err(ReadError::TooLarge { last_batch: BatchId(batch_id.0 - 1) });
-        }
-        let record = read_record(disk, date, batch_id)?;
-        let statement =
-            record.certified.open_statement(checkpoint.member).map_err(BooksError::from)?;
-        apply_batch(&mut day.closing, &record.movements, &statement)?;
-        if batch_id >= first_batch {
-            proof_bytes += record.certified.statement.len();
-            day.statements.push(statement);
-            day.proof.records.push(record);
-        }
-    }
-    Ok(day)
-}
-
-pub(crate) fn build_statement(names: &Names, day: &Day) -> DailyStatement {
-    let records = &day.proof.records;
-    let transfers = day.statements.iter().flat_map(|statement| &statement.transfers);
-    let moved =
-        records.iter().flat_map(|record| &record.movements).flat_map(|movement| &movement.amounts);
-    let mut assets: BTreeSet<_> = day.opening.iter_assets().collect();
-    assets.extend(
-        moved.map(|item| item.asset).chain(transfers.clone().map(|transfer| transfer.asset)),
-    );
-    let balances = assets.into_iter().map(|asset| BalanceLine {
-        asset: names.get_asset_name(asset),
-        asset_id: asset.0,
-        opening: U64(day.opening.get(asset)),
-        closing: U64(day.closing.get(asset)),
-    });
-    let counterparties: BTreeSet<_> = transfers.map(|transfer| transfer.counterparty).collect();
-    let counterparties = counterparties
-        .into_iter()
-        .map(|member| CounterpartyLine { bic: names.get_bic(member), member_id: member.0 });
-    let batches = records.iter().zip(&day.statements);
-    let pending = day.backlog.as_ref().map(|backlog| {
-        let lines = backlog.iter_pending().map(|pending| PendingLine {
-            trade: names.describe_trade(&pending.trade),
-            roll_reason: pending.roll_reason.map(describe_roll_reason).unwrap_or_default(),
-        });
-        lines.collect()
-    });
-    let (format_version, proof) = match day.proof.get_context() {
-        Some(context) => {
-            (FORMAT_WITH_DIRECTORY, encode(&(&day.proof, CertifiedDirectory::new(names, context))))
-        }
-        None => (FORMAT_WITHOUT_DIRECTORY, encode(&day.proof)),
-    };
-    DailyStatement {
-        format_version,
-        network_id: day.network_id.to_string(),
-        bic: names.get_bic(names.member),
-        member_id: names.member.0,
-        date: day.date.to_string(),
-        first_batch: day.statements[0].batch_id.0,
-        last_batch: day.statements[day.statements.len() - 1].batch_id.0,
-        balances: balances.collect(),
-        counterparties: counterparties.collect(),
-        movements: batches
-            .flat_map(|(record, statement)| describe_batch(names, &record.movements, statement))
-            .collect(),
-        pending,
-        proof: hex::encode(proof),
-    }
+fn read_stored_batch(
+    reader: &mut ArchiveReader,
+    batch_id: u64,
+) -> Result<(StatementRecord, Statement), ReadError> {
+    let batch = reader.read_batch(BatchId(batch_id))?;
+    let batch = batch
+        .filter(|(record, it)| record.trades.is_some() || it.extension.trades_digest.is_none());
+    batch.ok_or(ReadError::MissingFile)
 }

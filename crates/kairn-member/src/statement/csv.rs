@@ -1,10 +1,14 @@
 //! The daily statement, and lists of trades, as CSV.
 
-use std::borrow::Cow;
+use std::{
+    borrow::Cow,
+    io::{self, Write},
+};
 
 use serde::Serialize;
 
-use crate::api::types::{DailyStatement, TradeRequest};
+use super::{Day, NameSource, ReadError};
+use crate::api::types::{BalanceLine, PendingLine, TradeRequest, TradeView};
 
 const HEADER: &str = "record,batch_id,asset,counterparty,debit,credit,balance,\
                       trade_id,trade_date,side,quantity,amount,roll_reason\n";
@@ -34,42 +38,18 @@ fn escape_formula(text: &str) -> Cow<'_, str> {
     if is_formula { format!("'{text}").into() } else { text.into() }
 }
 
-/// Returns the opening balances, movements, closing balances and pending trades, one per row.
-pub fn format_csv(statement: &DailyStatement) -> Vec<u8> {
-    let list_balances = |is_opening: bool| {
-        statement.balances.iter().map(move |line| {
-            let (record, batch_id, balance) = match is_opening {
-                true => ("opening", statement.first_batch, line.opening),
-                false => ("closing", statement.last_batch, line.closing),
-            };
-            Row {
-                record: record.into(),
-                batch_id,
-                asset: &line.asset,
-                balance: Some(balance.0),
-                ..Row::default()
-            }
-        })
-    };
-    let movements = statement.movements.iter().map(|movement| Row {
-        record: movement.kind.to_string().into(),
-        batch_id: movement.batch_id,
-        asset: &movement.asset,
-        counterparty: movement.counterparty.as_deref().unwrap_or_default(),
-        debit: (movement.amount.0 < 0).then_some(movement.amount.0.unsigned_abs()),
-        credit: u128::try_from(movement.amount.0).ok(),
-        ..Row::default()
-    });
-    let pending = statement.pending.iter().flatten().map(|line| {
-        let trade = &line.trade;
-        let (side, counterparty) = if trade.buyer == statement.bic {
-            ("buy", &trade.seller)
-        } else {
-            ("sell", &trade.buyer)
-        };
+impl<'a> Row<'a> {
+    fn from_trade(
+        record: Cow<'a, str>,
+        batch_id: u64,
+        trade: &'a TradeView,
+        own_bic: &str,
+    ) -> Self {
+        let (side, counterparty) =
+            if trade.buyer == own_bic { ("buy", &trade.seller) } else { ("sell", &trade.buyer) };
         Row {
-            record: "pending".into(),
-            batch_id: trade.batch_id,
+            record,
+            batch_id,
             asset: &trade.isin,
             counterparty,
             trade_id: escape_formula(&trade.trade_id),
@@ -77,23 +57,69 @@ pub fn format_csv(statement: &DailyStatement) -> Vec<u8> {
             side,
             quantity: Some(trade.quantity.0),
             amount: Some(trade.amount.0),
-            roll_reason: &line.roll_reason,
             ..Row::default()
         }
-    });
-    let rows = list_balances(true).chain(movements).chain(list_balances(false)).chain(pending);
-    format_rows(HEADER, rows)
+    }
+}
+
+impl Day {
+    /// Writes the opening balances, movements, closing balances, final and pending trades, one per row.
+    pub fn write_csv<W: Write>(mut self, output: &mut W) -> Result<(), ReadError> {
+        output.write_all(HEADER.as_bytes())?;
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
+        let mut write_row = |row: Row| writer.serialize(row).map_err(io::Error::from);
+        let bic = self.header.directory.get_bic(self.header.member);
+        let balances = self.balances.describe_balances(&self.header.directory);
+        let iter_balance_rows =
+            |record: &'static str, batch_id, get_balance: fn(&BalanceLine) -> u64| {
+                balances.iter().map(move |line| Row {
+                    record: record.into(),
+                    batch_id,
+                    asset: &line.asset,
+                    balance: Some(get_balance(line)),
+                    ..Row::default()
+                })
+            };
+        iter_balance_rows("opening", *self.batches.start(), |it| it.opening.0)
+            .try_for_each(&mut write_row)?;
+        self.for_each_movement(|movement| {
+            write_row(Row {
+                record: movement.kind.to_string().into(),
+                batch_id: movement.batch_id,
+                asset: &movement.asset,
+                counterparty: movement.counterparty.as_deref().unwrap_or_default(),
+                debit: (movement.amount.0 < 0).then_some(movement.amount.0.unsigned_abs()),
+                credit: u128::try_from(movement.amount.0).ok(),
+                ..Row::default()
+            })
+        })?;
+        iter_balance_rows("closing", *self.batches.end(), |it| it.closing.0)
+            .try_for_each(&mut write_row)?;
+        let replay = self.for_each_final_trade(|line| {
+            write_row(Row::from_trade(
+                line.status.to_string().into(),
+                line.final_batch,
+                &line.trade,
+                &bic,
+            ))
+        })?;
+        for line in replay.iter_pending(&self.header).take_while(|_| self.is_series_end) {
+            let PendingLine { trade, roll_reason } = &line?;
+            write_row(Row {
+                roll_reason,
+                ..Row::from_trade("pending".into(), trade.batch_id, trade, &bic)
+            })?;
+        }
+        Ok(writer.flush()?)
+    }
 }
 
 /// Returns `trades` as a file for `kairn submit`.
 pub fn format_trade_file(trades: &[TradeRequest]) -> Vec<u8> {
-    format_rows("trade_id,trade_date,buyer,seller,isin,quantity,amount\n", trades.iter())
-}
-
-fn format_rows(header: &str, rows: impl Iterator<Item: Serialize>) -> Vec<u8> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(header));
-    for row in rows {
-        writer.serialize(row).expect("a row is flat, and the output is memory");
+    let header = Vec::from("trade_id,trade_date,buyer,seller,isin,quantity,amount\n");
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(header);
+    for trade in trades {
+        writer.serialize(trade).expect("a row is flat, and the output is memory");
     }
     writer.into_inner().expect("the output is memory")
 }

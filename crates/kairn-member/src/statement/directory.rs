@@ -1,45 +1,58 @@
-//! The names that a certificate covers.
+//! The names in a proof.
 
-use kairn_protocol::{AssetId, BatchContext, MemberId, compute_directory_digest};
+use kairn_client::Directory;
+use kairn_protocol::{AssetId, BatchContext, Genesis, MemberId, compute_directory_digest};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{names::Names, types::DailyStatement};
+use super::NameSource;
 
-/// Both lists are in order of id.
-#[derive(Serialize, Deserialize)]
-pub(super) struct CertifiedDirectory {
-    bics: Vec<String>,
-    isins: Vec<String>,
+/// Both lists are in order of id. An empty name stands for an unknown one.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ProofDirectory {
+    pub bics: Vec<String>,
+    /// The currency, then the ISINs.
+    pub assets: Vec<String>,
 }
 
-impl CertifiedDirectory {
-    pub fn new(names: &Names, context: BatchContext) -> Self {
-        let members = (0..context.member_count).map(|index| MemberId(index as u16));
-        let instruments = (1..=context.instrument_count).map(AssetId);
+impl ProofDirectory {
+    /// With the `context` of the last batch, it takes exactly the names that that certifies.
+    pub fn new(directory: &Directory, context: Option<BatchContext>) -> Self {
+        let member_count = context.map_or(directory.member_count() as u32, |it| it.member_count);
+        let instrument_count =
+            context.map_or(directory.instrument_count() as u32, |it| it.instrument_count);
+        let bics = (0..member_count).filter_map(|index| directory.get_bic(MemberId(index as u16)));
+        let assets =
+            (0..=instrument_count).filter_map(|index| directory.get_asset_name(AssetId(index)));
         Self {
-            bics: members.map(|member| names.get_bic(member)).collect(),
-            isins: instruments.map(|asset| names.get_asset_name(asset)).collect(),
+            bics: bics.map(str::to_owned).collect(),
+            assets: assets.map(str::to_owned).collect(),
         }
     }
 
-    pub fn is_certified_by(&self, context: BatchContext, currency: &str) -> bool {
-        let [bics, isins] = [&self.bics, &self.isins].map(|it| it.iter().map(String::as_str));
-        compute_directory_digest(currency, bics, isins) == context.directory_digest
+    /// Without a `context`, it checks only the currency, and that no name has two ids.
+    pub fn is_valid(&self, context: Option<BatchContext>, genesis: &Genesis) -> bool {
+        let [bics, mut assets] = [&self.bics, &self.assets].map(|it| it.iter().map(String::as_str));
+        let are_distinct = |names: &[String]| {
+            let mut seen = FxHashSet::default();
+            names.iter().all(|name| name.is_empty() || seen.insert(name))
+        };
+        assets.next() == Some(&genesis.currency)
+            && match context {
+                Some(it) => {
+                    compute_directory_digest(&genesis.currency, bics, assets) == it.directory_digest
+                }
+                None => are_distinct(&self.bics) && are_distinct(&self.assets),
+            }
+    }
+}
+
+impl NameSource for ProofDirectory {
+    fn get_asset_name(&self, asset: AssetId) -> String {
+        self.assets.get(asset.to_index()).cloned().unwrap_or_default()
     }
 
-    /// Returns whether each id of `daily` has its name here, and its pending trades use known names.
-    pub fn has_names_of(&self, daily: &DailyStatement) -> bool {
-        let is_member = |id: u16, bic| self.bics.get(usize::from(id)) == Some(bic);
-        let mut instruments = daily.balances.iter().filter(|line| line.asset_id != AssetId::CASH.0);
-        let [bics, isins] = [&self.bics, &self.isins].map(FxHashSet::from_iter);
-        is_member(daily.member_id, &daily.bic)
-            && daily.counterparties.iter().all(|line| is_member(line.member_id, &line.bic))
-            && instruments.all(|it| self.isins.get(it.asset_id as usize - 1) == Some(&it.asset))
-            && daily.pending.iter().flatten().map(|line| &line.trade).all(|trade| {
-                bics.contains(&trade.buyer)
-                    && bics.contains(&trade.seller)
-                    && isins.contains(&trade.isin)
-            })
+    fn get_bic(&self, member: MemberId) -> String {
+        self.bics.get(member.to_index()).cloned().unwrap_or_default()
     }
 }

@@ -1,50 +1,42 @@
 //! The daily statement: built from the archive, and verifiable with the genesis alone.
+//!
+//! A statement is a function of its proof. The node replays the proof to write the statement, and a
+//! verifier replays it again and compares. Both hold one batch and the pending trades at a time.
 
+mod archive_reader;
+mod balances;
 mod build;
 mod csv;
 mod directory;
+mod document;
+mod format_1;
+mod json;
+mod proof;
 mod report;
+mod trades;
 mod verify;
 
-pub(crate) use build::{ReadError, build_statement, read_day};
-use kairn_protocol::{AssetId, BatchContext, Certificate, CertifiedStatement, MemberId, Statement};
-pub use report::VerificationReport;
-use serde::{Deserialize, Serialize};
-pub use verify::{VerificationError, verify_daily_statement};
+use kairn_protocol::{AssetId, MemberId, Statement};
 
-pub use self::csv::{format_csv, format_trade_file};
+pub(crate) use self::{
+    archive_reader::{ArchiveReader, ReadError},
+    build::Day,
+};
+pub use self::{
+    csv::format_trade_file,
+    document::{verify_daily_statement, verify_statement_file},
+    report::VerificationReport,
+    verify::VerificationError,
+};
 use crate::{
-    BooksError, Movement,
+    BookedTrade,
     api::{
         names::Names,
-        types::{I128, MovementKind, MovementView},
+        types::{I128, MovementKind, MovementView, TradeView, U64},
     },
-    books::{Amounts, StatementRecord, sum_transfers},
 };
 
-/// The format of a statement whose last batch precedes rules 4.
-const FORMAT_WITHOUT_DIRECTORY: u32 = 1;
-/// In this format, a [`directory::CertifiedDirectory`] follows the encoded [`Proof`].
-const FORMAT_WITH_DIRECTORY: u32 = 2;
-
-#[derive(Serialize, Deserialize)]
-struct Proof {
-    /// Leads from the genesis to the signers of `previous`, or of the first record without it.
-    signer_changes: Vec<Certificate>,
-    /// The statement before the first record, unless that is the member's first. It fixes where the
-    /// movements start.
-    previous: Option<CertifiedStatement>,
-    records: Vec<StatementRecord>,
-}
-
-impl Proof {
-    /// Returns the context of the last batch, whose directory has the names of all earlier ones.
-    fn get_context(&self) -> Option<BatchContext> {
-        self.records.last()?.certified.certificate.result.context
-    }
-}
-
-/// The source of the names in a statement: the directory, or the statement itself when verifying.
+/// The source of names: the node's directory, or that of a proof.
 pub(crate) trait NameSource {
     fn get_asset_name(&self, asset: AssetId) -> String;
     fn get_bic(&self, member: MemberId) -> String;
@@ -73,40 +65,21 @@ pub(crate) fn describe_transfers(
     })
 }
 
-/// Returns the deposits and withdrawals before a batch, then its transfers.
-fn describe_batch(
+pub(crate) fn describe_trade(
     names: &impl NameSource,
-    movements: &[Movement],
-    statement: &Statement,
-) -> impl Iterator<Item = MovementView> {
-    let views = movements.iter().flat_map(move |movement| {
-        let (kind, sign) = if movement.is_deposit {
-            (MovementKind::Deposit, 1)
-        } else {
-            (MovementKind::Withdrawal, -1)
-        };
-        movement.amounts.iter().map(move |item| MovementView {
-            batch_id: statement.batch_id.0,
-            kind,
-            asset: names.get_asset_name(item.asset),
-            counterparty: None,
-            amount: I128(sign * i128::from(item.amount)),
-        })
-    });
-    views.chain(describe_transfers(names, statement))
-}
-
-/// Applies a batch to `balances`, and checks the result against the certified balances.
-fn apply_batch(
-    balances: &mut Amounts,
-    movements: &[Movement],
-    statement: &Statement,
-) -> Result<(), BooksError> {
-    movements.iter().try_for_each(|movement| movement.apply(balances, false))?;
-    if balances.is_changed_to(&sum_transfers(statement), &statement.balances) {
-        balances.set_ascending(&statement.balances);
-        Ok(())
-    } else {
-        Err(BooksError::BalancesMismatch(statement.batch_id))
+    member: MemberId,
+    booked: &BookedTrade,
+) -> TradeView {
+    let trade = booked.terms.to_trade(member, booked.number);
+    TradeView {
+        trade_id: booked.trade_id.as_str().to_owned(),
+        trade_date: booked.trade_date.to_string(),
+        trade_number: U64(trade.number.0),
+        batch_id: trade.number.batch_id().0,
+        buyer: names.get_bic(trade.buyer),
+        seller: names.get_bic(trade.seller),
+        isin: names.get_asset_name(trade.instrument),
+        quantity: U64(trade.quantity),
+        amount: U64(trade.amount),
     }
 }

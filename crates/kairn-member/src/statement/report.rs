@@ -23,6 +23,10 @@ pub struct VerificationReport {
     /// The history epoch of `last_batch`, or `None` before rules 4.
     pub history_epoch: Option<U64>,
     pub movement_count: usize,
+    /// The settled and cancelled trades.
+    pub trade_count: usize,
+    /// Whether the ids, dates and terms of all trades are certified, and that no final one is left out.
+    pub are_trades_certified: bool,
     pub certified_balance_count: usize,
     /// The assets without a transfer in these batches. No certificate here states their balances.
     pub uncertified_assets: Vec<String>,
@@ -38,9 +42,23 @@ impl fmt::Display for VerificationReport {
             formatter,
             "Verified: member {member}, {date}, batches {first_batch} to {last_batch}.\n\
              A majority of replicas certified {movement_count} movements and the balances of {} \
-             assets.\nNot certified:",
+             assets.",
             self.certified_balance_count
         )?;
+        if self.are_trades_certified {
+            writeln!(
+                formatter,
+                "It certified that exactly the {} listed trades settled or were cancelled, and the \
+                 id and terms of every trade.\nNot certified:",
+                self.trade_count
+            )?;
+        } else {
+            writeln!(
+                formatter,
+                "Not certified:\n- THE IDS AND TERMS OF TRADES that were accepted before rules 4, \
+                 and that all of those are listed."
+            )?;
+        }
         if self.certified_bic.is_none() {
             writeln!(
                 formatter,
@@ -70,7 +88,7 @@ impl fmt::Display for VerificationReport {
         }
         write!(
             formatter,
-            "- The ids, dates and terms of pending trades, and that all of them are listed.\n\
+            "- Which trades from before batch {first_batch} are still pending; from rules 4, their count is.\n\
              - That no asset without a transfer, and no batch of the date, is left out.\n\
              - That no later restore of the network abandoned these batches."
         )

@@ -1,28 +1,29 @@
-//! Verifies a daily statement offline.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! Checks the certificates of a proof, and compares what they prove with a statement.
 
 use kairn_protocol::{
-    AssetId, BacklogSummary, BatchId, CertifiedStatement, Digest, Genesis, MemberId, RollReason,
-    Statement, TradeDate, TradeNumber, decode,
+    BacklogSummary, BatchContext, BatchId, CertifiedStatement, Digest, Genesis, Statement,
+    TradeDate, decode,
 };
+use serde::de::DeserializeOwned;
 
 use super::{
-    FORMAT_WITH_DIRECTORY, FORMAT_WITHOUT_DIRECTORY, NameSource, Proof, VerificationReport,
-    apply_batch, describe_batch, directory::CertifiedDirectory,
+    NameSource, VerificationReport,
+    balances::{BalanceReplay, describe_movements},
+    document::{Document, SectionDigest},
+    proof::{ProofBatch, ProofHeader},
+    trades::TradeReplay,
 };
 use crate::{
     BooksError,
-    api::{
-        names::describe_roll_reason,
-        types::{DailyStatement, PendingLine, U64},
-    },
-    books::{Amounts, chain_movements},
+    api::types::{BalanceLine, U64},
+    books::chain_movements,
     signers::SignerHistory,
 };
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerificationError {
+    #[error("it is not the output of `kairn statement --json`: {0}")]
+    MalformedDocument(String),
     #[error("format_version {0} is not supported")]
     UnsupportedVersion(u32),
     #[error("the statement is for network {0}, which is not the given one")]
@@ -35,191 +36,169 @@ pub enum VerificationError {
     Mismatch(&'static str),
 }
 
-struct StatedNames<'a> {
-    assets: BTreeMap<AssetId, &'a str>,
-    members: BTreeMap<MemberId, &'a str>,
-}
-
-impl<'a> StatedNames<'a> {
-    fn new(daily: &'a DailyStatement, genesis: &Genesis) -> Result<Self, VerificationError> {
-        let assets: BTreeMap<_, _> =
-            daily.balances.iter().map(|line| (AssetId(line.asset_id), &*line.asset)).collect();
-        let members: BTreeMap<_, _> = daily
-            .counterparties
-            .iter()
-            .map(|line| (MemberId(line.member_id), &*line.bic))
-            .collect();
-        let is_cash_named = |(asset, name): (&AssetId, &&str)| {
-            (*asset == AssetId::CASH) == (**name == genesis.currency)
-        };
-        let is_one_to_one = assets.values().collect::<BTreeSet<_>>().len() == daily.balances.len()
-            && members.values().collect::<BTreeSet<_>>().len() == daily.counterparties.len();
-        require(is_one_to_one && assets.iter().all(is_cash_named), "names")?;
-        Ok(Self { assets, members })
-    }
-}
-
-impl NameSource for StatedNames<'_> {
-    fn get_asset_name(&self, asset: AssetId) -> String {
-        self.assets.get(&asset).map_or_else(|| format!("asset {asset}"), |name| (*name).to_owned())
-    }
-
-    fn get_bic(&self, member: MemberId) -> String {
-        self.members
-            .get(&member)
-            .map_or_else(|| format!("member {member}"), |bic| (*bic).to_owned())
-    }
-}
-
-fn require(condition: bool, section: &'static str) -> Result<(), VerificationError> {
+pub(super) fn require(condition: bool, section: &'static str) -> Result<(), VerificationError> {
     if condition { Ok(()) } else { Err(VerificationError::Mismatch(section)) }
 }
 
-/// Opens consecutive certified statements of one member.
-struct ChainReader {
-    member: MemberId,
+pub(super) fn decode_hex<T: DeserializeOwned>(text: &str) -> Result<T, VerificationError> {
+    let mut bytes = vec![0; text.len() / 2];
+    hex::decode_to_slice(text, &mut bytes).map_err(|_| VerificationError::MalformedProof)?;
+    Ok(decode(&bytes).map_err(BooksError::from)?)
+}
+
+pub(super) struct Verifier<'a> {
+    genesis: &'a Genesis,
+    header: ProofHeader,
     signers: SignerHistory,
-    last: Option<(BatchId, Digest)>,
+    /// The last batch of the chain, and its digest.
+    last_link: Option<(BatchId, Digest)>,
+    /// The first listed batch, and its date.
+    start: Option<(BatchId, TradeDate)>,
+    /// That of the last batch, whose directory has the names of all earlier ones.
+    context: Option<BatchContext>,
+    backlog: BacklogSummary,
+    movements_digest: Digest,
+    balances: BalanceReplay,
+    trades: TradeReplay,
+    movement_lines: SectionDigest,
+    trade_lines: SectionDigest,
 }
 
-impl ChainReader {
+impl<'a> Verifier<'a> {
+    pub fn new(header: ProofHeader, genesis: &'a Genesis) -> Result<Self, VerificationError> {
+        let mut signers = SignerHistory::new(genesis);
+        for certificate in &header.signer_changes {
+            signers.verify(certificate).map_err(BooksError::from)?;
+            signers.advance(certificate);
+        }
+        let previous = header.previous.clone();
+        require(previous.is_some() || header.opening.is_empty(), "opening balances")?;
+        let mut verifier = Self {
+            genesis,
+            balances: BalanceReplay::new(header.opening.clone()),
+            header,
+            signers,
+            last_link: None,
+            start: None,
+            context: None,
+            backlog: BacklogSummary::default(),
+            movements_digest: Digest::ZERO,
+            trades: TradeReplay::default(),
+            movement_lines: SectionDigest::default(),
+            trade_lines: SectionDigest::default(),
+        };
+        if let Some(previous) = previous {
+            verifier.movements_digest = verifier.open_next(&previous)?.movements_digest;
+        }
+        Ok(verifier)
+    }
+
     fn open_next(&mut self, certified: &CertifiedStatement) -> Result<Statement, BooksError> {
-        let digest = self.signers.verify_link(&certified.certificate, self.last)?;
+        let digest = self.signers.verify_link(&certified.certificate, self.last_link)?;
         self.signers.advance(&certified.certificate);
-        self.last = Some((certified.certificate.result.batch_id, digest));
-        Ok(certified.open_statement(self.member)?)
+        self.last_link = Some((certified.certificate.result.batch_id, digest));
+        Ok(certified.open_statement(self.header.member)?)
     }
-}
 
-/// Decodes the proof, and checks the names of `daily` if its last certificate covers a directory.
-fn open_proof(daily: &DailyStatement, genesis: &Genesis) -> Result<Proof, VerificationError> {
-    let bytes = hex::decode(&daily.proof).map_err(|_| VerificationError::MalformedProof)?;
-    let decoded = match daily.format_version {
-        FORMAT_WITHOUT_DIRECTORY => decode(&bytes).map(|proof| (proof, None)),
-        FORMAT_WITH_DIRECTORY => decode(&bytes).map(|(proof, directory)| (proof, Some(directory))),
-        version => return Err(VerificationError::UnsupportedVersion(version)),
-    };
-    let (proof, directory): (Proof, Option<CertifiedDirectory>) =
-        decoded.map_err(BooksError::from)?;
-    if let Some(context) = proof.get_context() {
-        let directory = directory.filter(|it| it.is_certified_by(context, &genesis.currency));
-        require(directory.is_some_and(|directory| directory.has_names_of(daily)), "names")?;
+    fn open_earlier(&self, certified: &CertifiedStatement) -> Result<Statement, BooksError> {
+        let batch_id = certified.certificate.result.batch_id;
+        if self.start.is_some() || self.last_link.is_none_or(|(previous, _)| previous < batch_id) {
+            return Err(BooksError::UnexpectedBatch(batch_id));
+        }
+        self.signers.truncate(self.genesis, batch_id).verify(&certified.certificate)?;
+        Ok(certified.open_statement(self.header.member)?)
     }
-    Ok(proof)
-}
 
-/// Checks `daily` against the certificates in its proof, trusting only `genesis`.
-pub fn verify_daily_statement(
-    daily: &DailyStatement,
-    genesis: &Genesis,
-) -> Result<VerificationReport, VerificationError> {
-    let mut signers = SignerHistory::new(genesis);
-    if daily.network_id != signers.network_id.to_string() {
-        return Err(VerificationError::WrongNetwork(daily.network_id.clone()));
+    pub fn apply_batch(&mut self, batch: ProofBatch) -> Result<(), VerificationError> {
+        let (certified, movements, trades, has_all_trades) = match batch {
+            ProofBatch::Earlier { certified, trades, pending } => {
+                let statement = certified.map(|it| self.open_earlier(&it)).transpose()?;
+                return Ok(self.trades.add_earlier_batch(statement.as_ref(), &trades, &pending)?);
+            }
+            ProofBatch::Listed { certified, movements, trades, has_all_trades } => {
+                (certified, movements, trades, has_all_trades)
+            }
+        };
+        let (statement, result) = (self.open_next(&certified)?, &certified.certificate.result);
+        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let (_, first_date) = *self.start.get_or_insert((result.batch_id, date));
+        // Release 0.4.0 kept a batch that closed after the schedule went back under the later date.
+        require(date == first_date || (date < first_date && result.context.is_none()), "dates")?;
+        (self.context, self.backlog) = (result.context, statement.extension.backlog);
+        self.movements_digest = chain_movements(self.movements_digest, &movements);
+        require(self.movements_digest == statement.movements_digest, "deposits and withdrawals")?;
+        require(self.balances.apply_batch(&movements, &statement).is_ok(), "opening balances")?;
+        describe_movements(&self.header.directory, &movements, &statement)
+            .for_each(|line| self.movement_lines.add_line(&line));
+        let lines = self.trades.apply_batch(&self.header, &statement, &trades, has_all_trades)?;
+        lines.for_each(|line| self.trade_lines.add_line(&line));
+        Ok(())
     }
-    let proof = open_proof(daily, genesis)?;
-    for certificate in &proof.signer_changes {
-        signers.verify(certificate).map_err(BooksError::from)?;
-        signers.advance(certificate);
-    }
-    let mut chain = ChainReader { member: MemberId(daily.member_id), signers, last: None };
-    let previous =
-        proof.previous.as_ref().map(|certified| chain.open_next(certified)).transpose()?;
-    let mut movements_digest =
-        previous.as_ref().map_or(Digest::ZERO, |statement| statement.movements_digest);
 
-    let names = StatedNames::new(daily, genesis)?;
-    let (mut balances, mut closing) = (Amounts::default(), Amounts::default());
-    for line in &daily.balances {
-        balances.set(AssetId(line.asset_id), line.opening.0);
-        closing.set(AssetId(line.asset_id), line.closing.0);
-    }
-    require(previous.is_some() || balances.is_empty(), "opening balances")?;
-    let mut stated_movements = daily.movements.iter();
-    let (mut certified_assets, mut outcomes) = (BTreeSet::new(), BTreeMap::new());
-    let mut counterparties = BTreeSet::new();
-    let mut backlog = BacklogSummary::default();
-    for record in &proof.records {
-        let statement = chain.open_next(&record.certified)?;
-        movements_digest = chain_movements(movements_digest, &record.movements);
-        require(movements_digest == statement.movements_digest, "deposits and withdrawals")?;
-        let mut movements = describe_batch(&names, &record.movements, &statement);
-        require(movements.all(|movement| stated_movements.next() == Some(&movement)), "movements")?;
+    /// Must follow the last batch.
+    pub fn compare_document(
+        self,
+        document: &Document,
+    ) -> Result<VerificationReport, VerificationError> {
+        let (daily, ProofHeader { directory, member, .. }) = (&document.summary, &self.header);
+        let ((first_batch, date), (last_batch, settlement_digest)) =
+            self.start.zip(self.last_link).ok_or(VerificationError::Mismatch("batch ids"))?;
+        let balances = self.balances.describe_balances(directory);
+        let counterparties = self.balances.describe_counterparties(directory);
+        let are_balances_equal = |is_equal: fn(&BalanceLine, &BalanceLine) -> bool| {
+            balances.iter().zip(&daily.balances).all(|(left, right)| is_equal(left, right))
+        };
+        let has_names = directory.is_valid(self.context, self.genesis)
+            && (daily.member_id, &daily.bic) == (member.0, &directory.get_bic(*member))
+            && daily.counterparties == counterparties
+            && are_balances_equal(|left, right| left.asset == right.asset);
+        require(has_names, "names")?;
         require(
-            apply_batch(&mut balances, &record.movements, &statement).is_ok(),
+            are_balances_equal(|left, right| left.opening == right.opening),
             "opening balances",
         )?;
-        counterparties.extend(statement.transfers.iter().map(|transfer| transfer.counterparty));
-        certified_assets.extend(statement.balances.iter().map(|item| item.asset));
-        outcomes.extend(
-            statement.retried.iter().chain(statement.cancelled.iter()).map(|number| (number, None)),
-        );
-        backlog = statement.backlog;
-        for (reason, numbers) in &statement.rolled {
-            outcomes.extend(numbers.iter().map(|number| (number, Some(*reason))));
-        }
-    }
-    require(stated_movements.next().is_none(), "movements")?;
-    require(balances == closing, "closing balances")?;
-    require(names.members.keys().eq(&counterparties), "counterparties")?;
-
-    let results = proof.records.iter().map(|record| &record.certified.certificate.result);
-    let batches = results.clone().map(|result| result.batch_id.0);
-    require(batches.eq(daily.first_batch..=daily.last_batch), "batch ids")?;
-    let mut dates = results.map(|result| TradeDate::from_time_ms(result.close_time_ms));
-    // A batch that closes after the schedule went back stays in the statement of the later date.
-    let date = dates.next().filter(|first| dates.all(|date| date <= *first));
-    require(date.is_some_and(|date| date.to_string() == daily.date), "dates")?;
-    if let Some(pending) = &daily.pending {
-        pending
-            .iter()
-            .for_each(|line| backlog.add_trade(TradeNumber(line.trade.trade_number.0), -1));
-        let reasons = RollReason::ALL.map(describe_roll_reason);
-        let is_own_trade = |PendingLine { trade, .. }: &PendingLine| {
-            (trade.buyer == daily.bic) != (trade.seller == daily.bic)
-                && TradeNumber(trade.trade_number.0).batch_id().0 == trade.batch_id
-        };
+        require(document.movements == self.movement_lines, "movements")?;
+        require(daily.balances == balances, "closing balances")?;
         require(
-            (backlog.is_empty() || proof.get_context().is_none())
-                && pending
-                    .iter()
-                    .all(|line| is_own_trade(line) && reasons.contains(&line.roll_reason))
-                && is_pending_consistent(pending, &outcomes, BatchId(daily.first_batch)),
+            [daily.first_batch, daily.last_batch] == [first_batch.0, last_batch.0],
+            "batch ids",
+        )?;
+        require(daily.date == date.to_string(), "dates")?;
+        let has_all_trades = !self.trades.has_unlisted_trades;
+        require(
+            document.trades == self.trade_lines && daily.has_all_trades == has_all_trades,
+            "trades",
+        )?;
+        require(
+            self.context.is_none() || self.backlog == self.trades.summarise_pending(),
             "pending trades",
         )?;
-    }
-    let uncertified = names.assets.iter().filter(|(asset, _)| !certified_assets.contains(asset));
-    Ok(VerificationReport {
-        member_id: daily.member_id,
-        date: daily.date.clone(),
-        first_batch: daily.first_batch,
-        last_batch: daily.last_batch,
-        settlement_digest: chain.last.map_or(Digest::ZERO, |(_, digest)| digest),
-        certified_bic: proof.get_context().map(|_| daily.bic.clone()),
-        history_epoch: proof.get_context().map(|context| U64(context.epoch.0)),
-        is_start_certified: previous.is_some() || daily.first_batch == 1,
-        movement_count: daily.movements.len(),
-        certified_balance_count: certified_assets.len(),
-        uncertified_assets: uncertified.map(|(_, name)| (*name).to_owned()).collect(),
-    })
-}
-
-/// `outcomes` holds the last roll reason, or `None` once final, of each trade that the statements
-/// list. A trade that they do not list is pending only if it rolled before `first_batch`.
-fn is_pending_consistent(
-    pending: &[PendingLine],
-    outcomes: &BTreeMap<TradeNumber, Option<RollReason>>,
-    first_batch: BatchId,
-) -> bool {
-    let stated: BTreeMap<_, _> = pending
-        .iter()
-        .map(|line| (TradeNumber(line.trade.trade_number.0), &line.roll_reason))
-        .collect();
-    stated.len() == pending.len()
-        && stated
-            .keys()
-            .all(|number| number.batch_id() < first_batch || outcomes.contains_key(number))
-        && outcomes.iter().all(|(number, reason)| {
-            reason.map(describe_roll_reason).as_ref() == stated.get(number).copied()
+        if let Some(stated) = &document.pending {
+            let mut pending = SectionDigest::default();
+            let result = self
+                .trades
+                .iter_pending(&self.header)
+                .try_for_each(|line| line.map(|line| pending.add_line(&line)));
+            require(result.is_ok() && pending == *stated, "pending trades")?;
+        }
+        let certified_assets = &self.balances.certified_assets;
+        let uncertified = balances
+            .into_iter()
+            .filter(|line| !certified_assets.contains(&kairn_protocol::AssetId(line.asset_id)));
+        Ok(VerificationReport {
+            member_id: member.0,
+            date: daily.date.clone(),
+            first_batch: first_batch.0,
+            last_batch: last_batch.0,
+            settlement_digest,
+            certified_bic: self.context.map(|_| daily.bic.clone()),
+            history_epoch: self.context.map(|context| U64(context.epoch.0)),
+            is_start_certified: self.header.previous.is_some() || first_batch == BatchId::FIRST,
+            movement_count: self.movement_lines.line_count,
+            trade_count: self.trade_lines.line_count,
+            are_trades_certified: self.trades.uncertified_batch_count == 0,
+            certified_balance_count: certified_assets.len(),
+            uncertified_assets: uncertified.map(|line| line.asset).collect(),
         })
+    }
 }

@@ -303,3 +303,12 @@ fn refuses_carried_trades_that_differ_from_its_own() {
     assert_eq!(list_as_settled(carried), BooksError::TransfersMismatch(BatchId(3)));
     assert_eq!(list_as_settled(held), BooksError::UnexpectedTrade(held));
 }
+
+#[test]
+fn refuses_a_received_trade_with_another_id() {
+    let trade_id = TradeId::new(b"other").unwrap();
+    check_refusal(
+        |stream| *find_last!(stream, Event::TradeReceived { trade_id, .. } => trade_id) = trade_id,
+        BooksError::TradesMismatch(BATCH),
+    );
+}

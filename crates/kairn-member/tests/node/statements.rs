@@ -1,17 +1,26 @@
 //! Daily statements and their offline verification.
 
 use kairn_member::{
+    BooksError,
     VerificationError::{self, Mismatch},
     api::types::*,
-    verify_daily_statement,
+    verify_daily_statement, verify_statement_file,
 };
-use kairn_protocol::{DAY_MS, Genesis, TradeDate};
+use kairn_protocol::{Command, DAY_MS, Genesis, TradeDate};
 
 use crate::{fixture::*, process_fixture::*};
 
 fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
     type Forgery = fn(&mut DailyStatement);
-    let forgeries: [(Forgery, &str); 10] = [
+    let forgeries: [(Forgery, &str); 15] = [
+        (|statement| statement.trades.clear(), "trades"),
+        (|statement| statement.trades[0].trade.amount.0 += 1, "trades"),
+        (|statement| statement.trades[0].status = TradeState::Cancelled, "trades"),
+        (|statement| statement.has_all_trades = false, "trades"),
+        (
+            |statement| statement.pending.as_mut().unwrap()[0].trade.quantity.0 += 1,
+            "pending trades",
+        ),
         (|statement| statement.balances[0].closing.0 += 1, "closing balances"),
         (|statement| statement.balances[0].opening.0 += 1, "opening balances"),
         (|statement| statement.movements[0].amount.0 += 1, "movements"),
@@ -30,10 +39,19 @@ fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
     }
     let other_member =
         DailyStatement { member_id: SELLER.0, bic: get_bic(SELLER), ..statement.clone() };
-    assert!(matches!(
-        verify_daily_statement(&other_member, genesis),
-        Err(VerificationError::Proof(_))
-    ));
+    assert_eq!(verify_daily_statement(&other_member, genesis), Err(Mismatch("names")));
+    // A settled trade, and a pending one of the previous date, each changed in the proof too.
+    for (id, forged_id) in [("second", "forged"), ("HYPERLINK", "HYPERLYNX")] {
+        let text = serde_json::to_string(statement)
+            .unwrap()
+            .replace(id, forged_id)
+            .replace(&hex::encode(id), &hex::encode(forged_id));
+        let result = verify_statement_file(text.as_bytes(), genesis);
+        assert!(
+            matches!(result, Err(VerificationError::Proof(BooksError::TradesMismatch(_)))),
+            "{result:?}"
+        );
+    }
     let other_genesis = Genesis { time_ms: 0, ..genesis.clone() };
     assert!(matches!(
         verify_daily_statement(statement, &other_genesis),
@@ -78,6 +96,12 @@ async fn statements_of_two_dates_join_and_verify_offline() {
         (second.balances[0].opening, second.balances[0].closing),
         (first.balances[0].closing, U64(OPENING_BALANCE - 33))
     );
+    for (statement, expected) in [(&first, "first"), (&second, "second")] {
+        assert_eq!(
+            Vec::from_iter(statement.trades.iter().map(|it| &*it.trade.trade_id)),
+            [expected]
+        );
+    }
     check_forgeries(&second, genesis);
     let part = api.get_statement_range(&second_date, final_batch, final_batch).await.unwrap();
     assert_eq!(verify_daily_statement(&part, genesis).unwrap().certified_balance_count, 2);
@@ -93,4 +117,30 @@ async fn statements_of_two_dates_join_and_verify_offline() {
     std::fs::remove_dir_all(&config.data_directory).unwrap();
     let rebuilt = MemberProcess::start(config).await;
     assert_eq!(rebuilt.api.get_statement(&first_date).await.unwrap(), first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_is_in_the_statement_of_its_own_date_after_the_schedule_went_back() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (api, today) = (&buyer.api, fixture.date.to_string());
+    seller.api.submit_trades(&[fixture.create_trade("before", 10)]).await.unwrap();
+    wait_for_state(api, "before", TradeState::Settled).await;
+    let yesterday = TradeDate(fixture.date.0 - 1);
+    let command = Command::SetSchedule { first_close_ms: yesterday.to_time_ms() };
+    fixture.connect("operator").execute(&command).await.unwrap();
+    let earlier = wait_until(async || api.get_statement(&yesterday.to_string()).await.ok()).await;
+    verify_daily_statement(&earlier, &fixture.network.genesis).unwrap();
+    seller.api.submit_trades(&[fixture.create_trade("after", 10)]).await.unwrap();
+    wait_for_state(api, "after", TradeState::Settled).await;
+
+    assert_eq!(get_error_code(api.get_statement(&today).await), "invalid_request");
+    let batch_id = Some(earlier.last_batch);
+    for (first_batch, last_batch, expected) in
+        [(None, batch_id, "before"), (batch_id, None, "after")]
+    {
+        let part = api.get_statement_range(&today, first_batch, last_batch).await.unwrap();
+        assert_eq!(verify_daily_statement(&part, &fixture.network.genesis).unwrap().trade_count, 1);
+        assert_eq!(part.trades[0].trade.trade_id, expected);
+    }
 }

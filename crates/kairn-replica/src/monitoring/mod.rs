@@ -1,7 +1,7 @@
 //! The console's server: health checks, Prometheus metrics and a read-only page.
 //!
-//! It has its own thread and runtime, and reads only what the stages have published, so no request
-//! takes a stage's lock or a worker of the replica's runtime.
+//! It has its own thread and runtime, so no request takes a worker of the replica's runtime. Only
+//! `/v1/backlog` takes a stage's lock.
 
 mod health;
 mod metrics;
@@ -90,6 +90,7 @@ fn create_router(console: Arc<Console>, token: Token) -> Router {
     Router::new()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/overview", get(overview::get_overview))
+        .route("/v1/backlog", get(overview::list_backlogs))
         .route("/v1/batches/{batch_id}/exclusions", get(overview::list_exclusions))
         .route_layer(middleware::from_fn_with_state(token, require_token))
         .route("/livez", get(async || "ok\n"))

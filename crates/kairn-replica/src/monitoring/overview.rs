@@ -136,3 +136,29 @@ pub(super) async fn list_exclusions(
     })?;
     Ok(Json(describe_exclusions(node, &report.exclusions)))
 }
+
+#[derive(Serialize)]
+pub(super) struct BacklogView {
+    bic: Option<String>,
+    trade_count: u64,
+    value: String,
+    is_suspended: bool,
+}
+
+pub(super) async fn list_backlogs(
+    State(console): State<Arc<Console>>,
+) -> Result<Json<Vec<BacklogView>>, ConsoleError> {
+    let read_backlogs = move || {
+        let node = console.get_node()?;
+        let backlogs = node.settlement.lock().list_member_backlogs();
+        let directory = node.get_directory();
+        let views = backlogs.iter().map(|backlog| BacklogView {
+            bic: directory.get_bic(backlog.member).map(str::to_owned),
+            trade_count: backlog.trade_count,
+            value: backlog.value.to_string(),
+            is_suspended: directory.is_suspended(backlog.member),
+        });
+        Ok(Json(views.collect()))
+    };
+    tokio::task::spawn_blocking(read_backlogs).await.expect("the read does not panic")
+}

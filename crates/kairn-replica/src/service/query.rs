@@ -1,5 +1,7 @@
 //! Answers each [`Query`].
 
+mod issuer;
+
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
     Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
@@ -44,6 +46,21 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             let mut problems = crate::monitoring::update_problems(&access.node);
             problems.retain(|problem| problem.is_outage || may_read_reports(access));
             Answer::Problems(problems)
+        }
+        Query::Backlog if may_read_reports(access) => {
+            access.synchronize_settlement().await?;
+            Answer::Backlog(
+                access.run_read(|node| node.settlement.lock().list_member_backlogs()).await,
+            )
+        }
+        Query::Backlog => {
+            return Err(Status::permission_denied(
+                "only the operator and auditors may read the backlog",
+            ));
+        }
+        Query::Supply => issuer::get_supply(access).await?,
+        Query::Movements { after_index, max_index } => {
+            issuer::list_movements(access, after_index, max_index).await?
         }
         Query::Storage => Answer::Storage(durability::get_storage_status(&access.node)),
         Query::MemberTrade { member, trade_date, trade_id } => {

@@ -8,6 +8,7 @@ pub mod cluster;
 pub mod deposit;
 pub mod directory;
 pub mod init;
+pub mod issuer;
 pub mod key;
 pub mod keygen;
 pub mod node;

@@ -179,9 +179,17 @@ function showAgreements(agreements, { currency }) {
   showTable("agreements", columns, agreements, "No other member may submit a trade with us.");
 }
 
-async function showBatches({ settled_batch, currency }) {
+function showFinalTrades(lines, status) {
+  const describeStatus = (line) => createBadge(line.status, line.status === "settled" ? "good" : "neutral");
+  const columns = createTradeColumns(status, ["Status", describeStatus], ["Batch", (line) => line.final_batch]);
+  showTable("final-trades", columns, lines, "No recent batch has settled or cancelled a trade.");
+}
+
+async function showBatches(status) {
+  const { settled_batch, currency } = status;
   if (settled_batch === shownBatchId) return;
-  const batches = await fetchJson("v1/batches");
+  const [batches, finalTrades] = await Promise.all(["v1/batches", "v1/final-trades"].map(fetchJson));
+  showFinalTrades(finalTrades, status);
   const columns = [
     ["Batch", (batch) => batch.batch_id],
     ["Closed (UTC)", (batch) => format.formatTime(batch.close_time_ms)],

@@ -12,6 +12,8 @@ const STOPPING_CODES = ["no_majority", "paused", "schedule_ahead"];
 
 /** The batch whose cascade is shown, with its exclusions. */
 let shownCascade = {};
+/** The batch after which the backlog by member was read. */
+let backlogBatchId;
 
 function getSettledShare(batch) {
   return batch?.trade_count ? batch.settled_count / batch.trade_count : null;
@@ -222,6 +224,18 @@ function showGateways({ gateways }) {
   setContent("gateways", gateways.length > 0 ? createTable(columns, gateways) : note);
 }
 
+async function showBacklog({ currency }, { pipeline }) {
+  if (pipeline.last_settled === backlogBatchId) return;
+  const columns = [
+    ["Member", ({ bic }) => bic, "code"],
+    ["Trades", ({ trade_count }) => format.formatInteger(trade_count), "number"],
+    ["Value", ({ value }) => format.formatCash(value, currency), "number"],
+    ["", ({ is_suspended }) => (is_suspended ? createBadge("suspended", "bad") : "")],
+  ];
+  setContent("member-backlog", createTable(columns, await fetchJson("v1/backlog"), "No rolled trade is pending."));
+  backlogBatchId = pipeline.last_settled;
+}
+
 async function refreshPage() {
   const overview = await fetchJson("v1/overview");
   const { status } = overview.replicas.find(({ id }) => id === overview.replica_id);
@@ -230,7 +244,7 @@ async function refreshPage() {
   showCharts(overview);
   showReplicas(overview);
   showGateways(overview);
-  await showCascade(overview);
+  await Promise.all([showCascade(overview), showBacklog(overview, status)]);
   return { problems: overview.problems, isLive: overview.is_serving };
 }
 

@@ -1,4 +1,4 @@
-//! Commands that change a member's caps, balances and trades.
+//! Commands that change a member's caps and balances.
 
 use anyhow::{Context, ensure};
 use kairn_member::api::{
@@ -7,7 +7,6 @@ use kairn_member::api::{
 };
 use kairn_platform::Environment;
 
-use super::reports::TradeArgs;
 use crate::{exit::OutcomeUnknown, names::parse_amount, output::Output};
 
 #[derive(Debug, clap::Args)]
@@ -42,14 +41,6 @@ pub struct AuthoriseArgs {
     /// a standing cap
     #[arg(long, value_name = "BATCH_ID")]
     batch: Option<u64>,
-}
-
-#[derive(Debug, clap::Args)]
-pub struct TradeInstructionArgs {
-    #[command(flatten)]
-    trade: TradeArgs,
-    #[command(flatten)]
-    idempotency: IdempotencyArgs,
 }
 
 impl IdempotencyArgs {
@@ -123,54 +114,6 @@ pub async fn withdraw_asset(
         format!("WARNING: the pending trades now have a projected shortfall of {shortfall} {asset}")
     });
     output.print(&result, || format!("withdrew {amount} {asset}\n{}", warning.unwrap_or_default()))
-}
-
-impl TradeInstructionArgs {
-    /// `describe_result` completes the sentence "trade ID ...".
-    async fn send_instruction(
-        self,
-        client: &ApiClient,
-        create_request: fn(String, Option<String>) -> CommandRequest,
-        describe_result: fn(&CommandResult) -> &'static str,
-        output: Output,
-    ) -> anyhow::Result<()> {
-        let TradeArgs { trade_id, trade_date } = self.trade;
-        let request = create_request(trade_id.clone(), trade_date.map(|date| date.to_string()));
-        let result = self.idempotency.execute_command(client, &request).await?;
-        output.print(&result, || format!("trade {trade_id} {}", describe_result(&result)))
-    }
-}
-
-pub async fn hold_trade(
-    client: &ApiClient,
-    args: TradeInstructionArgs,
-    output: Output,
-) -> anyhow::Result<()> {
-    let create_request = |trade_id, trade_date| CommandRequest::Hold { trade_id, trade_date };
-    args.send_instruction(client, create_request, |_| "is held", output).await
-}
-
-pub async fn release_trade(
-    client: &ApiClient,
-    args: TradeInstructionArgs,
-    output: Output,
-) -> anyhow::Result<()> {
-    let create_request = |trade_id, trade_date| CommandRequest::Release { trade_id, trade_date };
-    args.send_instruction(client, create_request, |_| "is no longer held by this member", output)
-        .await
-}
-
-pub async fn cancel_trade(
-    client: &ApiClient,
-    args: TradeInstructionArgs,
-    output: Output,
-) -> anyhow::Result<()> {
-    let create_request = |trade_id, trade_date| CommandRequest::Cancel { trade_id, trade_date };
-    let describe_result = |result: &CommandResult| match result.is_cancellation_complete {
-        Some(true) => "is cancelled",
-        _ => "will be cancelled if the counterparty agrees before it settles",
-    };
-    args.send_instruction(client, create_request, describe_result, output).await
 }
 
 pub async fn rotate_key(client: &ApiClient, output: Output) -> anyhow::Result<()> {

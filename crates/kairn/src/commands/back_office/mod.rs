@@ -10,10 +10,13 @@ mod reports;
 mod standby;
 mod statement;
 mod submit;
+mod trade_instructions;
 
 use crate::output::Output;
-use instructions::{AssetAmountArgs, AssetArgs, AuthoriseArgs, TradeInstructionArgs};
+use instructions::{AssetAmountArgs, AssetArgs, AuthoriseArgs};
+use kairn_member::api::types::InstructionKind;
 use node_args::{NodeArgs, WithNode};
+use trade_instructions::{TradeInstructionArgs, instruct_trades};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BackOfficeCommand {
@@ -35,11 +38,11 @@ pub enum BackOfficeCommand {
     Revoke(WithNode<AssetArgs>),
     /// Member: redeem part of a balance
     Withdraw(WithNode<AssetAmountArgs>),
-    /// Member: keep an unsettled trade from settling
+    /// Member: keep unsettled trades from settling: one, those of a file, or all with a counterparty
     Hold(WithNode<TradeInstructionArgs>),
-    /// Member: lift one's own hold
+    /// Member: lift one's own holds
     Release(WithNode<TradeInstructionArgs>),
-    /// Member: agree to cancel an unsettled trade. It needs both parties, unless it is unmatched
+    /// Member: agree to cancel unsettled trades. It needs both parties, unless a trade is unmatched
     Cancel(WithNode<TradeInstructionArgs>),
     /// Member: list or set the agreements under which others may submit trades with it
     Agreements(WithNode<agreements::AgreementsArgs>),
@@ -57,6 +60,12 @@ pub enum BackOfficeCommand {
 
 pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
     use BackOfficeCommand::*;
+    let instruct = |kind, command: WithNode<_>| {
+        command.run(
+            async |client, args, output| instruct_trades(client, kind, args, output).await,
+            output,
+        )
+    };
     match command {
         Submit(it) => it.run(submit::submit_trades, output),
         Trade(it) => it.run(reports::show_trade, output),
@@ -67,9 +76,9 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Authorise(it) => it.run(instructions::authorise_debit, output),
         Revoke(it) => it.run(instructions::revoke_cap, output),
         Withdraw(it) => it.run(instructions::withdraw_asset, output),
-        Hold(it) => it.run(instructions::hold_trade, output),
-        Release(it) => it.run(instructions::release_trade, output),
-        Cancel(it) => it.run(instructions::cancel_trade, output),
+        Hold(it) => instruct(InstructionKind::Hold, it),
+        Release(it) => instruct(InstructionKind::Release, it),
+        Cancel(it) => instruct(InstructionKind::Cancel, it),
         Agreements(it) => it.run(agreements::update_agreements, output),
         RotateKey(node) => node.run(instructions::rotate_key, output),
         Promote(node) => node.run(standby::promote_node, output),

@@ -67,11 +67,10 @@ pub async fn show_trade(client: &ApiClient, args: TradeArgs, output: Output) -> 
         ("acknowledged in batch", trade.acknowledged_batch.to_string()),
         ("final in batch", format_optional(trade.final_batch)),
     ];
-    if let Some(pending) = &trade.pending {
-        let terms = &pending.trade;
+    if let Some(terms) = &trade.trade {
         fields.push(("terms", format!("{} {} for {}", terms.quantity, terms.isin, terms.amount)));
-        fields.push(("state", describe_pending(pending)));
     }
+    fields.extend(trade.pending.as_ref().map(|pending| ("state", describe_pending(pending))));
     output.print(&trade, || format_fields(fields))
 }
 

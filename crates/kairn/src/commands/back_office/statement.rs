@@ -1,9 +1,9 @@
 //! The daily statement, and its offline verification.
 
-use std::path::PathBuf;
+use std::{fs::File, io, path::PathBuf};
 
 use anyhow::Context;
-use kairn_member::{api::ApiClient, verify_daily_statement};
+use kairn_member::{api::ApiClient, verify_statement_file};
 use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
 
@@ -40,23 +40,23 @@ pub async fn write_statement(
     output: Output,
 ) -> anyhow::Result<()> {
     let date = args.date.unwrap_or_else(get_current_date).to_string();
-    if output.is_json {
-        let statement =
-            client.get_statement_range(&date, args.first_batch, args.last_batch).await?;
-        output.print(&statement, String::new)
-    } else {
-        let csv = client.get_statement_csv(&date, args.first_batch, args.last_batch).await?;
-        output.print(&(), || csv)
+    let (format, batches) =
+        (if output.is_json { "json" } else { "csv" }, (args.first_batch, args.last_batch));
+    match client.download_statement(&date, format, batches, &mut io::stdout().lock()).await {
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        result => result,
     }
 }
 
 pub fn verify_statement(args: VerifyArgs, output: Output) -> anyhow::Result<()> {
     let genesis = args.network.load_network()?.genesis;
     let name = args.file.display();
-    let bytes = std::fs::read(&args.file).with_context(|| name.to_string())?;
-    let statement = serde_json::from_slice(&bytes)
-        .with_context(|| format!("{name} is not the output of `kairn statement --json`"))?;
-    let report = verify_daily_statement(&statement, &genesis)
+    let file = File::open(&args.file).with_context(|| name.to_string())?;
+    let report = verify_statement_file(file, &genesis)
         .with_context(|| format!("{name} is not a valid statement"))?;
     output.print(&report, || report.to_string())
 }

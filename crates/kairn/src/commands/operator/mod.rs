@@ -1,6 +1,7 @@
 //! `kairn operator`: the association's commands.
 
 mod admission;
+mod backlog;
 pub mod gateways;
 mod genesis;
 mod replicas;
@@ -46,6 +47,8 @@ enum OnlineCommand {
     RevokeAuditor { id: u16 },
     /// List instruments. Those that are already listed for the issuer are skipped
     ListInstruments(admission::ListInstrumentsArgs),
+    /// Show the count and the value of each member's rolled trades, the highest value first
+    Backlog,
     /// Reject a member's new trades, and keep its pending ones out of the batches
     Suspend { bic: String },
     /// End a member's suspension
@@ -91,7 +94,7 @@ async fn run_online(
     use OnlineCommand::*;
     let client: &Client = &session.create_client("operator")?;
     let principal = client.get_principal().await?;
-    let is_read = matches!(&command, ExportNetwork { .. } | Parameters(_));
+    let is_read = matches!(&command, Backlog | ExportNetwork { .. } | Parameters(_));
     ensure!(
         is_read || principal == Principal::Operator,
         "this command needs the operator's key, and the key is that of {principal}"
@@ -106,6 +109,7 @@ async fn run_online(
         }
         RevokeAuditor { id } => admission::revoke_auditor(client, id, output).await,
         ListInstruments(args) => admission::list_instruments(client, args, output).await,
+        Backlog => backlog::show_backlog(client, output).await,
         Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
         Reinstate { bic } => admission::set_suspended(client, &bic, false, output).await,
         Parameters(args) => rules::update_parameters(client, args, output).await,

@@ -1,0 +1,112 @@
+//! Finds statements and trades in the archive by batch.
+
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+
+use kairn_protocol::{BatchId, MemberId, Statement, TradeDate, TradeNumber};
+
+use super::trades::list_final_trades;
+use crate::{
+    BookedTrade, BooksError, MemberError, api::types::TradeState, books::StatementRecord,
+    disk::Disk,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ReadError {
+    #[error("the member has no settled batch in this range on {0}")]
+    NoBatches(TradeDate),
+    #[error(
+        "the network's clock was corrected, so this date has several series of batches: {0:?}; \
+         request each with first_batch and last_batch"
+    )]
+    SeveralSeries(Vec<RangeInclusive<u64>>),
+    #[error(
+        "a file under statements/ is missing or incomplete; remove the checkpoint file and restart"
+    )]
+    MissingFile,
+    #[error(transparent)]
+    Disk(#[from] MemberError),
+    #[error("the stored statements are inconsistent: {0}")]
+    Inconsistent(#[from] BooksError),
+    #[error("cannot write the statement: {0}")]
+    Output(#[from] io::Error),
+}
+
+pub(crate) struct ArchiveReader {
+    pub(super) disk: Arc<Disk>,
+    member: MemberId,
+    /// In ascending order.
+    unlisted_dates: Vec<TradeDate>,
+    /// By first batch: the last batch and the date of each series of the dates that are listed.
+    series: BTreeMap<u64, (u64, TradeDate)>,
+}
+
+impl ArchiveReader {
+    pub fn new(disk: Arc<Disk>, member: MemberId) -> Result<Self, ReadError> {
+        Ok(Self { unlisted_dates: disk.list_dates()?, disk, member, series: BTreeMap::new() })
+    }
+
+    /// Returns the series of consecutive batches of `date`. It has several only if a clock was wrong.
+    pub(super) fn list_series(
+        &self,
+        date: TradeDate,
+    ) -> Result<Vec<RangeInclusive<u64>>, ReadError> {
+        let batches = self.disk.list_batches(date)?;
+        let series = batches.chunk_by(|left, right| left.next() == *right);
+        Ok(series.map(|batches| batches[0].0..=batches[batches.len() - 1].0).collect())
+    }
+
+    pub(super) fn find_date(&mut self, batch_id: BatchId) -> Result<Option<TradeDate>, ReadError> {
+        loop {
+            if let Some((_, (last_batch, date))) = self.series.range(..=batch_id.0).next_back()
+                && batch_id.0 <= *last_batch
+            {
+                return Ok(Some(*date));
+            }
+            let Some(date) = self.unlisted_dates.pop() else { return Ok(None) };
+            let series = self.list_series(date)?;
+            self.series.extend(series.iter().map(|it| (*it.start(), (*it.end(), date))));
+        }
+    }
+
+    /// Returns `None` for a batch that the archive lacks, such as one before the member's admission.
+    pub fn read_batch(
+        &mut self,
+        batch_id: BatchId,
+    ) -> Result<Option<(StatementRecord, Statement)>, ReadError> {
+        let Some(date) = self.find_date(batch_id)? else { return Ok(None) };
+        let record = self.disk.read_statement(date, batch_id)?.ok_or(ReadError::MissingFile)?;
+        let statement = record.certified.open_statement(self.member).map_err(BooksError::from)?;
+        Ok(Some((record, statement)))
+    }
+
+    pub fn find_trade(&mut self, number: TradeNumber) -> Result<Option<BookedTrade>, ReadError> {
+        Ok(self.read_batch(number.batch_id())?.and_then(|it| it.0.trades?.find_trade(number)))
+    }
+
+    /// Returns the last `max_count` trades that `batches` ended, newest first, with their final batches.
+    pub fn list_newest_trades(
+        &mut self,
+        batches: RangeInclusive<u64>,
+        max_count: usize,
+    ) -> Result<Vec<(BookedTrade, TradeState, BatchId)>, ReadError> {
+        let (mut trades, mut remaining_count) = (Vec::new(), max_count);
+        for batch_id in batches.rev().map(BatchId) {
+            let Some((record, statement)) = self.read_batch(batch_id)? else { break };
+            let new_trades = record.trades.iter().flat_map(|rows| rows.iter_trades());
+            let mut ended = list_final_trades(&statement, new_trades.map(|trade| trade.number));
+            ended.reverse();
+            ended.truncate(remaining_count);
+            for group in ended.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id()) {
+                let rows = self.read_batch(group[0].0.batch_id())?.and_then(|it| it.0.trades);
+                trades.extend(group.iter().filter_map(|(number, status)| {
+                    Some((rows.as_ref()?.find_trade(*number)?, *status, batch_id))
+                }));
+            }
+            remaining_count -= ended.len();
+            if remaining_count == 0 {
+                break;
+            }
+        }
+        Ok(trades)
+    }
+}

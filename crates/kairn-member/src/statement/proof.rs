@@ -1,0 +1,59 @@
+//! The proof of a statement: a header, and one item per batch.
+
+use bytes::Bytes;
+use kairn_protocol::{
+    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeNumber,
+    decode_sequence, encode_into,
+};
+use serde::{Deserialize, Serialize};
+
+use super::directory::ProofDirectory;
+use crate::{BookedTrade, Movement, books::Amounts};
+
+pub(super) const FORMAT_VERSION: u32 = 2;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ProofHeader {
+    pub member: MemberId,
+    /// Leads from the genesis to the signers of `previous`, or of the first batch without it.
+    pub signer_changes: Vec<Certificate>,
+    /// The statement before the first batch, unless that is the member's first. It fixes where the
+    /// movements start.
+    pub previous: Option<CertifiedStatement>,
+    pub opening: Amounts,
+    pub directory: ProofDirectory,
+}
+
+/// `trades` are the member's trades that the batch acknowledged; see [`encode_trades`]. Some may be
+/// absent if the certified statement has no digest of them.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ProofBatch {
+    /// A batch before the statement, whose trades `pending` were unsettled at the statement's start.
+    /// Only format 1 lacks `certified`.
+    Earlier {
+        certified: Option<CertifiedStatement>,
+        trades: Bytes,
+        pending: Vec<(TradeNumber, RollReason)>,
+    },
+    Listed {
+        certified: CertifiedStatement,
+        movements: Vec<Movement>,
+        trades: Bytes,
+        has_all_trades: bool,
+    },
+}
+
+pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes {
+    let mut bytes = Vec::new();
+    trades
+        .for_each(|it| encode_into(&(it.number, it.trade_date, it.trade_id, it.terms), &mut bytes));
+    bytes.into()
+}
+
+pub(super) fn decode_trades(bytes: &[u8]) -> Result<Vec<BookedTrade>, DecodeError> {
+    let trades = decode_sequence(bytes).map(|fields| {
+        let (number, trade_date, trade_id, terms) = fields?;
+        Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false })
+    });
+    trades.collect()
+}
