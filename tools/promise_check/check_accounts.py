@@ -1,0 +1,132 @@
+"""Checks balances, caps and commands against the members' events."""
+
+import math
+from collections import Counter, defaultdict
+
+from kairn import Balances, Deposited, Settled, Withdrawn
+
+from .history import History, sum_transfers
+from .record import CURRENCY
+from .report import Report
+
+DAY_MS = 86_400_000
+BalanceSet = frozenset[tuple[str, int]]
+
+
+def build_balance_set(balances: Balances) -> BalanceSet:
+    return frozenset((item.asset, item.balance) for item in balances.holdings if item.balance)
+
+
+def check_balances(history: History, report: Report) -> None:
+    record, check = history.record, report.check_rule
+    for bic, member in history.members.items():
+        balances, batch_id = Counter[str](), 0
+        state: BalanceSet = frozenset()
+        states = {(batch_id, state)}
+        for event in member.events:
+            if isinstance(event, Settled):
+                balances.update(sum_transfers(event))
+                batch_id = event.batch_id
+            elif isinstance(event, Deposited):
+                balances[event.asset] += event.amount
+            elif isinstance(event, Withdrawn):
+                balances[event.asset] -= event.amount
+            else:
+                continue
+            state = frozenset(item for item in balances.items() if item[1])
+            states.add((batch_id, state))
+            is_covered = min(balances.values(), default=0) >= 0
+            check("Balances", "no negative balance", is_covered, bic, batch_id, state)
+        final_state = build_balance_set(record.final_balances[bic])
+        check("Balances", "the sum of all events", final_state == state, bic, final_state, state)
+        for read in record.balance_reads:
+            if read.member == bic and record.is_durable(read.end):
+                has_existed = (
+                    read.balances.settled_batch,
+                    build_balance_set(read.balances),
+                ) in states
+                check("Balances", "the sum of a prefix of the events", has_existed, read)
+
+
+def sum_standing_caps(history: History, bic: str, time: float) -> int:
+    """Return the most cash that the member's standing cap can have supplied by `time`."""
+    account = (bic, CURRENCY)
+    increases = [item for item in history.list_sent("authorise") if item.start <= time]
+    revocations = [item for item in history.list_applied("revoke") if item.end <= time]
+    increase = sum(item.amount for item in increases if (item.member, item.subject) == account)
+    revoked = sum(item.value or 0 for item in revocations if (item.member, item.subject) == account)
+    return increase - revoked
+
+
+def check_cash_caps(history: History, report: Report) -> None:
+    record, check = history.record, report.check_rule
+    for bic, member in history.members.items():
+        settings = record.members[bic]
+        drawn_amount, daily_debits = 0, Counter[int]()
+        for batch_id, event in member.settlements.items():
+            debit = -sum_transfers(event)[CURRENCY]
+            if debit <= 0:
+                continue
+            cap = sum_standing_caps(history, bic, history.settlement_times[batch_id])
+            drawn_amount += max(0, debit - (settings.batch_cash_limit or 0))
+            evidence = (bic, batch_id, debit, drawn_amount, cap)
+            check("Authorisation", "a debit within the caps", drawn_amount <= cap, evidence)
+            if settings.daily_cash_limit is not None and batch_id in member.calls:
+                day = member.calls[batch_id].close_time_ms // DAY_MS
+                daily_debits[day] += debit
+                is_within = daily_debits[day] <= settings.daily_cash_limit + cap
+                check(
+                    "DailyLimit", "debits within the limit", is_within, evidence, daily_debits[day]
+                )
+                if cap == 0:
+                    percent = 100 * daily_debits[day] // settings.daily_cash_limit
+                    report.totals["percent of the daily limit used"] = percent
+        if settings.batch_cash_limit is None:
+            holdings = record.final_balances[bic].holdings
+            actual = sum(item.standing_cap for item in holdings if item.asset == CURRENCY)
+            expected = sum_standing_caps(history, bic, math.inf) - drawn_amount
+            check("Authorisation", "the undrawn cap", actual == expected, bic, actual, expected)
+
+
+def check_funding_stops(history: History, report: Report) -> None:
+    record = history.record
+    resumptions = [command for command in record.commands if command.action == "resume_funding"]
+    for stop in history.list_applied("stop_funding"):
+        later = (item for item in resumptions if item.member == stop.member and item.end > stop.end)
+        resume_time = min((command.start for command in later), default=math.inf)
+        for batch_id, event in history.members[stop.member].settlements.items():
+            is_after_stop = stop.value is not None and batch_id > stop.value
+            if is_after_stop and history.settlement_times[batch_id] < resume_time:
+                has_debit = any(transfer.amount < 0 for transfer in event.transfers)
+                report.check_rule("FundingStop", "no debit", not has_debit, stop, event.transfers)
+
+
+def check_commands(history: History, report: Report) -> None:
+    check = report.check_rule
+    event_counts: dict[tuple[str, str, str, int], int] = defaultdict(int)
+    for bic, member in history.members.items():
+        for event in member.events:
+            if isinstance(event, (Deposited, Withdrawn)):
+                action = "deposit" if isinstance(event, Deposited) else "withdraw"
+                event_counts[bic, action, event.asset, event.amount] += 1
+    for key, command in history.first_attempts.items():
+        answers = history.answers.get(key, [])
+        identity = (command.member, command.action, command.subject, command.amount)
+        event_count = event_counts.pop(identity, 0)
+        if command.target == "superseded":
+            has_applied = event_count > 0 or command.outcome == "applied"
+            check("SingleActiveNode", "no effect", not has_applied, command)
+        elif command.action in ("deposit", "withdraw") and answers:
+            is_exact = event_count == (answers[0].outcome == "applied")
+            check("CommandsOnce", "one event if applied", is_exact, answers[0], event_count)
+        for repeat in answers[1:]:
+            is_equal = repeat.outcome == answers[0].outcome
+            is_equal &= (
+                command.action not in ("revoke", "cancel") or repeat.value == answers[0].value
+            )
+            check("CommandsOnce", "the first result", is_equal, answers[0], repeat)
+        if command.action == "deposit":
+            credit_count = sum(answer.value or 0 for answer in answers)
+            check("CommandsOnce", "one reported credit", credit_count <= 1, answers)
+        report.totals.update(f"{answer.outcome} commands" for answer in answers[:1])
+    check("CommandsOnce", "a command for each event", not event_counts, event_counts)

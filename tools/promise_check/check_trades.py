@@ -1,0 +1,121 @@
+"""Checks the answers about single trades against the members' events."""
+
+import math
+from collections import Counter
+
+from .history import History, get_terms
+from .record import is_date_rejection
+from .report import Report
+
+
+def check_answers(history: History, report: Report) -> None:
+    record, check = history.record, report.check_rule
+    accepted_counts = Counter[str]()
+    for submission in record.submissions:
+        if submission.results is None:
+            report.totals["unanswered submissions"] += 1
+            continue
+        if not record.is_durable(submission.end):
+            report.totals["rows answered before a loss of data"] += len(submission.results)
+            continue
+        times = (submission.start, submission.end)
+        is_clock_wrong = record.overlaps_interval("wrong_majority_clock", *times)
+        report.totals.update(f"{result.status} rows" for result in submission.results)
+        for trade, result in zip(submission.trades, submission.results, strict=True):
+            stored = history.trades.get(trade.trade_id)
+            has_equal_terms = stored is not None and get_terms(stored) == get_terms(trade)
+            evidence = (submission.member, times, trade, result, stored)
+            if result.is_acknowledged:
+                identity = stored and (stored.trade_id, stored.batch_id, stored.trade_number)
+                is_kept = identity == (result.trade_id, result.batch_id, result.trade_number)
+                check("TradeDurability", "a stored trade", is_kept and has_equal_terms, evidence)
+            elif is_date_rejection(result):
+                check("Rejections", "wrong clocks", is_clock_wrong, evidence)
+            else:
+                check("Rejections", "other terms", bool(stored) and not has_equal_terms, evidence)
+            if result.status == "accepted":
+                accepted_counts[trade.trade_id] += 1
+                check(
+                    "ExactlyOnce", "one acceptance", accepted_counts[trade.trade_id] == 1, evidence
+                )
+
+
+def check_accepted_trades(history: History, report: Report) -> None:
+    check = report.check_rule
+    for bic, member in history.members.items():
+        id_counts = Counter(trade.trade_id for trade in member.accepted_trades)
+        for trade in member.accepted_trades:
+            is_unique = (
+                id_counts[trade.trade_id] == 1 and member.trades[trade.trade_number] is trade
+            )
+            check("ExactlyOnce", "a unique id and number", is_unique, bic, trade)
+            check("Privacy", "an own trade", bic in (trade.buyer, trade.seller), bic, trade)
+    for trade in history.trades.values():
+        number, terms, parties = trade.trade_number, get_terms(trade), (trade.buyer, trade.seller)
+        buyer, seller = history.members[trade.buyer], history.members[trade.seller]
+        send_times = [history.send_times.get((bic, terms), math.inf) for bic in parties]
+        check("TradeDurability", "a submission", min(send_times) < math.inf, trade)
+        is_shared = buyer.trades.get(number) == seller.trades.get(number)
+        check("TradeDurability", "an event for both parties", is_shared, trade)
+        outcomes = (buyer.outcomes.get(number), seller.outcomes.get(number))
+        check("Atomicity", "one outcome for both", outcomes[0] == outcomes[1], trade, outcomes)
+        check("Liveness", "an outcome", number in history.outcomes, trade)
+        for bic, send_time in zip(parties, send_times, strict=True):
+            if history.record.members[bic].requires_match:
+                is_matched = send_time <= history.get_settlement_time(trade.trade_id)
+                check("Matching", "an earlier own submission", is_matched, trade, send_time)
+    report.totals.update(f"{status} trades" for status, _ in history.outcomes.values())
+
+
+def check_holds(history: History, report: Report) -> None:
+    release_times: dict[tuple[str, str], float] = {}
+    for release in history.list_sent("release"):
+        release_times.setdefault((release.member, release.subject), release.start)
+    holds = {(hold.member, hold.subject) for hold in history.list_applied("hold")}
+    holds.update(
+        (submission.member, result.trade_id)
+        for submission in history.record.submissions
+        if history.record.is_durable(submission.end)
+        for result in submission.results or ()
+        if result.is_counterparty_trade_held
+    )
+    for hold in sorted(holds):
+        times = (release_times.get(hold, math.inf), history.get_settlement_time(hold[1]))
+        report.check_rule("Holds", "an earlier release", times[0] <= times[1], hold, times)
+
+
+def check_cancellations(history: History, report: Report) -> None:
+    requests = {(item.member, item.subject): item for item in history.list_applied("cancel")}
+    for request in requests.values():
+        trade = history.trades.get(request.subject)
+        parties = (trade.buyer, trade.seller) if trade else ()
+        if request.value or all((bic, request.subject) in requests for bic in parties):
+            status, _ = history.get_outcome(request.subject)
+            report.check_rule("Cancellation", "no settlement", status == "cancelled", request)
+    for trade in history.trades.values():
+        if history.get_outcome(trade.trade_id)[0] == "cancelled":
+            # The submitter of an unmatched trade needs no consent from the other party.
+            has_consent = all(
+                (bic, trade.trade_id) in requests or history.record.members[bic].requires_match
+                for bic in (trade.buyer, trade.seller)
+            )
+            report.check_rule("Cancellation", "consent", has_consent, trade)
+
+
+def check_trade_reads(history: History, report: Report) -> None:
+    check = report.check_rule
+    for read in history.record.trade_reads:
+        if not history.record.is_durable(read.end):
+            continue
+        trade, details = history.trades.get(read.trade_id), read.details
+        actual = details and (details.trade_number, details.acknowledged_batch)
+        is_found = trade is not None and actual == (trade.trade_number, trade.batch_id)
+        check("LinearizableReads", "the acknowledged trade", is_found, read, trade)
+        outcome = history.get_outcome(read.trade_id)
+        if details and details.status == "pending":
+            settlement_time = history.get_settlement_time(read.trade_id)
+            is_fresh = read.start <= settlement_time
+            check("LinearizableReads", "no stale status", is_fresh, read, outcome, settlement_time)
+        elif details:
+            is_final = (details.status, details.final_batch) == outcome
+            check("LinearizableReads", "the final outcome", is_final, read, outcome)

@@ -1,0 +1,107 @@
+"""Founds a network as docs/cli.md describes, without `kairn init` and its test harness."""
+
+import re
+import shutil
+
+from .network import PORT, RoutedNetwork, get_node_id
+from .record import BATCH_INTERVAL_MS, CURRENCY, MemberSettings
+
+DEALER, BROKER, MATCHING_MEMBER = "DEALDEFF", "BROKDEFF", "MTCHDEFF"
+DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER = "DAYLDEFF", "CAPSDEFF"
+LOW_BALANCE_MEMBER, STOPPING_MEMBER = "LOWBDEFF", "STOPDEFF"
+# In the order of their member ids.
+MEMBERS = {
+    DEALER: MemberSettings(),
+    BROKER: MemberSettings(),
+    MATCHING_MEMBER: MemberSettings(requires_match=True),
+    DAILY_LIMIT_MEMBER: MemberSettings(daily_cash_limit=20_000_000),
+    STANDING_CAP_MEMBER: MemberSettings(batch_cash_limit=None),
+    LOW_BALANCE_MEMBER: MemberSettings(batch_cash_limit=150_000),
+    STOPPING_MEMBER: MemberSettings(),
+}
+STANDBY_MEMBERS = (DEALER, DAILY_LIMIT_MEMBER, STOPPING_MEMBER)
+FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", "XS0000000025")
+# Nobody holds it until the faults have ended.
+UNFUNDED_ISIN = "GB0002634946"
+REPLICA_COUNT, GATEWAY_COUNT = 5, 2
+FIRST_API_PORT = 7300
+
+COMMON_CONFIG = 'network_file = "../../network.toml"\nkey_file = "key.pem"\n'
+SERVER_CONFIG = f'{COMMON_CONFIG}listen_address = "0.0.0.0:{PORT}"\n'
+REPLICA_CONFIG = f"""{SERVER_CONFIG}data_directory = "data"
+lost_replicas = []
+[tuning]
+snapshot_interval_batches = 5
+prefault_bytes = 16777216
+"""
+
+
+def list_member_nodes(bic: str) -> list[str]:
+    return [f"members/{bic}", *([f"members/{bic}-standby"] if bic in STANDBY_MEMBERS else [])]
+
+
+def generate_key(network: RoutedNetwork, name: str) -> str:
+    """Return the public key."""
+    return str(re.findall("[0-9a-f]{64}", str(network.run_command("keygen", f"network/{name}")))[0])
+
+
+def create_replica(network: RoutedNetwork, node: str) -> tuple[str, str]:
+    """Return the public key and the address."""
+    public_key = generate_key(network, node)
+    network.get_config_path(node).write_text(f"id = {get_node_id(node)}\n{REPLICA_CONFIG}")
+    return public_key, network.create_host(node)
+
+
+def create_gateway(network: RoutedNetwork, node: str) -> None:
+    options = [f"--public-key={generate_key(network, node)}", f"--id={get_node_id(node)}"]
+    network.get_config_path(node).write_text(SERVER_CONFIG)
+    network.run_command("operator", "add-gateway", *options, "--address", network.create_host(node))
+    network.start_nodes(node)
+
+
+def create_member(network: RoutedNetwork, bic: str, first_port: int) -> None:
+    primary_node, settings = f"members/{bic}", MEMBERS[bic]
+    network.run_command("keygen", f"network/{primary_node}", "--bic", bic)
+    admission_path = network.get_path(primary_node, "admission.toml")
+    network.run_command("operator", "admit-member", admission_path)
+    limits = {"batch": settings.batch_cash_limit, "daily": settings.daily_cash_limit}
+    funding = "".join(f"{name}_cash_limit = {limit}\n" for name, limit in limits.items() if limit)
+    for index, node in enumerate(list_member_nodes(bic)):
+        config_path, is_standby = network.get_config_path(node), node != primary_node
+        if is_standby:
+            config_path.parent.mkdir()
+            shutil.copy(network.get_path(primary_node, "key.pem"), config_path.parent)
+        config_path.write_text(
+            f'{COMMON_CONFIG}data_directory = "data"\nstandby = {str(is_standby).lower()}\n'
+            f"[funding]\n{funding}"
+            f'[api]\nlisten_address = "127.0.0.1:{first_port + index}"\ntoken_file = "api-token"\n'
+        )
+        network.start_nodes(node)
+
+
+def found_network(network: RoutedNetwork) -> None:
+    network.replicas = [f"replicas/{index + 1}" for index in range(REPLICA_COUNT)]
+    network.gateways = [f"gateways/{index + 1}" for index in range(GATEWAY_COUNT)]
+    options = [
+        f"--{name}-key={generate_key(network, name)}" for name in ("operator", "central-bank")
+    ]
+    options += [f"--replica={'@'.join(create_replica(network, node))}" for node in network.replicas]
+    network.run_command(
+        "operator", "create-network", "network/network.toml", f"--currency={CURRENCY}", *options
+    )
+    network.start_nodes(*network.replicas)
+    network.wait_for_all_replicas()
+    for arguments in (
+        ("admit-issuer", generate_key(network, "depository")),
+        ("admit-auditor", generate_key(network, "auditor")),
+        ("list-instruments", "--issuer=1", *FUNDED_ISINS, UNFUNDED_ISIN),
+        # The backlog exceeds `max_retry_trades` during a run, so it is also retried in slices.
+        ("parameters", f"--batch-interval-ms={BATCH_INTERVAL_MS}", "--max-retry-trades=3000"),
+        ("parameters", f"--funding-timeout-ms={BATCH_INTERVAL_MS * 6 // 5}"),
+    ):
+        network.run_command("operator", *arguments)
+    for node in network.gateways:
+        create_gateway(network, node)
+    for index, bic in enumerate(MEMBERS):
+        create_member(network, bic, FIRST_API_PORT + 2 * index)
+    network.run_command("operator", "schedule")

@@ -1,0 +1,158 @@
+"""Records what members and auditors read, during the faults and after them."""
+
+import json
+import random
+import time
+from contextlib import suppress
+
+from local_network import check_equal
+
+from kairn import CursorAbandonedError, Event, KairnError, NotFoundError
+
+from .founding import MEMBERS, list_member_nodes
+from .network import get_node_id
+from .record import BalanceRead, BatchRead, Page, StatusRead, TradeRead
+from .recorder import RETRY_INTERVAL_SECONDS, Recorder, map_concurrently
+
+
+def get_cursor(pages: list[Page]) -> int:
+    return pages[-1].next_cursor if pages else 0
+
+
+def read_events(recorder: Recorder, bic: str) -> None:
+    record, pages = recorder.record, recorder.record.pages[bic]
+    try:
+        page = recorder.get_client(bic).get_events(get_cursor(pages), wait_seconds=0.5)
+        pages.append(Page(record.get_time(), page.next_cursor, page.events))
+    except CursorAbandonedError as error:
+        recorder.print_step(f"{bic} reverses its events after batch {error.settled_batch}")
+        # Events have no cursors of their own, so a page that spans the cursor is reversed whole.
+        while get_cursor(pages) > error.resume_cursor:
+            is_durable = record.is_durable(pages.pop().time)
+            subject = f"whether an abandoned page of {bic} was read before the backup"
+            record.add_observation("Restore", subject, is_durable, False)
+    except KairnError:
+        time.sleep(RETRY_INTERVAL_SECONDS)
+    time.sleep(0.02)
+
+
+def read_books(recorder: Recorder, generator: random.Random) -> None:
+    """Read the balances and a recently acknowledged trade, from any node of either party."""
+    record = recorder.record
+    time.sleep(0.05)
+    recorder.online_event.wait()
+    answered = [item for item in record.submissions[-30:] if item.results]
+    if not answered:
+        return
+    submission = max(answered, key=lambda item: item.end)
+    trade = submission.trades[0]
+    bic = generator.choice((trade.buyer, trade.seller))
+    client = recorder.get_node_client(generator.choice(list_member_nodes(bic)))
+    with suppress(KairnError):
+        results = submission.results
+        if results and results[0].is_acknowledged and record.is_durable(submission.end):
+            start, details = record.get_time(), None
+            with suppress(NotFoundError):
+                details = client.get_trade(trade.trade_id, trade.trade_date)
+            read = TradeRead(bic, trade.trade_id, start, record.get_time(), details)
+            record.trade_reads.append(read)
+        balances = client.get_balances()
+        record.balance_reads.append(BalanceRead(bic, record.get_time(), balances))
+
+
+def read_batch(recorder: Recorder, replica: int, batch_id: int) -> bool:
+    """Return whether the replica has the batch's certificate."""
+    result = recorder.network.try_command(
+        "batch", batch_id, f"--replica={replica}", "--as=auditor", "--timeout-ms=3000"
+    )
+    batch = json.loads(result.stdout) if result.returncode == 0 else {}
+    if not batch.get("positions_digest"):
+        return False
+    read = BatchRead(replica, recorder.record.get_time(), batch_id, batch["positions_digest"])
+    if certificate := batch.get("certificate"):
+        read.settlement_digest = batch["settlement_digest"]
+        read.previous_digest = certificate["result"]["previous_digest"]
+        read.signers = [attestation["replica"] for attestation in certificate["attestations"]]
+        read.next_signers = [signer["id"] for signer in certificate["result"]["next_signers"]]
+        exclusions = batch["report"]["exclusions"]
+        read.exclusion_rounds = max((exclusion["round"] for exclusion in exclusions), default=0)
+        read.excluded_members = [list(MEMBERS)[exclusion["member"]] for exclusion in exclusions]
+    recorder.record.batch_reads.append(read)
+    return bool(certificate)
+
+
+def read_statuses(recorder: Recorder) -> list[StatusRead]:
+    record, start = recorder.record, recorder.record.get_time()
+    reads = [
+        StatusRead(
+            status["replica"],
+            start,
+            record.get_time(),
+            status["pipeline"]["last_frozen"],
+            status["pipeline"]["last_settled"],
+            status["settled_digest"],
+        )
+        for replica in recorder.network.get_status()["replicas"]
+        if (status := replica["status"])
+    ]
+    record.status_reads.extend(reads)
+    return reads
+
+
+def read_replicas(recorder: Recorder, generator: random.Random) -> None:
+    if reads := read_statuses(recorder):
+        read = generator.choice(reads)
+        read_batch(recorder, read.replica, read.last_frozen)
+    time.sleep(0.3)
+
+
+def wait_for_settlement(recorder: Recorder, bic: str) -> None:
+    def check_nothing_pending() -> None:
+        page = recorder.get_client(bic).get_pending_page(limit=3)
+        check_equal(f"the first of {page.total_count} pending trades", page.trades, [])
+
+    recorder.retry_call(f"the settlement of the trades of {bic}", check_nothing_pending)
+
+
+def read_final_books(recorder: Recorder, bic: str) -> None:
+    record, network = recorder.record, recorder.network
+    node = list_member_nodes(bic)[-1]
+    client = recorder.get_node_client(node)
+    last_cursor = recorder.wait_for_node(recorder.active_nodes[bic]).cursor
+
+    def read_all_events() -> list[Event]:
+        cursor, events = 0, []
+        while cursor < last_cursor:
+            page = client.get_events(cursor, wait_seconds=10)
+            cursor = page.next_cursor
+            events += page.events
+        return events
+
+    def check_cursor() -> None:
+        check_equal(f"the cursor of {bic}", get_cursor(record.pages[bic]) >= last_cursor, True)
+
+    record.final_events[bic] = recorder.retry_call(f"the events of {node}", read_all_events)
+    record.final_balances[bic] = recorder.retry_call(f"the balances of {node}", client.get_balances)
+    network.wait_for_check(check_cursor)
+    statement = network.try_command("statement", recorder.trade_date, f"--as={bic}")
+    statement_path = network.get_path(node, "statement.json")
+    statement_path.write_text(statement.stdout)
+    result = network.try_command("verify", statement_path)
+    subject = f"the exit code of `kairn verify` for {bic} ({statement.stderr}{result.stderr})"
+    record.add_observation("Audit", subject, result.returncode, 0)
+
+
+def read_final_history(recorder: Recorder) -> None:
+    """Run the audit, and read every batch from every replica."""
+    record, network = recorder.record, recorder.network
+    audit = network.run_command("audit")
+    record.audit_totals = {name: audit[name] for name in ("accepted", "cancelled", "pending")}
+    restore_count = len(record.list_intervals("data_loss"))
+    record.add_observation("Restore", "restore_count", audit["restore_count"], restore_count)
+
+    def read_batches(node: str) -> None:
+        for batch_id in range(1, audit["batch_count"] + 1):
+            is_present = read_batch(recorder, get_node_id(node), batch_id)
+            record.add_observation("History", f"batch {batch_id} on {node}", is_present, True)
+
+    map_concurrently(read_batches, network.replicas)

@@ -1,0 +1,129 @@
+"""Faults that lose data, and their runbooks in docs/backup.md."""
+
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from local_network import check_equal
+
+from .faults import Injector, list_links_between
+from .founding import MEMBERS, STANDBY_MEMBERS, list_member_nodes
+from .network import get_node_id
+from .record import Interval
+from .recorder import REQUEST_TIMEOUT_SECONDS, Recorder, map_concurrently
+
+MEMBER_EXIT_TIMEOUT_SECONDS = 30
+# How long the load continues on the history that will be lost.
+LOSS_SECONDS = 2.5
+
+
+def restore_backup(injector: Injector) -> None:
+    network = injector.network
+    interval = injector.record.begin_interval("data_loss")
+    shutil.rmtree(network.directory / "backup", ignore_errors=True)
+    network.run_command("backup", "backup")
+    # The second backup is incremental, and holds everything that was acknowledged before it.
+    interval.start = injector.record.get_time()
+    network.run_command("backup", "backup")
+    time.sleep(LOSS_SECONDS)
+
+    def restore_replica(node: str) -> None:
+        network.erase_disk(node)
+        config_path = network.get_config_path(node)
+        # As on separate machines. `kairn restore` locks the directory that it reads.
+        backup = shutil.copytree(network.directory / "backup", network.get_path(node, "backup"))
+        network.run_command("restore", backup, "--config", config_path, "--allow-lost-majority")
+        shutil.rmtree(backup)
+
+    crash_replicas(injector.recorder)
+    recover_network(injector.recorder, interval, restore_replica)
+
+
+def lose_majority_of_disks(injector: Injector) -> None:
+    """Only two replicas keep their disks, and a partition has made those stale."""
+    network = injector.network
+    replicas = injector.generator.sample(network.replicas, len(network.replicas))
+    survivors, lost_nodes = replicas[:2], replicas[2:]
+    interval = injector.record.begin_interval("data_loss")
+    applied_index = max(status["applied_index"] for status in network.list_statuses())
+
+    def check_survivors_current() -> None:
+        statuses = network.list_statuses()
+        current = {item["replica"] for item in statuses if item["applied_index"] > applied_index}
+        check_equal("the survivors that lag", set(map(get_node_id, survivors)) - current, set())
+
+    def allow_lost_majority(node: str) -> None:
+        if node in lost_nodes:
+            network.erase_disk(node)
+        config_path = network.get_config_path(node)
+        network.run_command("restore", "--config", config_path, "--allow-lost-majority")
+
+    network.wait_for_check(check_survivors_current)
+    with network.drop_packets(list_links_between(survivors, lost_nodes)):
+        time.sleep(LOSS_SECONDS)
+        crash_replicas(injector.recorder)
+    recover_network(injector.recorder, interval, allow_lost_majority)
+
+
+def crash_replicas(recorder: Recorder) -> None:
+    recorder.network.crash_nodes(*recorder.network.replicas)
+    recorder.online_event.clear()
+
+
+def recover_network(
+    recorder: Recorder, interval: Interval, prepare_replica: Callable[[str], None]
+) -> None:
+    """Restart the replicas, and follow "After a loss of data"."""
+    network, record = recorder.network, recorder.record
+    # By then, every request that began before the loss has ended.
+    request_deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+    nodes = [node for bic in MEMBERS for node in list_member_nodes(bic)]
+    statuses = map_concurrently(
+        lambda node: recorder.retry_call(node, recorder.get_node_client(node).get_status), nodes
+    )
+    verified_batches = {
+        node: status.settled_batch for node, status in zip(nodes, statuses, strict=True)
+    }
+    processes = {node: network.detach_process(node) for node in nodes}
+    map_concurrently(prepare_replica, network.replicas)
+    network.start_nodes(*network.replicas)
+    network.wait_for_all_replicas()
+    status = network.get_status()
+    record.add_observation("Restore", "is_paused after a loss of data", status["is_paused"], True)
+    last_frozen, last_closed = (
+        network.get_last_batch("last_frozen"),
+        network.get_last_batch("last_closed"),
+    )
+    recorder.print_step(f"recovered batch {last_closed} of {max(verified_batches.values())}")
+
+    def rebuild_node(node: str) -> None:
+        process = processes[node]
+        if verified_batches[node] > last_closed:
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(MEMBER_EXIT_TIMEOUT_SECONDS)
+            log = network.get_path(node, "node.log").read_text()[-3000:]
+            has_stopped = process.poll() is not None and "the cluster has gone back" in log
+            subject = f"whether {node} stopped with a certificate that the cluster lost"
+            record.add_observation("Restore", subject, has_stopped, True)
+        process.kill()
+        process.wait()
+        network.erase_disk(node)
+        network.start_nodes(node)
+        recorder.wait_for_node(node)
+
+    map_concurrently(rebuild_node, nodes)
+    for bic in STANDBY_MEMBERS:
+        node = recorder.active_nodes[bic]
+        if (role := recorder.wait_for_node(node).role) != "active":
+            recorder.print_step(f"promoting {node}, which was rebuilt as {role}")
+            recorder.promote_node(bic, node)
+    time.sleep(max(0.0, request_deadline - time.monotonic()))
+    interval.end = record.get_time()
+    recorder.print_step("repeating the requests that may be lost")
+    recorder.repeat_requests(interval.start)
+    subject = "last_frozen before `operator resume`"
+    record.add_observation("Restore", subject, network.get_last_batch("last_frozen"), last_frozen)
+    network.run_operator_command("resume")
+    recorder.online_event.set()

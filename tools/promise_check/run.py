@@ -1,0 +1,195 @@
+"""Run a network under load and faults, and check what its clients saw against each promise.
+
+See journal/promise-check.md.
+"""
+
+import argparse
+import gc
+import os
+import pickle
+import queue
+import random
+import shutil
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from . import readers
+from .checker import check_record
+from .faults import GATEWAY_FAULTS, MEMBER_FAULTS, REPLICA_FAULTS, Fault, Injector
+from .founding import MEMBERS, found_network, list_member_nodes
+from .network import RoutedNetwork
+from .recorder import Recorder, map_concurrently
+from .recovery import lose_majority_of_disks, restore_backup
+from .workload import Workload, end_shortages, list_steps, open_account
+
+# Each sequence has the longest delay before one of its faults, so that all last about equally long.
+FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 5.0), (GATEWAY_FAULTS, 8.0))
+
+
+class Run:
+    def __init__(self, recorder: Recorder, seed: int, duration_seconds: float, rate: int) -> None:
+        self.recorder, self.seed = recorder, seed
+        self.duration_seconds, self.rate = duration_seconds, rate
+        self._generator = random.Random(seed)
+        # The first exception of any thread, or None once the record is complete.
+        self._results: queue.Queue[Exception | None] = queue.Queue()
+
+    def record_history(self) -> Exception | None:
+        """Return the error that ended the run early, if any."""
+        self._start_thread(self._run_phases)
+        return self._results.get()
+
+    def _start_thread(self, function: Callable[[], None]) -> threading.Thread:
+        def report_failure() -> None:
+            try:
+                function()
+            except Exception as error:  # noqa: BLE001 - `record_history` returns it.
+                self._results.put(error)
+
+        thread = threading.Thread(target=report_failure, daemon=True)
+        thread.start()
+        return thread
+
+    def _start_loops(self, steps: list[Callable[[], None]]) -> Callable[[], None]:
+        """Repeat each step on its own thread, and return a function that stops them."""
+        stop_event = threading.Event()
+
+        def repeat_step(step: Callable[[], None]) -> None:
+            while not stop_event.is_set():
+                step()
+
+        def stop_loops() -> None:
+            stop_event.set()
+            for thread in threads:
+                thread.join()
+
+        threads = [self._start_thread(partial(repeat_step, step)) for step in steps]
+        return stop_loops
+
+    def _fork_generator(self) -> random.Random:
+        return random.Random(self._generator.getrandbits(64))
+
+    def _run_phases(self) -> None:
+        recorder = self.recorder
+        found_network(recorder.network)
+        for bic in MEMBERS:
+            map_concurrently(recorder.wait_for_node, list_member_nodes(bic))
+        map_concurrently(partial(open_account, recorder), MEMBERS)
+        samplers = [readers.read_books] * 3 + [readers.read_replicas] * 2
+        stop_readers = self._start_loops(
+            [
+                *(partial(readers.read_events, recorder, bic) for bic in MEMBERS),
+                *(partial(sampler, recorder, self._fork_generator()) for sampler in samplers),
+            ]
+        )
+        stop_load = self._start_loops(
+            [
+                partial(step, Workload(recorder, self.seed, f"T{index}"))
+                for index, step in enumerate(list_steps(self.rate))
+            ]
+        )
+        deadline = time.monotonic() + self.duration_seconds
+        recorder.network.wait_for_batches(2)
+        self._inject_every_fault()
+        while time.monotonic() < deadline:
+            self._inject_every_fault()
+        recorder.print_step("ending the load and the shortages")
+        stop_load()
+        end_shortages(recorder)
+        recorder.network.wait_for_batches(2)
+        map_concurrently(partial(readers.wait_for_settlement, recorder), MEMBERS)
+        recorder.print_step("reading the final state")
+        history_thread = self._start_thread(partial(readers.read_final_history, recorder))
+        map_concurrently(partial(readers.read_final_books, recorder), MEMBERS)
+        history_thread.join()
+        stop_readers()
+        recorder.network.check_nodes_running()
+        self._results.put(None)
+
+    def _inject_faults(self, injector: Injector, faults: list[Fault], max_delay: float) -> None:
+        for fault in faults:
+            time.sleep(injector.generator.uniform(0, max_delay))
+            self.recorder.print_step(fault.__name__)
+            fault(injector)
+
+    def _inject_every_fault(self) -> None:
+        """Run the sequences concurrently in three parts, with a loss of data between the parts."""
+        generator = self._generator
+        losses = generator.sample([restore_backup, lose_majority_of_disks], 2)
+        sequences = [
+            (generator.sample(faults, len(faults)), delay) for faults, delay in FAULT_SEQUENCES
+        ]
+        part_count = len(losses) + 1
+        for index in range(part_count):
+            threads = []
+            for faults, max_delay in sequences:
+                injector = Injector(self.recorder, self._fork_generator())
+                part = faults[index::part_count]
+                threads.append(
+                    self._start_thread(partial(self._inject_faults, injector, part, max_delay))
+                )
+            for thread in threads:
+                thread.join()
+            self.recorder.network.wait_for_all_replicas()
+            if index < len(losses):
+                self._inject_faults(injector, [losses[index]], 0)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tools/promise_check", description=__doc__)
+    parser.add_argument("executable", type=Path, help="the kairn executable")
+    parser.add_argument("--seed", type=int, default=1, help="of the load and the order of faults")
+    parser.add_argument(
+        "--duration",
+        type=float,
+        default=0,
+        metavar="SECONDS",
+        help="repeat the round of all faults until this time has passed (default: one round)",
+    )
+    parser.add_argument("--rate", type=int, default=3000, help="the most new trades per second")
+    parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
+    arguments = parser.parse_args()
+    if shutil.which(arguments.executable.resolve()) is None:
+        parser.error(f"{arguments.executable} is not an executable file")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # Collections of the growing record would stall every client.
+    gc.disable()
+    directory = Path(tempfile.mkdtemp(prefix="kairn-promises-"))
+    print(f"The logs and the record are in {directory}, which a failure keeps.", file=sys.stderr)
+    # A build during the run must not change the executable of restarted nodes.
+    executable = Path(shutil.copy(arguments.executable, directory / "kairn"))
+    recorder = Recorder(RoutedNetwork(directory, executable))
+    error = Run(recorder, arguments.seed, arguments.duration, arguments.rate).record_history()
+    if error:
+        traceback.print_exception(error)
+        print(f"FAILED: the run ended early, so its record was not checked: {error}")
+        has_passed = False
+    else:
+        recorder.network.kill_nodes()
+        recorder.print_step("checking the record")
+        report = check_record(recorder.record)
+        print(report.format_table())
+        has_passed = report.has_passed()
+    if has_passed and not arguments.keep:
+        shutil.rmtree(directory)
+    else:
+        (directory / "record.pickle").write_bytes(pickle.dumps(recorder.record))
+    recorder.print_step("passed" if has_passed else "failed")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    exit_code = main()
+    sys.stdout.flush()
+    # After a failure, other threads may still be retrying. The nodes end with the PID namespace.
+    os._exit(exit_code)
