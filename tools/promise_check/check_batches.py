@@ -56,9 +56,11 @@ def check_netting(history: History, report: Report) -> None:
             if batch_id not in member.settlements or batch_id not in member.calls:
                 continue
             positions = Counter({item.asset: item.net for item in member.calls[batch_id].positions})
-            expected = compute_net(bic, member.list_trades(member.frozen_numbers[batch_id]))
+            # A call's positions omit the carried trades (docs/commands.md), and no event of the
+            # member API has their net, so only their transfers are checked.
+            expected = compute_net(bic, member.list_trades(member.new_numbers[batch_id]))
             evidence = (bic, batch_id, positions, expected)
-            check("FrozenPositions", "the net of the batch", positions == expected, evidence)
+            check("FrozenPositions", "the net of the new trades", positions == expected, evidence)
             position_sums.update(positions)
             net = sum_transfers(member.settlements[batch_id])
             expected = compute_net(bic, member.list_trades(member.settled_numbers[batch_id]))

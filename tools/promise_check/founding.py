@@ -95,7 +95,7 @@ def found_network(network: RoutedNetwork) -> None:
         ("admit-issuer", generate_key(network, "depository")),
         ("admit-auditor", generate_key(network, "auditor")),
         ("list-instruments", "--issuer=1", *FUNDED_ISINS, UNFUNDED_ISIN),
-        # The backlog exceeds `max_retry_trades` during a run, so it is also retried in slices.
+        # The backlog exceeds `max_retry_trades` during a run.
         ("parameters", f"--batch-interval-ms={BATCH_INTERVAL_MS}", "--max-retry-trades=3000"),
         ("parameters", f"--funding-timeout-ms={BATCH_INTERVAL_MS * 6 // 5}"),
     ):

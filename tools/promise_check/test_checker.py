@@ -46,9 +46,9 @@ TRADE_IDS = ("SETTLED", "HELD", "CANCELLED", "SHORT")
 def build_pages(bic):
     sign, other = (1, "B") if bic == "A" else (-1, "A")
 
-    def build_batch(batch_id, frozen_count, settled_count, retried, rolled, cancelled):
+    def build_batch(batch_id, new_count, settled_count, retried, rolled, cancelled):
         units = {"EUR": -10 * sign, "X": sign}
-        positions = [Position(asset, unit * frozen_count) for asset, unit in units.items()]
+        positions = [Position(asset, unit * new_count) for asset, unit in units.items()]
         transfers = [
             Movement(batch_id, "transfer", asset, other, unit * settled_count)
             for asset, unit in units.items()
@@ -65,7 +65,7 @@ def build_pages(bic):
     return [
         Page(5, 0, events),
         build_batch(1, 4, 1, [], rolled, []),
-        build_batch(2, 2, 2, [1, 3], [], [2]),
+        build_batch(2, 0, 2, [1, 3], [], [2]),
         build_batch(3, 0, 0, [], [], []),
     ]
 
@@ -205,7 +205,7 @@ CORRUPTIONS = {
     "one digest for all members": change_settlement(1, settlement_digest="other"),
     "a cancellation from the backlog": change_settlement(3, cancelled=[0]),
     "rolls from the batch": change_settlement(3, rolled=[RolledTrades("own_hold", [0])]),
-    "the net of the batch": change_call(1, positions=[]),
+    "the net of the new trades": change_call(1, positions=[]),
     "a sum of zero": change_call(3, positions=[Position("EUR", 1)]),
     "the settled net": change_settlement(1, transfers=[]),
     "both sides": change_settlement(1, transfers=[HALF_PAYMENT]),
