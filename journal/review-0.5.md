@@ -84,3 +84,37 @@ Each of the 33 known faults of data loss, wrong results and stopped nodes has a 
 - A wrong guess: an unsent journal entry seemed able to share its sequence with an equal deposit, and so to count as credited. The test for it,
   `an_unsent_journal_entry_is_not_confused_with_an_equal_deposit`, passed at once, because each process skips a random number of up to 2^19 sequences.
 - The review found no input that reaches an assertion, and no difference from 0.4.0's results before rules 4.
+
+# Review of gateways and the outbox
+
+A second review covered 20db45e to 36f0da9. It read the pair keys, the keyring, the replica's relay and gateway services, the gateway's intake and feed,
+most of the client, the outbox and the start from a signed checkpoint. It checked the X25519 derivation against the source of the two curve libraries.
+
+**It did not read** the carried backlog in netting, ledger and books, history's format 2, the packed index, the validation of copied chunks (5f6acc8),
+the leader's flow control (635cd98), the gateway's routing, or the source of blake3 and aws-lc-rs. Nobody but their authors has reviewed the first five.
+
+## Findings
+
+- **A gateway could read replies.** A replica sealed each for the key in the endorsement, which the gateway chooses. The key must now be the signer's
+  current one, or verify the command's signature. The test is `reply_is_not_sealed_for_a_key_that_the_gateway_substitutes`.
+- The leader queues a gateway's unverified commands under any member's name. Whether that can make a member miss a funding call was not tested.
+- No way was found for one faulty party to apply an unsigned command, forge a reply or a page, or make replicas disagree.
+  A member and a gateway together can make them disagree, as the manual says.
+- No loss, repeated application or reachable assertion was found in the outbox or the start from a checkpoint.
+
+## Replaced tests
+
+| test | change | verdict |
+|---|---|---|
+| `stays_and_rarely_hedges_while_every_replica_is_slow` | No copy is allowed, in place of 25. | Stricter. |
+| Two tests that a hedge recurs, and the pacer's congestion tests | Deleted with their code. | Right. |
+| Three tests that a client leaves a lagging replica | Deleted. | **Weaker**, as the product is: a client left a replica with 300 ms of delay within 60 ms, and now stays. |
+| `leaves_a_silent_replica_within_five_ticks_if_the_standby_drops_the_hedge` | Deleted. | Right for the hedge. `failover.rs` has no bound of five ticks in its place. |
+| `reports_the_replica_that_receives_its_commands` | Kills the replica, in place of a delay. | As strict. |
+| `signs_few_groups_during_an_outage_and_the_next_as_soon_as_it_ends` | A node's test bounds the groups across an outage and a power loss. | Stricter on loss. It no longer bounds the delay of the next group. |
+| The auditor's retry tests | Pinned to rules 3; rules 4 report `WrongFundingCall`. | As strict: the same tampering is detected. |
+| The harness's directed faults | Run with and without gateways. | Stricter. |
+| `checker_detects_disks_that_lose_synced_writes` | Removes a restore from the record. | **Narrower**: it shows that the checker reports lost trades, but no disk loses a synced write, and earlier pages are removed. |
+| `spread_out_run_passes_only_with_every_summary_and_record` (8e1b2c3) | Also removes `data.served`. | As strict: only the setup changed. |
+| The same test, as proposed next | `load merge` gets `--allow-rolls`. | **Weaker** if the merge refused rolls before. It should allow only the crashed member's. |
+| `stopping_each_follower_in_turn_barely_delays_acknowledgements`, as proposed | The p99 omits the drain. | **Narrower**: the limit of 50 ms stays, but nothing asserts that the faults end within the 13.9 s that count. |

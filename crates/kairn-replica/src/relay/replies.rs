@@ -102,10 +102,17 @@ pub(crate) fn deliver_replies(
     let outcomes = replies.iter().map(|reply| (get_key(reply), &reply.outcome));
     node.intake.deliver_replies(outcomes, Reply::from_outcome);
 
+    // The gateway chooses `member_key`, and could open a reply that is sealed for a key of its own.
+    let directory = node.get_directory();
+    let is_signer_key = |reply: &kairn_ledger::Reply, member_key: PublicKey| {
+        directory.get_key(reply.signer) == Some(member_key)
+            || member_key.verify(&reply.command_digest, &get_key(reply).command.signature)
+    };
     let (mut links, mut by_gateway) = (node.relay.links.lock(), BTreeMap::<_, Vec<_>>::new());
     for reply in replies {
         if let Some((gateway, member_key)) = origins[reply.index_in_entry as usize].route
             && links.get(&gateway).is_some_and(|link| link.is_source)
+            && is_signer_key(&reply, member_key)
         {
             let relayed = RelayedReply { key: get_key(&reply), member_key, outcome: reply.outcome };
             by_gateway.entry(gateway).or_default().push(relayed);

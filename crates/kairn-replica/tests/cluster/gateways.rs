@@ -8,7 +8,7 @@ use kairn_api::{Channel, CommandId, MemberKeyring, create_settlement_client, pro
 use kairn_gateway::{
     Endorsement, GatewaySetup, Misbehavior,
     link::{
-        FeedCommand, Subscription,
+        FeedCommand, LinkUpdate, Subscription,
         proto::{Bundle, FeedRequest, LinkRequest, link_request::Body, relay_client::RelayClient},
     },
     run_gateway,
@@ -300,4 +300,32 @@ async fn gateway_key_writes_nothing_reads_no_account_and_stops_working_once_remo
     operator.execute(&Command::RemoveGateway { gateway: GatewayId(1) }).await.unwrap();
     sleep_ms(50).await;
     assert_eq!(fixture.submit_purchase(101).await.unwrap_err().code(), Code::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_is_not_sealed_for_a_key_that_the_gateway_substitutes() {
+    let fixture = GatewayFixture::start().await;
+    // The process would replace this test's link.
+    fixture._process.abort();
+    sleep_ms(500).await;
+    let commands = Bytes::from(encode(&vec![fixture.sign_purchase(BUYER, 100)]));
+    for (key_name, expected_count) in [(BUYER, 1), ("gateway", 0)] {
+        let member_key = derive_key(key_name).public_key();
+        let endorsement =
+            Endorsement { gateway: fixture.info.id, member_key, authenticator: Bytes::new() };
+        let endorsements = encode(&vec![Some(endorsement)]).into();
+        let bundle = Bundle { commands: commands.clone(), endorsements, id: 0 };
+        let requests = stream::iter([Body::SourceToken(1), Body::Proposal(bundle)])
+            .map(|body| LinkRequest { body: Some(body) })
+            .chain(stream::pending());
+        let mut client =
+            fixture.create_relay_client("gateway", fixture.network.find_leader().await);
+        let mut responses = client.link(requests).await.unwrap().into_inner();
+        let (deadline, mut reply_count) = (Instant::now() + Duration::from_secs(1), 0);
+        while Instant::now() < deadline {
+            let update = decode(&responses.message().await.unwrap().unwrap().update).unwrap();
+            reply_count += usize::from(matches!(update, LinkUpdate::Replies(..)));
+        }
+        assert_eq!(reply_count, expected_count, "with the key of {key_name}");
+    }
 }
