@@ -19,12 +19,19 @@ Those not chosen were rejected by reasoning, and not built. The gain of each cho
 | When is a group signed? | After 15 ms, with at most three unanswered groups that are not full. Slow answers then make larger groups without any estimate of the round trip. | A fixed interval alone: an outage fills the 128 sequences with tiny groups within 2 s. |
 | Where does the excess wait? | Packed in memory and in the log, up to 5,000,000 trades. A trade that is signed before the next flush is written once. | Only on disk: a recovered outbox must be compared with the stream, which needs a key for each trade in memory anyway. |
 | What if statements outrun the disk? | Drop them at 32 MiB, and read them again with a second copy of the books. | Waiting, which is the fault. |
-| How is a slow server found? | A replica is asked for the batch 200 ms after its close, if the call has not come. | Hedging: it repeats commands just when the leader is throttling them, and never moved the event stream in time. |
+| How is a slow server found? | A replica is asked for the batch 200 ms after its close, if the call has not come. | Hedging alone: it never moved the event stream in time. |
 | How does a bulk client overlap requests? | The response's header marks the trades' place in the outbox. | Concurrent requests without it, which lose the order between rows with one id. |
 
-The cost of dropping hedging: in the client's test, a command whose replica goes silent is answered after 400 to 510 ms of
-virtual time, where it was 50 to 60. A follower that is slow by less than 500 ms keeps its members' acknowledgements slow until
-a funding call is overdue.
+Hedging was dropped at first, without a comparison, on the guess that it would repeat commands while the leader throttles them.
+That was a regression, and it is back with the same adaptive delay ([hedging.md](hedging.md)). The client's tests, in virtual time:
+
+| | without hedging | with it |
+|---|--:|--:|
+| Answer to a command whose replica goes silent | 400 to 510 ms | 50 to 60 ms |
+| Copies among 500 commands while every replica answers 150 ms late | 0 | at most 25, and the client stays |
+
+Only the oldest command is copied, one at a time, and now never one above 32 KiB, so a client with larger groups relies on the
+silence timeout. The cost under a real overload was not measured.
 
 ## What failed
 

@@ -23,6 +23,8 @@ const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const BAN_DURATION: Duration = Duration::from_secs(60);
 /// How long a server that withheld a reply or an event is avoided. It doubles while that recurs.
 const FIRST_LAG_DURATION: Duration = Duration::from_secs(20);
+/// The same for a server that only answered later than the standby.
+const FIRST_SLOW_REPLY_DURATION: Duration = Duration::from_secs(2);
 const MAX_LAG_DURATION: Duration = Duration::from_secs(160);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,8 +62,8 @@ pub(crate) struct Preference {
     /// The oldest recent failure goes first, so that every server is tried in turn.
     failure_time: Option<Instant>,
     /// Members on the leader would slow every other member.
-    is_busy: bool,
-    is_lagging: bool,
+    pub is_busy: bool,
+    pub is_lagging: bool,
     is_replica: bool,
     /// 0 for a near gateway or one that was not tried, and 1 more for each doubling of the latency.
     distance: u32,
@@ -181,12 +183,22 @@ impl Server {
 
     /// Records that the server responds, but did not deliver a reply or an event in time.
     pub fn record_lag(&self) {
+        self.extend_lag(FIRST_LAG_DURATION);
+    }
+
+    /// Records that the standby answered a hedge clearly before this server.
+    pub fn record_slow_reply(&self) {
+        self.extend_lag(FIRST_SLOW_REPLY_DURATION);
+    }
+
+    fn extend_lag(&self, min_duration: Duration) {
         let (lag, now) = (&mut self.state.lock().lag, Instant::now());
         let duration = match *lag {
             Some((end, last)) if now < end => last,
             Some((end, last)) if now < end + FIRST_LAG_DURATION => (last * 2).min(MAX_LAG_DURATION),
-            _ => FIRST_LAG_DURATION,
+            _ => min_duration,
         };
+        let duration = duration.max(min_duration);
         *lag = Some((now + duration, duration));
     }
 

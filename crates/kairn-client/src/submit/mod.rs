@@ -3,8 +3,10 @@
 //! Callers put commands into [`PendingCommands`], from which the connection of the active stream
 //! pulls them. One task reads the responses and manages the streams. When the active stream fails or
 //! goes silent, or another server is the better one, the unanswered commands are sent again there. A
-//! slow reply alone moves nothing: under overload it is the leader's flow control.
+//! slow reply alone moves nothing: under overload it is the leader's flow control. It starts a
+//! hedge, which shows whether the standby is faster.
 
+mod hedge;
 mod pending;
 mod selection;
 mod stream;
@@ -24,7 +26,10 @@ use parking_lot::Mutex;
 pub use pending::SubmitDelay;
 use pending::{OutgoingCommand, PendingCommands, Waiter};
 use submitter::Submitter;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -59,6 +64,8 @@ struct SharedState {
     recent_bytes: usize,
     /// That of the best open server.
     tick: Option<Tick>,
+    /// Makes the [`Submitter`] start its hedge timer.
+    oldest_command_sent: Arc<Notify>,
 }
 
 impl SharedState {
@@ -67,10 +74,14 @@ impl SharedState {
         server: ServerId,
         context: &mut Context,
     ) -> Poll<Vec<Arc<OutgoingCommand>>> {
-        let commands = self.pending.take_request(server);
+        let had_candidate = self.pending.find_hedge_candidate().is_some();
+        let commands = self.pending.take_request(server, Instant::now());
         if commands.is_empty() {
             self.wakers.insert(server, context.waker().clone());
             return Poll::Pending;
+        }
+        if !had_candidate {
+            self.oldest_command_sent.notify_one();
         }
         Poll::Ready(commands)
     }

@@ -23,6 +23,8 @@ const MAX_UNANSWERED_GATEWAY_TICKS: u32 = 10;
 const REQUEST_BYTES: usize = MAX_REQUEST_BYTES / 64;
 /// Smaller groups stay with the first route.
 const MIN_STRIPED_BYTES: usize = 32 << 10;
+/// A copy of a larger command would add noticeably to an overload.
+const MAX_HEDGED_BYTES: usize = 32 << 10;
 
 /// Why commands wait, other than for their turn.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +71,7 @@ struct PendingCommand {
     is_trade_group: bool,
     waiters: Vec<Waiter>,
     state: State,
+    send_time: Option<Instant>,
     /// The latest refusal, and the back-off that followed it.
     refusal: Option<(Refusal, Duration)>,
     /// The server that owes an authentic reply, and the ticks for which this command was the oldest.
@@ -80,6 +83,8 @@ pub(super) struct PendingCommands {
     commands: BTreeMap<u64, PendingCommand>,
     /// The active server, then any others that share the large trade groups.
     routes: Vec<ServerId>,
+    /// The standby and the sequence of a copy that its connection has not taken yet.
+    queued_hedge: Option<(ServerId, u64)>,
     last_failure: Option<String>,
 }
 
@@ -98,6 +103,7 @@ impl PendingCommands {
                     command: Arc::new(OutgoingCommand { signed, id: OnceLock::new() }),
                     waiters: vec![waiter],
                     state: State::Unsent,
+                    send_time: None,
                     refusal: None,
                     unanswered: None,
                 };
@@ -108,6 +114,22 @@ impl PendingCommands {
 
     pub fn get_command(&self, sequence: u64) -> Option<Arc<OutgoingCommand>> {
         self.commands.get(&sequence).map(|pending| pending.command.clone())
+    }
+
+    pub fn get_send_time(&self, sequence: u64) -> Option<Instant> {
+        self.commands.get(&sequence)?.send_time
+    }
+
+    /// Returns the sequence and send time of the oldest command at the active server, unless it is large.
+    pub fn find_hedge_candidate(&self) -> Option<(u64, Instant)> {
+        let state = State::Sent(*self.routes.first()?);
+        let (sequence, oldest) = self.commands.iter().find(|(_, it)| it.state == state)?;
+        let is_small = oldest.command.signed.payload.len() <= MAX_HEDGED_BYTES;
+        is_small.then_some((*sequence, oldest.send_time?))
+    }
+
+    pub fn queue_hedge(&mut self, standby: ServerId, sequence: u64) {
+        self.queued_hedge = Some((standby, sequence));
     }
 
     /// Sends again whatever waits at a server that is not among `routes`.
@@ -153,12 +175,18 @@ impl PendingCommands {
     }
 
     pub fn has_sendable(&self, server: ServerId) -> bool {
-        self.routes.contains(&server) && self.iter_sendable().any(|(route, _)| route == server)
+        self.queued_hedge.is_some_and(|(standby, _)| standby == server)
+            || (self.routes.contains(&server)
+                && self.iter_sendable().any(|(route, _)| route == server))
     }
 
     /// Returns the commands of the next request to `server`, and marks them as sent. Trade groups go
     /// last.
-    pub fn take_request(&mut self, server: ServerId) -> Vec<Arc<OutgoingCommand>> {
+    pub fn take_request(&mut self, server: ServerId, now: Instant) -> Vec<Arc<OutgoingCommand>> {
+        let hedge = self.queued_hedge.take_if(|(standby, _)| *standby == server);
+        if let Some(command) = hedge.and_then(|(_, sequence)| self.get_command(sequence)) {
+            return vec![command];
+        }
         let sendable = self.iter_sendable().filter(|(route, _)| *route == server);
         let mut sendable: Vec<_> = sendable.map(|(_, pending)| pending).collect();
         sendable.sort_by_key(|pending| pending.is_trade_group);
@@ -172,6 +200,7 @@ impl PendingCommands {
         for command in &request {
             let pending = self.commands.get_mut(&command.signed.sequence).expect("it is pending");
             pending.state = State::Sent(server);
+            pending.send_time = Some(now);
             pending.unanswered.take_if(|(id, _)| *id != server);
             pending.unanswered.get_or_insert((server, 0));
         }

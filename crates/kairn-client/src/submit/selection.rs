@@ -16,10 +16,15 @@ pub(super) fn select_servers(
     is_open: impl Fn(&Arc<Server>) -> bool,
     is_striping: bool,
 ) -> Vec<Arc<Server>> {
+    let open = servers.iter().filter(|server| is_open(server)).map(|it| it.get_preference());
+    // A replica that failed lately may be back, and is then better than a lagging one or the leader.
+    let retries_replicas =
+        open.clone().any(|it| it.is_lagging) && open.clone().all(|it| it.is_lagging || it.is_busy);
     let mut faulty_count = 0;
     let candidates = servers.into_iter().filter_map(|server| {
         let (preference, is_open) = (server.get_preference(), is_open(&server));
-        let preference = if is_open { preference.ignore_failure() } else { preference };
+        let ignores_failure = is_open || (retries_replicas && !server.id.is_gateway());
+        let preference = if ignores_failure { preference.ignore_failure() } else { preference };
         faulty_count += usize::from(server.id.is_gateway() && preference.is_faulty());
         (is_open || !server.is_in_backoff()).then_some((preference, server))
     });

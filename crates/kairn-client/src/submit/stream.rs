@@ -51,6 +51,8 @@ pub(super) struct SubmitStream {
     pub server: Arc<Server>,
     /// The `is_busy` of the last response.
     pub is_busy: bool,
+    /// Whether a command was hedged since the last response. Its silence then counts as if it still waited.
+    pub is_reply_late: bool,
     servers: Arc<ServerSet>,
     responses: BoxStream<'static, Result<SubmitResponse, Status>>,
     /// Dropping it ends the requests.
@@ -81,6 +83,7 @@ impl SubmitStream {
         Self {
             server,
             is_busy: false,
+            is_reply_late: false,
             servers: servers.clone(),
             responses: call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed(),
             _request_guard,
@@ -118,6 +121,7 @@ impl SubmitStream {
         self.is_busy = response.is_busy;
         self.server.set_busy(response.is_busy);
         (self.silent_ticks, self.waiting_ticks) = (0, 0);
+        self.is_reply_late = false;
         Poll::Ready(Ok(response))
     }
 
@@ -128,7 +132,7 @@ impl SubmitStream {
         silences: &mut Silences,
     ) -> Result<(), Status> {
         self.silent_ticks += 1;
-        self.waiting_ticks += u32::from(is_waiting);
+        self.waiting_ticks += u32::from(is_waiting || self.is_reply_late);
         if self.silent_ticks < MAX_SILENT_TICKS_IDLE
             && self.waiting_ticks < silences.get_max_waiting_ticks()
         {

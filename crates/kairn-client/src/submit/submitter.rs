@@ -8,11 +8,12 @@ use kairn_api::{
 };
 use kairn_protocol::{Outcome, Refusal, decode};
 use parking_lot::Mutex;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 use tonic::Status;
 
 use super::{
     SharedState,
+    hedge::{Action, Hedger},
     selection::select_servers,
     stream::{Silences, SubmitStream},
 };
@@ -40,21 +41,26 @@ pub(super) struct Submitter {
     /// At most one for each server id.
     streams: Vec<SubmitStream>,
     silences: Silences,
+    hedger: Hedger,
+    /// The active server and its standby, if both streams are open.
+    hedge_pair: Option<[ServerId; 2]>,
     /// Whether large trade groups are spread over several gateways, and may overtake each other.
     is_striping: bool,
 }
 
 impl Submitter {
     pub fn new(servers: Arc<ServerSet>, state: Arc<Mutex<SharedState>>) -> Self {
-        let (streams, silences) = Default::default();
-        Self { servers, state, streams, silences, is_striping: false }
+        let (streams, silences, hedger) = Default::default();
+        Self { servers, state, streams, silences, hedger, hedge_pair: None, is_striping: false }
     }
 
     pub async fn run(mut self) {
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         // Silence is counted in ticks, so a stall of this process is not blamed on the server.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let oldest_command_sent = self.state.lock().oldest_command_sent.clone();
         loop {
+            let hedge_deadline = self.get_hedge_deadline();
             let response = poll_fn(|context| {
                 for (index, stream) in self.streams.iter_mut().enumerate() {
                     let previous_state = (stream.is_open(), stream.is_busy);
@@ -79,14 +85,55 @@ impl Submitter {
                         self.arrange_streams(false);
                     }
                 }
+                Some(action) = async {
+                    let (deadline, action) = hedge_deadline?;
+                    sleep_until(deadline).await;
+                    Some(action)
+                } => self.handle_hedge_action(action),
+                () = oldest_command_sent.notified() => {}
             }
             self.state.lock().wake_connections();
+        }
+    }
+
+    fn get_hedge_deadline(&self) -> Option<(Instant, Action)> {
+        self.hedge_pair?;
+        let candidate = self.state.lock().pending.find_hedge_candidate();
+        self.hedger.get_deadline(candidate.map(|(_, send_time)| send_time))
+    }
+
+    fn handle_hedge_action(&mut self, action: Action) {
+        let [active, standby] = self.hedge_pair.expect("a hedge deadline requires hedge_pair");
+        let active = self.streams.iter_mut().find(|stream| stream.server.id == active);
+        let active = active.expect("hedge_pair names open streams");
+        match action {
+            Action::HedgeOldestCommand => {
+                let pending = &mut self.state.lock().pending;
+                let Some((sequence, _)) = pending.find_hedge_candidate() else { return };
+                pending.queue_hedge(standby, sequence);
+                self.hedger.record_hedge(sequence);
+                active.is_reply_late = true;
+            }
+            Action::LeaveActiveServer => {
+                active.server.record_slow_reply();
+                self.hedger.cancel_hedge();
+                let previous_pair = self.hedge_pair;
+                self.arrange_streams(false);
+                if self.hedge_pair == previous_pair {
+                    // The standby leads or lags too, so another stream is needed.
+                    self.arrange_streams(true);
+                }
+            }
         }
     }
 
     fn handle_tick(&mut self) {
         let mut state = self.state.lock();
         let overdue_server = state.pending.handle_tick(Instant::now());
+        let hedged_sequence = self.hedger.get_unanswered_sequence();
+        if hedged_sequence.is_some_and(|sequence| state.pending.get_command(sequence).is_none()) {
+            self.hedger.cancel_hedge();
+        }
         let bytes_per_tick = state.recent_bytes / RATE_TICKS;
         state.recent_bytes -= bytes_per_tick;
         drop(state);
@@ -115,9 +162,14 @@ impl Submitter {
     }
 
     /// Returns an error if the server should be left.
-    fn handle_replies(&self, server: ServerId, replies: Vec<Reply>) -> Result<(), Status> {
+    fn handle_replies(&mut self, server: ServerId, replies: Vec<Reply>) -> Result<(), Status> {
         let mut result = Ok(());
+        let is_active = self.hedge_pair.is_some_and(|[active, _]| active == server);
         for reply in replies {
+            if is_active {
+                let send_time = self.state.lock().pending.get_send_time(reply.sequence);
+                self.hedger.record_active_reply(reply.sequence, send_time);
+            }
             let (sequence, is_authentic) =
                 (reply.sequence, !server.is_gateway() || reply.seal.is_some());
             let outcome = if server.is_gateway() {
@@ -130,6 +182,9 @@ impl Submitter {
             };
             let pending = &mut self.state.lock().pending;
             let Outcome::Refused(refusal) = outcome else {
+                if !is_active {
+                    self.hedger.record_standby_reply(sequence);
+                }
                 pending.record_final_outcome(sequence, outcome);
                 continue;
             };
@@ -162,6 +217,10 @@ impl Submitter {
         let mut servers: Vec<_> = open_streams.map(|stream| stream.server.clone()).collect();
         let get_preference = |server: &Arc<Server>| server.get_preference().ignore_failure();
         servers.sort_by_cached_key(get_preference);
+        let hedge_pair = servers.first_chunk().map(|[active, standby]| [active.id, standby.id]);
+        if std::mem::replace(&mut self.hedge_pair, hedge_pair) != hedge_pair {
+            self.hedger.cancel_hedge();
+        }
         let routes = servers.iter().enumerate().take_while(|(index, server)| {
             *index == 0 || (self.is_striping && get_preference(server).is_usable_gateway())
         });

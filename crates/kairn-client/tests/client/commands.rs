@@ -68,7 +68,7 @@ async fn resends_the_same_bytes_when_a_reply_is_lost() {
     let (client, active) = connect_client(&fixture).await;
     fixture.network.set_link_blocked(&get_host(active), "client", true);
     let elapsed_ms = time_submission(&client, 2).await.as_millis();
-    assert!((400..=510).contains(&elapsed_ms), "{elapsed_ms}");
+    assert!((50..=60).contains(&elapsed_ms), "{elapsed_ms}");
     let state = fixture.state.lock();
     let [_, (first_replica, first), (second_replica, second)] = &state.received[..] else {
         panic!("expected three commands: {:?}", state.received);

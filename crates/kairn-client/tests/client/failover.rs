@@ -1,18 +1,9 @@
 //! When a client leaves a replica, and when it stays. Durations are virtual.
 
-use std::time::Duration;
-
-use kairn_protocol::ReplicaId;
-
 use crate::{
     commands::{connect_client, time_submission},
     fixture::*,
 };
-
-fn set_reply_delay(fixture: &Fixture, replica: ReplicaId, delay_ms: u64) {
-    let delay = Duration::from_millis(delay_ms);
-    fixture.network.set_link_delay(&get_host(replica), "client", Some(delay..=delay));
-}
 
 #[tokio::test(start_paused = true)]
 async fn reports_the_replica_that_receives_its_commands() {
@@ -23,18 +14,6 @@ async fn reports_the_replica_that_receives_its_commands() {
     time_submission(&client, 2).await;
     assert_ne!(fixture.get_last_receiver(), active);
     assert_eq!(client.get_submit_replica(), Some(fixture.get_last_receiver()));
-}
-
-#[tokio::test(start_paused = true)]
-async fn stays_and_sends_each_command_once_while_replies_are_slow() {
-    let fixture = Fixture::start().await;
-    let (client, active) = connect_client(&fixture).await;
-    list_replica_ids().for_each(|id| set_reply_delay(&fixture, id, 150));
-    for sequence in 2..=500 {
-        time_submission(&client, sequence).await;
-    }
-    let state = fixture.state.lock();
-    assert!(state.received.iter().map(|(replica, _)| *replica).eq([active; 500]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,5 +4,6 @@ mod commands;
 mod events;
 mod failover;
 mod fixture;
+mod hedging;
 mod reads;
 mod scripted_replica;
