@@ -61,5 +61,5 @@ Every new trade settled in its own batch. The batch in which all 10 million firs
 - The long default settled 0.1% less value before the return. The workload's caps follow the call, which now holds the dealer's whole backlog, so the two runs
   do not have equal cover. That cause was not isolated.
 - We guessed that counting a buyer's purchases against its sales would recognise a flood. With `--flood-has-sales` it did not: the purchases waited for the sellers'
-  instruments, whose every change probed them, 430,000 trades a batch. The test now compares values. A flood whose sales are worth over half its purchases is still probed
+  instruments, whose every change probed them, 430,000 trades a batch. The test now compares values: a million such trades are all tried once more, and then none. A flood whose sales are worth over half its purchases is still probed
   like that while its counterparties trade.

@@ -166,7 +166,7 @@ It read the incremental netting, the production code that changed from 0.2.0 to 
 |---|---|---|
 | The owners of holds came from one replica's stream. | After a lost disk, a replica that omitted a hold by the back office made the policy release the trade, and it settled. A test reproduced that. | The fence, which two replicas confirm and every release waits for, also reads those holds. The file of policy holds excludes them, and a rebuild adds none. The last has no test. |
 | The auditor checked only the size of a retry slice. | It would have passed the retry of a held trade, and any breach of rules 3. | It derives absence itself, and checks both. A planted defect in the ledger's selection now fails the audit of random histories. |
-| The selection of a slice read the whole backlog. | 31 to 65 ms a batch at 7 million trades. | [A cache](backlog.md#slices-in-a-long-default-rules-3). |
+| The selection of a slice read the whole backlog. | 31 to 65 ms a batch at 7 million trades. | [A cache](retry-slices.md#slices-in-a-long-default-rules-3). |
 
 Release 0.1.0 did not mark the policy's holds. After an upgrade straight from it, those since the last checkpoint now count as the back office's,
 and need a manual release. Telling them apart would need the holds at that checkpoint, and the error is on the safe side.

@@ -6,8 +6,11 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
+use kairn_api::MAX_CHECKPOINT_BYTES;
 use kairn_client::Client;
-use kairn_protocol::{BatchId, Digest, Signature, decode, decode_next, encode};
+use kairn_protocol::{
+    BatchId, Digest, Signature, count_encoded_bytes, decode, decode_next, encode,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -68,11 +71,18 @@ impl CheckpointUploader {
             let Some(checkpoint) = checkpoint.filter(is_usable) else { continue };
             let client = context.client.clone();
             let sign = move || {
+                // Encoding a large backlog only to discard it would double the peak memory.
+                if count_encoded_bytes(&checkpoint) > MAX_CHECKPOINT_BYTES {
+                    return None;
+                }
                 let encoded = encode(&checkpoint);
                 let signature = client.key().sign(&compute_digest(&client, &encoded));
-                Bytes::from([encode(&signature), encoded].concat())
+                Some(Bytes::from([encode(&signature), encoded].concat()))
             };
-            let copy = context.disk.environment.run_blocking(sign).await;
+            let Some(copy) = context.disk.environment.run_blocking(sign).await else {
+                tracing::warn!(member = %context.member, "the checkpoint is too large for the replicas");
+                continue;
+            };
             let byte_count = copy.len();
             if context.client.store_checkpoint(copy).await == 0 {
                 tracing::warn!(member = %context.member, byte_count, "no replica took the checkpoint");

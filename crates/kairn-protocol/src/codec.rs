@@ -25,6 +25,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     buffer
 }
 
+/// Returns the length of the encoding of `value`, without allocating it.
+pub fn count_encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("protocol types have a known length")
+}
+
 /// Appends the encoding of `value` to `buffer`.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
