@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use kairn_platform::Environment;
-use kairn_protocol::{decode, encode};
+use kairn_protocol::{decode, encode_into};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,8 +30,9 @@ impl Format {
         Self { version: version.clamp(1, self.version), ..self }
     }
 
-    fn wrap_payload(self, payload: &[u8]) -> Vec<u8> {
-        let mut bytes = [&self.magic[..], &self.version.to_le_bytes(), payload].concat();
+    fn wrap_payload(self, append_payload: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut bytes = [&self.magic[..], &self.version.to_le_bytes()].concat();
+        append_payload(&mut bytes);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -53,7 +54,7 @@ impl Format {
     }
 
     pub(crate) fn encode_value<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
-        self.wrap_payload(&encode(value))
+        self.wrap_payload(|bytes| encode_into(value, bytes))
     }
 
     pub(crate) fn decode_value<T: DeserializeOwned>(self, path: &Path, bytes: &[u8]) -> Result<T> {
@@ -63,7 +64,7 @@ impl Format {
 
     /// Returns an envelope of fixed length.
     pub(crate) fn encode_header<const N: usize>(self, words: [u64; N]) -> Vec<u8> {
-        self.wrap_payload(words.map(u64::to_le_bytes).as_flattened())
+        self.wrap_payload(|bytes| bytes.extend(words.map(u64::to_le_bytes).as_flattened()))
     }
 
     /// Decodes the header at the start of `bytes`.

@@ -84,6 +84,10 @@ class Restored(Event):
 class FundingCalled(Event):
     batch_id: int
     close_time_ms: int
+    retried: list[int]
+    withdrawn: list[int]
+    carried_count: int
+    carried_cash: int
     positions: list[Position]
 
 

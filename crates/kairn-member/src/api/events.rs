@@ -201,6 +201,10 @@ fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView
             batch_id: call.batch_id.0,
             close_time_ms: call.close_time_ms,
             positions: names.describe_positions(&call.positions),
+            retried: describe_numbers(&call.retried),
+            withdrawn: call.carried.iter().flat_map(|it| describe_numbers(&it.withdrawn)).collect(),
+            carried_count: call.carried.as_ref().map_or(0, |it| it.totals.trade_count),
+            carried_cash: super::types::I128(call.carried.as_ref().map_or(0, |it| it.totals.cash)),
         }),
         _ => {}
     }

@@ -522,6 +522,14 @@ pub enum EventView {
     FundingCalled {
         batch_id: u64,
         close_time_ms: u64,
+        /// The rolled trades that rejoin with this batch. From rules 4 they are then carried.
+        retried: Vec<U64>,
+        /// The trades that are no longer carried, although they have not settled.
+        withdrawn: Vec<U64>,
+        /// The number of carried trades. `positions` omits them; `/v1/funding-calls` includes them.
+        carried_count: u64,
+        /// The net cash of the carried trades. It is negative if the member pays.
+        carried_cash: I128,
         positions: Vec<PositionView>,
     },
     /// A verified statement. The trades that the batch acknowledged and those in `retried` settled,
