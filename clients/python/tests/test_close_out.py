@@ -54,7 +54,8 @@ def test_each_listed_trade_is_instructed_by_itself(cluster, buyer, create_trade)
     buyer.submit_trades(
         [held, twice, create_trade(trade_id="TWICE", trade_date=today - timedelta(days=1))]
     )
-    (cluster.directory / "ids.csv").write_text("trade_id\nMISSING\nTWICE\nHELD\n")
+    rows = "".join(f"{trade_id},{held.isin}\n" for trade_id in ["MISSING", "TWICE", "HELD"])
+    (cluster.directory / "ids.csv").write_text(f"trade_id,isin\n{rows}")
     with pytest.raises(subprocess.CalledProcessError) as caught:
         cluster.run_command("hold", "--file=ids.csv", f"--as={BUYER}", "--json")
     report = json.loads(caught.value.output)

@@ -13,6 +13,8 @@ use super::price::Price;
 pub struct Terms<'a> {
     /// Whether `amount` counts units of an instrument, so that a currency can only be its denomination.
     pub is_securities_only: bool,
+    /// Whether the row names an existing trade, whose instrument the file may repeat.
+    pub is_trade_reference: bool,
     pub direction: Option<Direction>,
     pub trade_date: Option<TradeDate>,
     pub counterparty: Option<&'a str>,
@@ -329,6 +331,7 @@ impl ExtraColumns {
             }
             ColumnKind::Instrument if is_valid_isin(value) => match terms.asset {
                 Some(asset) => (value != asset).then(|| format!("the asset is {asset}")),
+                None if terms.is_trade_reference => None,
                 None => Some("the row would apply to every instrument".to_owned()),
             },
             ColumnKind::Issuer => {

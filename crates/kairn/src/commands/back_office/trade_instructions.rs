@@ -60,7 +60,7 @@ impl Record for ReferenceRow {
     }
 
     fn get_terms(&self) -> Terms<'_> {
-        Terms { trade_date: self.trade_date, ..Terms::default() }
+        Terms { trade_date: self.trade_date, is_trade_reference: true, ..Terms::default() }
     }
 }
 
