@@ -36,7 +36,7 @@ fn the_operator_keeps_its_key_for_a_restore_from_before_a_rotation() {
         ));
         workspace.start_replica(id);
     }
-    workspace.wait_until("status --as auditor", |_| true);
+    workspace.wait_until("directory members --as auditor", |_| true);
     workspace.expect_error(&format!("operator suspend {SELLER}"), 1, "was replaced");
 
     let key_file = format!("network/operator/key.pem.replaced-{old_key:.16}");

@@ -215,7 +215,8 @@ fn spread_out_run_passes_only_with_every_summary_and_record() {
         }
     });
 
-    let report = workspace.get_json("load merge summaries --output results");
+    // The crashed member misses a funding call.
+    let report = workspace.get_json("load merge summaries --output results --allow-rolls");
     assert_eq!([&report["accepted"], &report["settled"]], [1600, 1600]);
     workspace.expect_error("load merge summaries/b --output results", 1, "has 0 summaries");
     let verdict = workspace.get_json("load verify summaries");
