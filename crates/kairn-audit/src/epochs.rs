@@ -18,7 +18,7 @@ impl Auditor {
         find_mismatch(&[
             ("id", epoch.id > self.summary.history_epoch),
             ("first_index", epoch.first_index <= self.log_position.0),
-            ("last_settled", epoch.last_settled == self.chain.batch_id),
+            ("last_settled", epoch.last_settled <= self.chain.batch_id),
         ])
         .map_err(ViolationKind::WrongHistoryEpoch)?;
         self.summary.history_epoch = epoch.id;

@@ -50,7 +50,7 @@ pub(crate) enum PreparedBody {
     Freeze { batch_id: BatchId, time_ms: u64 },
     CloseFunding { batch_id: BatchId },
     Settle(Box<SettleEntry>),
-    BeginEpoch { id: HistoryEpochId, first_index: LogIndex },
+    BeginEpoch { id: HistoryEpochId, first_index: LogIndex, last_settled: BatchId },
 }
 
 #[derive(Debug)]
@@ -202,7 +202,9 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
         Entry::Freeze { batch_id, time_ms } => PreparedBody::Freeze { batch_id, time_ms },
         Entry::CloseFunding { batch_id } => PreparedBody::CloseFunding { batch_id },
         Entry::Settle(settle) => PreparedBody::Settle(settle),
-        Entry::BeginEpoch { id, first_index } => PreparedBody::BeginEpoch { id, first_index },
+        Entry::BeginEpoch { id, first_index, last_settled } => {
+            PreparedBody::BeginEpoch { id, first_index, last_settled }
+        }
         Entry::Commands(commands) => {
             let groups = commands.iter().filter(|command| command.is_trade_group());
             let group_bytes: usize = groups.map(|command| command.payload.len()).sum();

@@ -20,11 +20,13 @@ pub enum Entry {
     /// Applies every transfer of the certified batch.
     Settle(Box<SettleEntry>),
     /// Begins the history epoch `id` and pauses settlement, under any rules, if `id` is above
-    /// the current epoch's. `first_index` follows the last entry that survived; a value above
-    /// this entry's own index stands for that index.
+    /// the current epoch's. `first_index` follows the last surviving entry that is known to have
+    /// been committed, and `last_settled` had settled by that entry. A value above the ledger's
+    /// current one stands for the current one.
     BeginEpoch {
         id: HistoryEpochId,
         first_index: LogIndex,
+        last_settled: BatchId,
     },
 }
 

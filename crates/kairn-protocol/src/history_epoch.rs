@@ -8,9 +8,9 @@ use crate::{BatchId, HistoryEpochId, LogIndex};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryEpoch {
     pub id: HistoryEpochId,
-    /// The first log index that the epoch does not share with the one before it.
+    /// The first log index that the epoch may not share with the one before it.
     pub first_index: LogIndex,
-    /// The last batch that had settled when the epoch began.
+    /// The last batch that had settled before `first_index`.
     pub last_settled: BatchId,
 }
 

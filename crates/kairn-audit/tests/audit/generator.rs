@@ -371,7 +371,11 @@ impl Generator {
     fn begin_epoch(&mut self) {
         let id = HistoryEpochId(self.rng.random_range(0..5));
         let first_index = self.network.ledger.log_index() + self.rng.random_range(0..3);
-        self.network.apply_entry(Entry::BeginEpoch { id, first_index });
+        self.network.apply_entry(Entry::BeginEpoch {
+            last_settled: BatchId(u64::MAX),
+            id,
+            first_index,
+        });
     }
 
     fn freeze_batch(&mut self) {

@@ -64,7 +64,11 @@ fn detects_a_close_that_is_dated_after_an_early_freeze() {
 
 /// Begins history epoch 5, and resumes settlement.
 fn restore_network(mut network: Network) -> Network {
-    network.apply_entry(Entry::BeginEpoch { id: HistoryEpochId(5), first_index: u64::MAX });
+    network.apply_entry(Entry::BeginEpoch {
+        last_settled: BatchId(u64::MAX),
+        id: HistoryEpochId(5),
+        first_index: u64::MAX,
+    });
     network.execute(Principal::Operator, &Command::SetPaused { is_paused: false });
     network
 }

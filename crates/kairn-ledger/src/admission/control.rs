@@ -155,12 +155,13 @@ impl Admission {
         &mut self,
         id: HistoryEpochId,
         first_index: LogIndex,
+        last_settled: BatchId,
     ) -> Option<AdmittedBody> {
         if id <= self.history_epoch().id {
             return None;
         }
-        let epoch =
-            HistoryEpoch { id, first_index, last_settled: self.pipeline.state.last_settled };
+        let last_settled = last_settled.min(self.pipeline.state.last_settled);
+        let epoch = HistoryEpoch { id, first_index, last_settled };
         self.history.epochs.push(epoch);
         self.history.is_paused = true;
         Some(AdmittedBody::BeginEpoch {

@@ -118,8 +118,8 @@ impl Admission {
             PreparedBody::Freeze { batch_id, time_ms } => self.freeze_batch(batch_id, time_ms),
             PreparedBody::CloseFunding { batch_id } => self.close_funding(batch_id),
             PreparedBody::Settle(settle) => self.settle_batch(*settle),
-            PreparedBody::BeginEpoch { id, first_index } => {
-                self.begin_epoch(id, first_index.min(log_index))
+            PreparedBody::BeginEpoch { id, first_index, last_settled } => {
+                self.begin_epoch(id, first_index.min(log_index), last_settled)
             }
         };
         let admitted = AdmittedEntry(body.unwrap_or(AdmittedBody::Commands(Vec::new())));

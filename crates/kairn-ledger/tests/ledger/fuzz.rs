@@ -238,6 +238,7 @@ impl Generator {
                 && self.rng.random_ratio(1, 20) =>
             {
                 Entry::BeginEpoch {
+                    last_settled: BatchId(u64::MAX),
                     id: HistoryEpochId(self.rng.random_range(0..9)),
                     first_index: LogIndex::MAX,
                 }

@@ -7,7 +7,11 @@ use crate::network::*;
 const RESUME: Command = Command::SetPaused { is_paused: false };
 
 fn begin_epoch(network: &mut Network, id: u64, first_index: LogIndex) {
-    network.apply(Entry::BeginEpoch { id: HistoryEpochId(id), first_index });
+    network.apply(Entry::BeginEpoch {
+        last_settled: BatchId(u64::MAX),
+        id: HistoryEpochId(id),
+        first_index,
+    });
 }
 
 #[test]

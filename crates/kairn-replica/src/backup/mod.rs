@@ -14,6 +14,7 @@
 //! All files but the manifest are immutable, so a repeated backup copies only the new ones, and an
 //! interrupted one leaves the previous backup whole. The functions here block between their awaits.
 
+mod committed_point;
 mod create;
 mod directory;
 mod lost_majority;
@@ -26,14 +27,15 @@ use kairn_protocol::{BatchId, Digest, LogIndex};
 use kairn_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::{
+    committed_point::find_committed_point,
+    lost_majority::{read_bootstrap_deadline_ms, record_first_service},
+    restore::check_restore_finished,
+};
 pub use self::{
     create::{create_backup, verify_backup},
     lost_majority::allow_lost_majority,
     restore::restore_backup,
-};
-pub(crate) use self::{
-    lost_majority::{read_bootstrap_deadline_ms, record_first_service},
-    restore::check_restore_finished,
 };
 
 /// Where a backup ends. It holds every command that was acknowledged before `start_time_ms`.

@@ -11,6 +11,7 @@ use kairn_storage::Chunk;
 
 use super::{
     BackupSummary,
+    committed_point::record_backup_end,
     directory::{BackupDirectory, is_directory_empty},
     verify::{CopyPlan, FileSource},
 };
@@ -91,6 +92,7 @@ pub async fn restore_backup(
     consensus_config.tuning = config.consensus.clone();
     let pages = manifest.log_pages.iter().map(|digest| backup.read_log_page(*digest));
     restore_log(environment, &consensus_config, snapshot_point.map(|it| it.point).as_ref(), pages)?;
+    record_backup_end(environment, config, &copy.summary)?;
     file_system.remove_file(&marker)?;
     file_system.sync_directory(target)?;
     Ok(copy.summary)

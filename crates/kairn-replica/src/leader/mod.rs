@@ -62,7 +62,7 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
 }
 
 async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
-    begin_history_epoch(node, HistoryEpochId(compute_epoch(term))).await;
+    begin_history_epoch(node, HistoryEpochId(compute_epoch(term))).await?;
     let certified = watch::Sender::new(None);
     tokio::select! {
         biased;
@@ -76,14 +76,17 @@ async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
 
 /// Returns once the log holds the beginning of epoch `id`, which pauses settlement. The ledger
 /// ignores the repetition by a leader that is still replaying its log.
-async fn begin_history_epoch(node: &Node, id: HistoryEpochId) {
+async fn begin_history_epoch(node: &Node, id: HistoryEpochId) -> Result<(), ReplicaError> {
     while node.pipeline.borrow().history_epoch < id {
-        let first_index = node.consensus.find_epoch_start(id.0);
-        if propose_entry(node, &Entry::BeginEpoch { id, first_index }).await.is_ok() {
-            return tracing::warn!(%id, "the history continues in a new epoch, after a loss of data");
+        let (committed_index, last_settled) = crate::backup::find_committed_point(node)?;
+        let first_index = node.consensus.find_epoch_start(id.0).min(committed_index + 1);
+        if propose_entry(node, &Entry::BeginEpoch { id, first_index, last_settled }).await.is_ok() {
+            tracing::warn!(%id, "the history continues in a new epoch, after a loss of data");
+            break;
         }
         tokio::time::sleep(EPOCH_RETRY_INTERVAL).await;
     }
+    Ok(())
 }
 
 /// Passes leadership on, if this replica has it, and waits briefly for the successor.

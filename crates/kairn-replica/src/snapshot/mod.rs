@@ -92,6 +92,7 @@ struct State {
     is_building: bool,
     requested_batch: BatchId,
     published_batch: BatchId,
+    restored_point: (LogIndex, BatchId),
     log_bytes_since_request: u64,
     /// Replaced snapshots that peers may be downloading, each with the time of its last use.
     retained: BTreeMap<LogIndex, (Snapshot, Instant)>,
@@ -113,10 +114,16 @@ impl Snapshots {
         let mut state = self.state.lock();
         (state.requested_batch, state.published_batch) = (batch_id, batch_id);
         if let Some(snapshot) = self.store.get_latest() {
+            state.restored_point = (snapshot.index, batch_id);
             // A majority signed this digest already, and a slower replica may still be asking.
             let digest = compute_snapshot_digest(snapshot.index, snapshot.state.get_info().digest);
             node.attestations.sign(&node.key, Subject::Snapshot(snapshot.index), digest);
         }
+    }
+
+    /// Returns the log index and the settled batch of the snapshot from which the stages were loaded.
+    pub fn get_restored_point(&self) -> (LogIndex, BatchId) {
+        self.state.lock().restored_point
     }
 
     pub fn add_log_bytes(&self, byte_count: u64) {
