@@ -84,11 +84,12 @@ class Restored(Event):
 class FundingCalled(Event):
     batch_id: int
     close_time_ms: int
-    retried: list[int]
-    withdrawn: list[int]
-    carried_count: int
-    carried_cash: int
     positions: list[Position]
+    # A node that is not upgraded yet omits the following fields.
+    retried: list[int] = msgspec.field(default_factory=list)
+    withdrawn: list[int] = msgspec.field(default_factory=list)
+    carried_count: int = 0
+    carried_cash: int = 0
 
 
 @dataclass(frozen=True, slots=True)
