@@ -140,7 +140,7 @@ def read_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) 
         run_curl(f"trade?trade_id={rows[-1]['trade_id']}")
     with session.measure("http pending"):
         output = run_curl(f"pending?limit={len(rows)}")
-    session.check_count(output.count(b'"own_not_authorised"'))
+    session.check_count(output.count(b'"roll_reason":"own_not_authorised"'))
     with session.measure("http balances"):
         run_curl("balances")
     cursor, end_cursor, accepted_count = 0, client.get_status().cursor, 0
