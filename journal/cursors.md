@@ -17,3 +17,11 @@ settlements below it. `test_cursor_of_an_abandoned_history_gets_an_error` has th
 The cost is that a program which stores cursors in 64 bits fails, visibly, after a restore.
 
 The node reads the list of epochs after it has read the page. A check before a long poll would miss a restore during it. This adds one linearizable query to each page.
+
+## The fork point after a lost majority
+
+The [promise check](promise-check.md) found a back office that kept abandoned events. The surviving log ended with a deposed leader's entries, and the epoch began after them,
+so their indexes passed for shared history. The epoch now begins after the last entry known to be committed: the leader's snapshot, or the end of its restored backup.
+
+That is safe but early. Back offices read surviving events again, and member nodes rebuild more often. The check's rule that no page from before the last backup is abandoned
+now fails after a lost majority. Storing the commit index would move the point closer to the loss; it was not built.
