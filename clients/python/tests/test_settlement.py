@@ -117,7 +117,7 @@ def test_amounts_above_two_to_the_53_are_exact(cluster, buyer):
 
 def test_agreements_round_trip(buyer):
     for limit in [2**60 + 1, "revoked", "unlimited"]:
-        buyer.set_agreements({"KAABDEFF": limit})
+        buyer.set_agreements({"KAABDEFF": limit}, mode="trusted")
         assert buyer.get_agreements().get("KAABDEFF", "revoked") == limit
 
 
