@@ -28,7 +28,7 @@ use kairn_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    committed_point::find_committed_point,
+    committed_point::{find_committed_point, read_committed_point},
     lost_majority::{read_bootstrap_deadline_ms, record_first_service},
     restore::check_restore_finished,
 };

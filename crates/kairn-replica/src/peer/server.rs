@@ -74,6 +74,10 @@ impl PeerService {
                 })
                 .await
             }
+            PeerRequest::CommittedPoint => {
+                let point = crate::backup::read_committed_point(node);
+                return Ok(encode(&point.map_err(to_unavailable)?));
+            }
             PeerRequest::ReportCorruptFile { digest } => {
                 node.snapshots.reported_file.send_replace(digest);
                 return Ok(encode(&()));
