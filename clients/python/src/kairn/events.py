@@ -1,6 +1,6 @@
 """The member's events. Only `Settled` is verified against a certificate."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date
 from typing import Any, Literal
 
@@ -86,8 +86,8 @@ class FundingCalled(Event):
     close_time_ms: int
     positions: list[Position]
     # A node that is not upgraded yet omits the following fields.
-    retried: list[int] = msgspec.field(default_factory=list)
-    withdrawn: list[int] = msgspec.field(default_factory=list)
+    retried: list[int] = field(default_factory=list)
+    withdrawn: list[int] = field(default_factory=list)
     carried_count: int = 0
     carried_cash: int = 0
 
