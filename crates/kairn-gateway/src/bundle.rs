@@ -82,7 +82,12 @@ pub fn decode_bundle(
     bundle: &Bundle,
     gateway: Option<GatewayId>,
 ) -> Result<Vec<BundledCommand>, DecodeError> {
-    let mut endorsements = decode_endorsements(&bundle.endorsements)?.into_iter();
+    // Each is decoded with its command. A whole list of `None` would take far more memory than bytes.
+    let mut endorsements = &bundle.endorsements[..];
+    let endorsement_count =
+        if endorsements.is_empty() { 0 } else { decode_next(&mut endorsements)? };
+    let mut endorsements =
+        (0usize..endorsement_count).map(|_| decode_next::<Option<Endorsement>>(&mut endorsements));
     let (mut remainder, length) = (&bundle.commands[..], bundle.commands.len());
     let commands = (0..decode_next::<usize>(&mut remainder)?).map(|_| {
         let start = length - remainder.len();
@@ -90,7 +95,7 @@ pub fn decode_bundle(
         let span = Span { bundle: bundle.id, start, end: length - remainder.len() };
         // An entry has the shortest encoding, so it does not repeat a padded one.
         let has_span = bundle.id != 0 && span.end - start == measure_encoding(&command);
-        let endorsement = endorsements.next().flatten().zip(gateway);
+        let endorsement = endorsements.next().transpose()?.flatten().zip(gateway);
         Ok(BundledCommand {
             command,
             endorsement: endorsement.map(|(it, gateway)| Endorsement { gateway, ..it }),

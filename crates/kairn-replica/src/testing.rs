@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kairn_api::{Connector, MemoryNetwork, NetworkConfig};
 use kairn_platform::{Environment, FileSystem, MemoryFileSystem, ThreadDelay, WallClock};
-use kairn_protocol::{Digest, Genesis, Parameters, ReplicaId, ReplicaInfo, ReplicaKey, SecretKey};
+use kairn_protocol::{
+    Digest, Genesis, Parameters, ReplicaId, ReplicaInfo, ReplicaKey, SecretKey, encode,
+};
 use tokio::time::Instant;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -32,6 +34,40 @@ pub fn get_replica_host(id: ReplicaId) -> String {
 pub fn describe_replica(id: ReplicaId) -> ReplicaInfo {
     let host = get_replica_host(id);
     ReplicaInfo { id, key: derive_key(&host).public_key(), address: format!("{host}:7400") }
+}
+
+/// Returns the number of seeds of a fuzz test: `KAIRN_FUZZ_SEEDS`, or else `default_count`.
+pub fn get_fuzz_seed_count(default_count: u64) -> u64 {
+    std::env::var("KAIRN_FUZZ_SEEDS")
+        .map_or(default_count, |count| count.parse().expect("KAIRN_FUZZ_SEEDS is an integer"))
+}
+
+/// Returns `bytes` with one to three changes that `seed` determines. A varint often becomes a
+/// boundary value, which leaves the rest of a postcard encoding valid.
+pub fn mutate_bytes(bytes: &[u8], seed: u64) -> Vec<u8> {
+    const BOUNDARIES: [u128; 8] =
+        [0, 1, 0xffff, 0xffff_ffff, i64::MAX as u128, 1 << 63, u64::MAX as u128, u128::MAX];
+    let (mut bytes, digest) = (bytes.to_vec(), Digest::hash_value("kairn mutation", &seed).0);
+    for &[kind, value, _, _, ref offset @ ..] in
+        &digest.as_chunks::<8>().0[..=usize::from(digest[31] % 4 / 2 + digest[30] % 8 / 7)]
+    {
+        let Some(offset) = (u32::from_le_bytes(*offset) as usize).checked_rem(bytes.len()) else {
+            break;
+        };
+        let varint_length = bytes[offset..].iter().position(|byte| *byte < 0x80).unwrap_or(0);
+        match kind % 8 {
+            0 | 1 => bytes[offset] ^= 1 << (value % 8),
+            2 => bytes[offset] = value,
+            3 => bytes.insert(offset, value),
+            4 if value % 2 == 0 => bytes.truncate(offset),
+            4 => _ = bytes.remove(offset),
+            _ => {
+                let boundary = encode(&BOUNDARIES[usize::from(value) % BOUNDARIES.len()]);
+                bytes.splice(offset..=offset + varint_length, boundary);
+            }
+        }
+    }
+    bytes
 }
 
 /// One replica's machine. Change its fields only while the replica is stopped.

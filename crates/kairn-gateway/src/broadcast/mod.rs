@@ -48,6 +48,13 @@ impl BroadcastStore {
         }
     }
 
+    /// Keeps a bundle that is proposed, and returns whether spans may refer to it. They may not if a
+    /// faulty gateway has sent other bytes with its id: no follower could rebuild the entry.
+    pub fn cache_proposal(&self, bundle: &Bundle) -> bool {
+        self.cache_bundle(bundle);
+        self.bundles.get_bundle(bundle.id).is_some_and(|cached| cached == bundle.commands)
+    }
+
     /// Returns the payload of the entry with `commands`, which is about to be proposed.
     pub fn encode_entry(&self, mut commands: Vec<BundledCommand>) -> Bytes {
         let (payload, entry_bytes) = encode_entry(&commands);

@@ -27,9 +27,9 @@ impl Observer for OutcomeRecorder {
 }
 
 /// Each accepted trade, with both parties.
-type Trades = Vec<(TradeNumber, [MemberId; 2])>;
+pub type Trades = Vec<(TradeNumber, [MemberId; 2])>;
 
-fn apply_random_step(network: &mut Network, trades: &mut Trades, rng: &mut ChaCha8Rng) {
+pub fn apply_random_step(network: &mut Network, trades: &mut Trades, rng: &mut ChaCha8Rng) {
     let member = MemberId(rng.random_range(0..MEMBER_COUNT));
     let instrument = AssetId(rng.random_range(1..=INSTRUMENT_COUNT));
     let asset = if rng.random() { AssetId::CASH } else { instrument };
@@ -81,7 +81,12 @@ fn apply_random_step(network: &mut Network, trades: &mut Trades, rng: &mut ChaCh
     network.execute(member, &command);
 }
 
-fn assert_books_match_ledger(network: &Network, trades: &Trades, member: MemberId, books: &Books) {
+pub fn assert_books_match_ledger(
+    network: &Network,
+    trades: &Trades,
+    member: MemberId,
+    books: &Books,
+) {
     let settlement = network.ledger.settlement();
     let own_trades = trades.iter().filter(|(_, parties)| parties.contains(&member));
     let pending =
@@ -98,13 +103,22 @@ fn assert_books_match_ledger(network: &Network, trades: &Trades, member: MemberI
     }
 }
 
+/// From rules 4 the books give the current cause of a shortage, but never another kind of asset.
+fn is_refinement(listed: RollReason, current: RollReason) -> bool {
+    let reasons = [listed, current];
+    reasons.iter().all(|reason| reason.is_own_shortage())
+        && (reasons.contains(&RollReason::OwnNotAuthorised)
+            || reasons.contains(&RollReason::OwnNoAnswer))
+}
+
 #[test]
 fn books_match_the_ledger_through_rewinds_and_restarts() {
     let mut all_outcomes = Vec::new();
-    for seed in 0..40 {
+    for (seed, rules_version) in (0..40).flat_map(|seed| [(seed, 3), (seed, RULES_4)]) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let max_retry_trades = if seed % 2 == 0 { 5 } else { 1000 };
-        let mut network = Network::new(Parameters { max_retry_trades, ..Parameters::default() });
+        let parameters = Parameters { max_retry_trades, ..Parameters::default() };
+        let mut network = Network::with_rules(rules_version, parameters);
         let mut members: Vec<_> = iter_members()
             .map(|member| {
                 (member, Books::new(&network.genesis, member), OutcomeRecorder::default())
@@ -135,13 +149,15 @@ fn books_match_the_ledger_through_rewinds_and_restarts() {
             for (number, outcome) in recorder.0.into_inner() {
                 let roll_reason =
                     rebuilt.find_pending(number).and_then(|pending| pending.roll_reason);
-                // The books say why the member lacks cover now, which may differ from the last listing.
-                let to_kind = |reason: RollReason| (!reason.is_own_shortage()).then_some(reason);
-                let listed_reason = match outcome {
-                    TradeOutcome::Rolled(reason) => Some(reason),
-                    _ => None,
-                };
-                assert_eq!(roll_reason.map(to_kind), listed_reason.map(to_kind));
+                match (outcome, roll_reason) {
+                    (TradeOutcome::Rolled(listed), Some(current)) => assert!(
+                        listed == current
+                            || (rules_version >= RULES_4 && is_refinement(listed, current)),
+                        "seed {seed}: trade {number} rolled for {listed:?}, and shows {current:?}"
+                    ),
+                    (TradeOutcome::Settled | TradeOutcome::Cancelled, None) => {}
+                    _ => panic!("seed {seed}: trade {number} is {outcome:?}, and {roll_reason:?}"),
+                }
                 all_outcomes.push(outcome);
             }
         }

@@ -6,7 +6,7 @@ use kairn_protocol::*;
 
 pub const MEMBER_COUNT: u16 = 4;
 pub const INSTRUMENT_COUNT: u32 = 3;
-const START_TIME_MS: u64 = 1_799_409_600_000;
+pub const START_TIME_MS: u64 = 1_799_409_600_000;
 
 pub type Stream = Vec<(LogIndex, Event)>;
 
@@ -28,13 +28,17 @@ pub struct Network {
 impl Network {
     /// Every member has agreed to take every other's trades, and holds nothing.
     pub fn new(parameters: Parameters) -> Self {
+        Self::with_rules(RULES_VERSION, parameters)
+    }
+
+    pub fn with_rules(rules_version: u32, parameters: Parameters) -> Self {
         let replica_keys: Vec<_> = (1..=3).map(|id| derive_key("replica", id)).collect();
         let replicas = (1..)
             .zip(&replica_keys)
             .map(|(id, key)| ReplicaKey { id: ReplicaId(id), key: key.public_key() });
         let genesis = Genesis {
             currency: "EUR".to_owned(),
-            rules_version: RULES_VERSION,
+            rules_version,
             time_ms: START_TIME_MS,
             operator_key: derive_key("operator", 0).public_key(),
             central_bank_key: derive_key("central bank", 0).public_key(),
@@ -80,18 +84,27 @@ impl Network {
         self.collect_events();
     }
 
-    fn apply(&mut self, entry: Entry) -> Option<Outcome> {
+    pub fn apply(&mut self, entry: Entry) -> Option<Outcome> {
         let mut output = self.ledger.apply(entry).unwrap();
         self.collect_events();
         output.replies.pop().map(|reply| reply.outcome)
     }
 
     pub fn execute(&mut self, member: MemberId, command: &Command) -> Outcome {
-        let signer = Principal::Member(member);
-        let sequence = self.ledger.admission().get_next_sequence(signer);
-        let key = derive_key("member", member.0.into());
+        let sequence = self.ledger.admission().get_next_sequence(Principal::Member(member));
+        self.execute_payload(member, sequence, encode(command))
+    }
+
+    pub fn execute_payload(
+        &mut self,
+        member: MemberId,
+        sequence: u64,
+        payload: Vec<u8>,
+    ) -> Outcome {
+        let (signer, key) = (Principal::Member(member), derive_key("member", member.0.into()));
+        let network_id = self.genesis.compute_network_id();
         let signed =
-            SignedCommand::sign(self.genesis.compute_network_id(), signer, sequence, command, &key);
+            SignedCommand::sign_payload(network_id, signer, sequence, payload.into(), &key);
         self.apply(Entry::Commands(vec![signed])).unwrap()
     }
 

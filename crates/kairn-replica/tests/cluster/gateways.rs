@@ -1,5 +1,7 @@
 //! Standalone gateways, with honest and faulty parties on either side. Durations are virtual.
 
+mod malformed_messages;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -29,7 +31,7 @@ struct GatewayFixture {
     network: Fixture,
     info: GatewayInfo,
     misbehavior: watch::Sender<Misbehavior>,
-    _process: AbortOnDropHandle<()>,
+    process: AbortOnDropHandle<()>,
 }
 
 impl GatewayFixture {
@@ -50,7 +52,7 @@ impl GatewayFixture {
         let info = GatewayInfo { id, key: key.public_key(), address, is_draining: false };
         network.operator.execute(&Command::SetGateway(info.clone())).await.unwrap();
         sleep_ms(500).await;
-        Self { network, info, misbehavior, _process: AbortOnDropHandle::new(process) }
+        Self { network, info, misbehavior, process: AbortOnDropHandle::new(process) }
     }
 
     fn get_network_id(&self) -> NetworkId {
@@ -306,7 +308,7 @@ async fn gateway_key_writes_nothing_reads_no_account_and_stops_working_once_remo
 async fn reply_is_not_sealed_for_a_key_that_the_gateway_substitutes() {
     let fixture = GatewayFixture::start().await;
     // The process would replace this test's link.
-    fixture._process.abort();
+    fixture.process.abort();
     sleep_ms(500).await;
     let commands = Bytes::from(encode(&vec![fixture.sign_purchase(BUYER, 100)]));
     for (key_name, expected_count) in [(BUYER, 1), ("gateway", 0)] {

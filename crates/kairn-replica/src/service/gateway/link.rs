@@ -107,7 +107,7 @@ fn handle_request(
 }
 
 fn propose_bundle(node: &Node, gateway: GatewayId, bundle: &Bundle) -> Result<(), Status> {
-    let commands = decode_bundle(bundle, Some(gateway)).map_err(to_invalid_argument)?;
+    let mut commands = decode_bundle(bundle, Some(gateway)).map_err(to_invalid_argument)?;
     let member_count = node.directory.read().member_count();
     let is_acceptable = commands.iter().all(|it| {
         let authenticator_bytes = it.endorsement.as_ref().map_or(0, |it| it.authenticator.len());
@@ -118,7 +118,9 @@ fn propose_bundle(node: &Node, gateway: GatewayId, bundle: &Bundle) -> Result<()
     if !is_acceptable {
         return Err(to_invalid_argument("a command of the bundle is too large, or not a member's"));
     }
-    node.broadcast.cache_bundle(bundle);
+    if !node.broadcast.cache_proposal(bundle) {
+        commands.iter_mut().for_each(|command| command.span = None);
+    }
     node.proposals.push_commands(commands);
     Ok(())
 }
