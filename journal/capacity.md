@@ -2,7 +2,7 @@
 
 All runs: five 8-core virtual machines for the replicas, 320 members on five or six more with their
 outboxes in memory, every answer checked. They are single runs, of three batches unless stated, on hosts
-whose processors and steal time differ. The final figures are in `docs/performance.md`.
+whose processors and steal time differ. The final figures are in `measurements-0.4.md`.
 
 ## Roofline
 

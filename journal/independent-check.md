@@ -146,7 +146,7 @@ All at `cda73d2`, on separate machines, and without a violation:
 | Record | Faults | Trades |
 |---|---|--:|
 | one recorder with 320 members at 40,000/s, five 2-core replicas | power loss on two replicas and then on all five, a two-way and two one-way partitions, an emptied disk | 5,019,075 |
-| 320 member machines, five 1-core replicas | those of `docs/performance.md`, "Many machines" | 5,600,000 |
+| 320 member machines, five 1-core replicas | those of `measurements-0.4.md`, "Many machines" | 5,600,000 |
 | 320 members at 1,050,000/s | the leader killed | 42,000,000 |
 | 949 member machines at 1,050,000/s | none | 31,500,000 |
 

@@ -47,4 +47,4 @@ held only 26,039. The disks are the likely cause, but were not measured. The hig
 ## Side by side on one machine
 
 Five TigerBeetle replicas that share one disk gave 54,942 trades/s, and 126,230 on a tmpfs (one run each). They wrote 22 GB for 1,000,000 trades. So the disk does
-matter that much, which supports the guess above, and the comparison in `docs/performance.md` uses a tmpfs for all three systems.
+matter that much, which supports the guess above, and the comparison in `measurements-0.4.md` uses a tmpfs for all three systems.

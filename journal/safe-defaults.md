@@ -21,7 +21,7 @@ snapshot, and the stream already holds each command.
 
 ## Changed in the second review
 
-**A command in flight from a failed node** applied beside its retry. The replacement now [fences](../crates/kairn-member/src/outbox/fence.rs)
+**A command in flight from a failed node** applied beside its retry. The replacement now fences
 the old sequences before it sends a keyed command, and reads its stream up to the fence.
 
 | option | verdict |
