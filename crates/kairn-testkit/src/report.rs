@@ -38,6 +38,9 @@ pub struct Report {
     pub member_count: usize,
     /// Whether the auditor recomputed the whole history, beyond the checks of the summaries.
     pub is_audited: bool,
+    /// The members without a summary, which were checked from their streams on the replicas.
+    pub lost_members: Vec<String>,
+    pub unchecked: Option<String>,
     /// The checks that failed. The other figures mean nothing unless it is empty.
     pub failures: Vec<String>,
     pub batches: Vec<BatchRow>,
@@ -161,7 +164,10 @@ impl Report {
         faults.iter_mut().for_each(|fault| fault.measure_impact(summaries, &timeline));
         let ack_samples =
             summaries.iter().flat_map(|summary| summary.ack_latencies.iter().copied());
-        let finality_samples = batch_indexes.flat_map(iter_views).map(|view| (view.finality_us, 1));
+        let finality_samples = batch_indexes
+            .flat_map(iter_views)
+            .filter(|view| view.final_time_us > 0)
+            .map(|view| (view.finality_us, 1));
         let batches =
             evidence.reports.iter().zip(timings).enumerate().map(|(index, (report, timings))| {
                 let max_finality_us = iter_views(index).map(|view| view.finality_us).max();
@@ -212,6 +218,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "  {name}   {}; members: {}", class.ack_ms, class.member_count)?;
         }
         writeln!(formatter, "finality  {}", self.finality_ms)?;
+        if let Some(text) = &self.unchecked {
+            writeln!(formatter, "lost      {}; not checked {text}", self.lost_members.join(", "))?;
+        }
         let audit = if self.is_audited { ", and a full audit" } else { "" };
         match self.failures.len() {
             0 => write!(

@@ -10,6 +10,7 @@
 
 mod batches;
 mod digest;
+mod lost;
 mod merge;
 mod nodes;
 mod reads;
@@ -19,14 +20,21 @@ mod summary;
 mod trade_index;
 mod verdict;
 
-use std::{borrow::Cow, collections::HashMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, HashMap},
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kairn_protocol::*;
 use rayon::prelude::*;
 
-pub(crate) use self::{digest::*, verdict::check};
+pub(crate) use self::{
+    digest::*,
+    lost::{LostMembers, UNCHECKED_FOR_LOST_MEMBERS},
+    verdict::check,
+};
 pub use self::{merge::Evidence, summary::*, verdict::*};
 use self::{
     replay::MemberHistory,
@@ -39,6 +47,9 @@ pub(crate) struct Checker<'a> {
     genesis: &'a Genesis,
     network_events: Vec<(LogIndex, Event)>,
     histories: Vec<MemberHistory>,
+    suspensions: Vec<replay::Suspension>,
+    /// The members whose records are missing or incomplete, if the caller allows that.
+    lost_members: BTreeSet<MemberId>,
     /// Of the batches that every stream holds, from batch 1.
     reports: Vec<BatchReport>,
     trades: TradeIndex,
@@ -82,17 +93,27 @@ impl<'a> Checker<'a> {
         });
         let reports = reports.take(batch_count.unwrap_or(0)).collect();
         let trades = index_builder.build_index(verdict);
-        Ok(Self { genesis, network_events, histories, reports, trades })
+        Ok(Self {
+            genesis,
+            network_events,
+            histories,
+            suspensions,
+            reports,
+            trades,
+            lost_members: BTreeSet::new(),
+        })
     }
 
     /// Checks `records`, after [`Self::check_submission`] has seen every trade. `hash_stream`
     /// returns the checksum of a replayed stream through a log index.
     pub fn finish_checks(
-        self,
+        mut self,
         records: &[Record],
+        max_lost_count: usize,
         hash_stream: impl Fn(StreamId, LogIndex) -> Option<u128>,
         verdict: &mut Verdict,
     ) {
+        self.find_lost_members(records, max_lost_count, verdict);
         let (mut final_batch, mut has_drained) = (BatchId(0), false);
         let mut history_checksums = HashMap::new();
         for record in records {
@@ -152,10 +173,10 @@ impl<'a> Checker<'a> {
 
 fn iter_applied_commands(
     events: &[(LogIndex, Event)],
-) -> impl Iterator<Item = (LogIndex, Command)> {
+) -> impl Iterator<Item = (replay::LogPosition, Command)> {
     events.iter().filter_map(|(log_index, event)| match event {
         Event::CommandRecorded(recorded) if matches!(recorded.outcome, Outcome::Applied(_)) => {
-            Some((*log_index, recorded.command.decode_command().ok()?))
+            Some(((*log_index, recorded.index_in_entry), recorded.command.decode_command().ok()?))
         }
         _ => None,
     })
@@ -186,11 +207,12 @@ fn remove_abandoned_answers(records: &[Record]) -> Cow<'_, [Record]> {
 }
 
 /// Checks every guarantee from `records`, which hold the streams. It fails only if one of those
-/// cannot be decoded.
+/// cannot be decoded. Up to `max_lost_count` members may lack a complete record.
 pub fn check_records(
     genesis: &Genesis,
     member_count: usize,
     records: &[Record],
+    max_lost_count: usize,
 ) -> Result<Verdict> {
     let records = &remove_abandoned_answers(records);
     let mut pages = HashMap::<StreamId, Vec<Bytes>>::new();
@@ -204,6 +226,6 @@ pub fn check_records(
     let checker = Checker::replay_streams(genesis, member_count, read_stream, &mut verdict)?;
     records.iter().for_each(|record| checker.check_submission(record, &mut verdict));
     let hash_stream = |stream, through_index| Some(hash_pages(pages.get(&stream)?, through_index));
-    checker.finish_checks(records, hash_stream, &mut verdict);
+    checker.finish_checks(records, max_lost_count, hash_stream, &mut verdict);
     Ok(verdict)
 }

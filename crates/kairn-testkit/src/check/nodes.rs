@@ -74,7 +74,8 @@ impl Checker<'_> {
         for (member, history) in (0..).map(MemberId).zip(&self.histories) {
             verdict.subject = format!("member {member}");
             let books = books.remove(&member).unwrap_or_default();
-            check!(verdict, Liveness, books.len() == 1, "it has {} complete records", books.len());
+            let is_expected = books.len() == usize::from(!self.lost_members.contains(&member));
+            check!(verdict, Liveness, is_expected, "it has {} complete records", books.len());
             let Some(&(last_settled, holdings)) = books.first() else { continue };
             let is_same = history.has_state(last_settled, holdings, 0);
             check!(verdict, Balances, is_same, "the books differ from the movements");

@@ -6,8 +6,8 @@ use kairn_protocol::*;
 use rayon::prelude::*;
 
 use super::{
-    Checker, LatencyNames, Verdict, check, has_majority_clock_fault,
-    replay::{MemberHistory, sum_amounts},
+    Checker, LatencyNames, Verdict, check, has_majority_clock_fault, hash_trade_id,
+    replay::{LogPosition, MemberHistory, sum_amounts},
 };
 use crate::record::{Exchange, Record, compute_checksum};
 
@@ -53,7 +53,7 @@ impl Checker<'_> {
             let related = self.trades.find_trades(trade_date, trade_id);
             let mut related = related.filter(|trade| trade.has_party([member, terms.counterparty]));
             let same = related.clone().find(|trade| trade.has_terms(member, *terms));
-            let get_history = |party: MemberId| &self.histories[party.to_index()];
+
             let (ack, mut acknowledged_us) = (acks.get(row).copied(), None);
             let is_consistent = match ack {
                 None => true,
@@ -70,11 +70,14 @@ impl Checker<'_> {
                             related.next().is_some() && same.is_none()
                         }
                         DateOutsideWindow => is_expired,
-                        MemberSuspended => [member, terms.counterparty]
-                            .iter()
-                            .any(|it| get_history(*it).was_suspended),
-                        NoAgreement | AgreementLimitExceeded => {
-                            get_history(terms.counterparty).limited_submitters.contains(&member)
+                        MemberSuspended | NoAgreement | AgreementLimitExceeded => {
+                            let rejections = &self.histories[member.to_index()].rejections;
+                            let logged = rejections.get(&hash_trade_id(trade_date, trade_id));
+                            logged.into_iter().flatten().any(|&(position, logged)| {
+                                logged == rejection
+                                    && self.find_restriction(member, terms.counterparty, position)
+                                        == Some(rejection)
+                            })
                         }
                         // No workload sends another invalid trade.
                         _ => false,
@@ -106,11 +109,37 @@ impl Checker<'_> {
         }
     }
 
+    /// Returns the rejection that suspensions and agreements allow for a new trade at `position`.
+    fn find_restriction(
+        &self,
+        submitter: MemberId,
+        counterparty: MemberId,
+        position: LogPosition,
+    ) -> Option<TradeRejection> {
+        let is_suspended = |party| {
+            let change = self.suspensions.iter().rfind(|it| it.0 < position && it.1 == party);
+            change.is_some_and(|it| it.2)
+        };
+        let mut agreements = self.histories[counterparty.to_index()].agreements.iter();
+        let agreement = agreements.rfind(|it| it.0 < position && it.1.submitter == submitter);
+        let limit = agreement.map(|it| it.1.limit).unwrap_or_default();
+        if is_suspended(submitter) || is_suspended(counterparty) {
+            Some(TradeRejection::MemberSuspended)
+        } else if limit.get_mode().is_none() {
+            Some(TradeRejection::NoAgreement)
+        } else {
+            limit.get_value().map(|_| TradeRejection::AgreementLimitExceeded)
+        }
+    }
+
     pub(super) fn check_accepted_trades(&self, is_drained: bool, verdict: &mut Verdict) {
         verdict.merge_all(self.trades.shards.par_iter().map(|shard| {
             let mut verdict = Verdict::default();
             for accepted in shard {
-                let (number, was_sent) = (accepted.number, accepted.was_sent());
+                let (number, was_sent) = (
+                    accepted.number,
+                    accepted.was_sent() || self.lost_members.contains(&accepted.get_submitter()),
+                );
                 check!(
                     verdict,
                     TradeDurability,
@@ -119,7 +148,8 @@ impl Checker<'_> {
                 );
                 let is_pending = accepted.get_final_status() == TradeStatus::Pending;
                 verdict.add_count("trades_pending", is_pending.into());
-                if is_drained {
+                let parties = [accepted.buyer, accepted.seller];
+                if is_drained && !parties.iter().any(|party| self.lost_members.contains(party)) {
                     check!(verdict, Liveness, !is_pending, "trade {number} is still pending");
                 }
             }
@@ -175,7 +205,8 @@ impl Checker<'_> {
         }
         for (member, history) in (0..).map(MemberId).zip(&self.histories) {
             verdict.subject = format!("member {member}");
-            requests.remove(&member).unwrap_or_default().check_history(history, verdict);
+            let is_lost = self.lost_members.contains(&member);
+            requests.remove(&member).unwrap_or_default().check_history(history, is_lost, verdict);
         }
         verdict.subject.clear();
     }
@@ -186,9 +217,11 @@ impl<'a> Requests<'a> {
         self.surpluses.entry(encode(&(command, outcome))).or_insert((0, command)).0 += count;
     }
 
-    fn check_history(mut self, history: &'a MemberHistory, verdict: &mut Verdict) {
+    /// If the record `is_lost`, wholly or in part, the history may have commands that it lacks.
+    fn check_history(mut self, history: &'a MemberHistory, is_lost: bool, verdict: &mut Verdict) {
         let is_same = sum_amounts(&history.deposits) == sum_amounts(&self.deposits);
         check!(verdict, CommandsOnce, is_same, "other deposits were credited than sent");
+        self.switch_surpluses[0] += i64::from(history.must_repeat_stop);
         for (command, outcome) in &history.commands {
             match command {
                 // A node sends these by itself.
@@ -197,10 +230,16 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
-                Command::Hold { .. } | Command::Release { .. } if self.holds_trades => {
+                Command::Hold { .. }
+                | Command::Release { .. }
+                | Command::RequireMatch { .. }
+                | Command::SetAgreements(_)
+                    if self.holds_trades =>
+                {
                     let surplus = self.surpluses.get(&encode(&(command, outcome))).map(|it| it.0);
                     self.count_command(command, outcome, -i64::from(surplus > Some(0)));
                 }
+                Command::AuthoriseBatch(_) | Command::ReportFundingEnabled { .. } if is_lost => {}
                 Command::AuthoriseBatch(granted) => {
                     let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));
                     let is_decided = self.decisions.contains(&(granted.batch_id, checksum))
@@ -220,7 +259,7 @@ impl<'a> Requests<'a> {
             check!(
                 verdict,
                 CommandsOnce,
-                surplus == 0,
+                surplus == 0 || is_lost && surplus < 0,
                 "answers less records is {surplus} for {command:?}"
             );
         }

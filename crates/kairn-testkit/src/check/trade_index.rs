@@ -26,6 +26,7 @@ pub struct AcceptedTrade {
     pub number: TradeNumber,
     pub buyer: MemberId,
     pub seller: MemberId,
+    is_buyer_submitter: bool,
     terms_hash: u64,
     /// The batch in which the trade ended, or 0.
     final_batch: u32,
@@ -37,13 +38,19 @@ pub struct AcceptedTrade {
 }
 
 impl AcceptedTrade {
-    pub fn new(trade_date: TradeDate, trade_id: &TradeId, trade: &Trade) -> Self {
+    pub fn new(
+        trade_date: TradeDate,
+        trade_id: &TradeId,
+        trade: &Trade,
+        submitter: MemberId,
+    ) -> Self {
         Self {
             key: compute_key(trade_date, trade_id),
             number: trade.number,
             buyer: trade.buyer,
             seller: trade.seller,
             terms_hash: hash_trade(0, trade, trade.buyer),
+            is_buyer_submitter: submitter == trade.buyer,
             final_batch: 0,
             is_cancelled: false,
             acknowledged_us: u64::MAX.into(),
@@ -55,6 +62,10 @@ impl AcceptedTrade {
     /// Returns whether this is the trade that `terms` describe for `party`.
     pub fn has_terms(&self, party: MemberId, terms: TradeTerms) -> bool {
         self.terms_hash == hash_trade(0, &terms.to_trade(party, self.number), self.buyer)
+    }
+
+    pub fn get_submitter(&self) -> MemberId {
+        if self.is_buyer_submitter { self.buyer } else { self.seller }
     }
 
     pub fn has_party(&self, members: [MemberId; 2]) -> bool {
@@ -113,8 +124,8 @@ impl TradeIndexBuilder {
         }
     }
 
-    /// Checks that the ids of each party are unique,
-    ///  and that each batch numbers its trades from 0 without a gap.
+    /// Checks that the ids of each party are unique, and that each batch numbers its trades from 0
+    /// without a gap.
     pub fn build_index(self, verdict: &mut Verdict) -> TradeIndex {
         let mut shards: Vec<_> = self.shards.into_iter().map(Mutex::into_inner).collect();
         verdict.merge_all(shards.par_iter_mut().map(|shard| {

@@ -67,7 +67,7 @@ pub struct Verdict {
     /// For each kind of latency, the number of samples by whole milliseconds.
     latencies: BTreeMap<LatencyNames, BTreeMap<u64, u64>>,
     /// What the records cannot show.
-    pub unchecked: Vec<&'static str>,
+    pub unchecked: Vec<String>,
     /// What the following checks are about. It starts the message of a violation.
     pub(crate) subject: String,
 }
@@ -77,7 +77,7 @@ pub struct Verdict {
 pub struct Summary {
     guarantees: BTreeMap<Guarantee, GuaranteeSummary>,
     counts: BTreeMap<String, u64>,
-    unchecked: Vec<&'static str>,
+    unchecked: Vec<String>,
 }
 
 #[derive(Debug, Default, Serialize)]

@@ -60,7 +60,7 @@ impl Answers {
 pub struct AckRecord {
     member: MemberId,
     pub answers: Answers,
-    pub last_trade: Option<NewTrade>,
+    pub last_trade: Option<(TradeNumber, NewTrade)>,
     acks: Option<Vec<TradeAck>>,
     pub first_submission_us: Option<u64>,
     latencies_us: Histogram<u64>,
@@ -125,7 +125,7 @@ impl AckRecord {
             }
             answers.last_batch = answers.last_batch.max(number.batch_id());
             if row == first_row {
-                self.last_trade = Some(trade);
+                self.last_trade = Some((number, trade));
             }
         }
         self.acks.iter_mut().for_each(|all_acks| all_acks.extend_from_slice(acks));

@@ -173,8 +173,7 @@ impl MemberGroup {
     /// Groups on other machines decide from the same counts, so each covers every batch that has a
     /// new trade, without any message between them.
     pub async fn wait_for_workload_end(&self, client: &Client) -> Result<BatchId> {
-        // The mixed workload has further trades, whose number no group knows.
-        let trade_count = if self.plan.is_mixed() { u64::MAX } else { self.plan.count_trades() };
+        let trade_count = self.plan.count_trades();
         let drain_batches = self.plan.scenario.settings.drain_batches;
         let mut last_batch = self.plan.compute_last_batch();
         let mut accepted_count = 0;

@@ -306,6 +306,11 @@ impl Member {
         self.set_funding_enabled(true).await.map(|()| output)
     }
 
+    /// Returns whether the stream has a deposit of cash after the opening one.
+    pub fn is_refilled(&self) -> bool {
+        self.stream_record.lock().cash_deposit_count > 1
+    }
+
     /// Forgets the history that a restore abandoned. The next node must start on an empty disk.
     pub fn forget_history(&self) {
         self.ack_record.lock().answers = Default::default();

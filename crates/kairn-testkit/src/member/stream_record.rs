@@ -38,6 +38,7 @@ pub(super) struct StreamRecord {
     /// The numbers that the log gave to this member's submissions.
     pub own_numbers: NumberRanges,
     pub has_agreements: bool,
+    pub cash_deposit_count: usize,
     pub batches: Vec<BatchSummary>,
     /// The trades of verified statements that `batches` does not include yet.
     pub queued_trades: Vec<(BatchId, BatchTrades)>,
@@ -172,6 +173,8 @@ impl Observer for StreamObserver {
 
     fn on_deposited(&self, log_index: LogIndex, amounts: &[AssetAmount]) {
         self.record_once(log_index, |record| {
+            record.cash_deposit_count +=
+                amounts.iter().filter(|it| it.asset == AssetId::CASH).count();
             amounts.iter().for_each(|it| record.movements.add_amount(it.asset, it.amount.into()));
             record.forward_event(log_index, || Event::Deposited(amounts.to_vec()));
         });

@@ -92,7 +92,7 @@ impl Topology {
         }
     }
 
-    pub(crate) fn with_fault_injection(self) -> Self {
+    pub fn with_fault_injection(self) -> Self {
         Self { has_fault_injection: true, ..self }
     }
 

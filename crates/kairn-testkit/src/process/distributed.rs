@@ -18,8 +18,8 @@ use super::{
     LocalCluster, NetworkLayout, layout::load_member_endpoint, verify::create_record_file,
 };
 use crate::{
-    Progress, ProgressSink, Report, RunPlan,
-    check::{MemberSummary, SUMMARY_FORMAT_VERSION},
+    DEALER, Progress, ProgressSink, Report, RunPlan,
+    check::{LostMembers, MemberSummary, SUMMARY_FORMAT_VERSION},
     clock::Poller,
     files::find_files,
     member::{Member, MemberGroup},
@@ -37,6 +37,8 @@ const CRASH_OUTAGE: Duration = Duration::from_secs(2);
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 const ALREADY_RUN: &str = "this network has already run: remove every node's data directory and data.served, or create a new network";
 const SUMMARY_PREFIX: &str = "summary-";
+/// Of the file in which a process says why it failed, so that it cannot pass as a lost machine.
+const FAILURE_PREFIX: &str = "failure-";
 
 /// Provisions a new network, waits for up to `timeout` until every member's node has started, and
 /// sets the schedule. Returns the Unix time in milliseconds at which the load starts.
@@ -73,6 +75,23 @@ pub async fn provision_network(
     Ok(authorities.start_schedule(plan, START_DELAY).await?.get_start_time_ms())
 }
 
+/// Refills the low balances of the mixed workload after its load, and records those deposits.
+pub async fn drain_run(
+    layout: &NetworkLayout,
+    plan: &RunPlan,
+    output_directory: &Path,
+) -> Result<()> {
+    let workload = plan.get_workload().filter(|_| plan.is_mixed());
+    let workload = workload.context("only the mixed workload needs a drain")?;
+    let file = create_record_file(output_directory, "drain")?;
+    let recorder = Recorder::from_system_clock(Sink::File(file.clone()));
+    let cluster = LocalCluster::new(Path::new(""), layout, plan, Default::default());
+    let authorities = Authorities::new(&cluster, recorder)?;
+    let auditor = layout.create_monitor(Sink::Discard)?.client;
+    workload.drain_remote_members(plan, &authorities, &auditor).await?;
+    file.close()
+}
+
 /// Returns whether the last step of provisioning has been applied.
 pub(super) async fn is_schedule_set(client: &Client) -> Result<bool> {
     Ok(fetch_current_status(client).await?.pipeline.next_close_ms.is_some())
@@ -100,9 +119,15 @@ pub async fn run_members(
     let name = format!("{:.16}", client.key().public_key().to_string());
     let record_file = create_record_file(&options.output_directory, &name)?;
     let recorder = Recorder::from_system_clock(Sink::File(record_file.clone()));
+    let failure_file = options.output_directory.join(format!("{FAILURE_PREFIX}{name}.txt"));
+    // Only an earlier attempt can have left one.
+    let _ = fs::remove_file(&failure_file);
     let result = play_members(plan, options, &client, &recorder, progress).await;
     if let Err(error) = &result {
-        recorder.record_event(Exchange::Failure(format!("{}: {error:#}", directory.display())));
+        let cause = format!("{}: {error:#}", directory.display());
+        // The run's own error is the one to return.
+        let _ = fs::write(failure_file, &cause);
+        recorder.record_event(Exchange::Failure(cause));
     }
     let closing = record_file.close();
     let summary_files = result?;
@@ -148,14 +173,29 @@ async fn play_members(
         tokio::time::sleep(CRASH_OUTAGE).await;
         group.members.iter().try_for_each(|member| member.start_node())
     };
+    let actions = Actions::new(&group, None);
     let play_actions = async {
-        let Some(actions) = Actions::new(&group, None) else { return Ok(()) };
-        actions.play_actions(group.get_clock()).await?;
-        actions.drain_trades(false).await
+        let Some(actions) = &actions else { return Ok(()) };
+        // A member may read only its own trades. One reader is enough, however many machines there are.
+        let read_trades = async {
+            let dealer = group.members.iter().find(|member| member.id == DEALER)?;
+            let monitor = ReplicaMonitor::new(dealer.endpoint.clone(), recorder.clone());
+            monitor.probe_trades(std::slice::from_ref(dealer)).await;
+            Some(())
+        };
+        tokio::select! {
+        result = actions.play_actions(group.get_clock()) => result,
+        Some(()) = read_trades => Ok(()),
+        }
     };
     let record_run = async {
         futures::try_join!(group.play_trades(), play_actions, crash_nodes)?;
-        let last_batch = group.wait_for_workload_end(client).await?;
+        let last_batch = if let Some(actions) = &actions {
+            actions.drain_trades(false).await?;
+            client.get_identity().await?.settled_batch
+        } else {
+            group.wait_for_workload_end(client).await?
+        };
         group.wait_for_batch(last_batch.max(plan.compute_min_last_batch())).await?;
         group.summarise_members().await
     };
@@ -224,6 +264,14 @@ async fn wait_for_first_close(client: &Client) -> Result<u64> {
     }
 }
 
+pub struct MergeOptions {
+    pub audit_mode: AuditMode,
+    /// Whether a fault may have made a funded member miss a funding call.
+    pub allows_rolls: bool,
+    /// The most members that may lack a summary.
+    pub max_lost_count: usize,
+}
+
 /// Checks the summaries below `summary_directory` against each other and the running replicas, and
 /// writes `report.json` and `replica_digests.csv` to `output_directory`.
 pub async fn merge_run(
@@ -231,11 +279,10 @@ pub async fn merge_run(
     plan: &RunPlan,
     summary_directory: &Path,
     output_directory: &Path,
-    audit_mode: AuditMode,
-    allows_rolls: bool,
+    MergeOptions { audit_mode, allows_rolls, max_lost_count }: MergeOptions,
     progress: &ProgressSink,
 ) -> Result<Report> {
-    let summaries = read_summaries(summary_directory)?;
+    let mut summaries = read_summaries(summary_directory)?;
     progress(&Progress::Step(format!("checking {} summaries", summaries.len())));
     let network_id = layout.load_network()?.compute_network_id();
     let own_summaries = summaries.iter().filter(|summary| summary.network_id == network_id);
@@ -254,8 +301,26 @@ pub async fn merge_run(
         output_directory: Some(output_directory),
         ..RunOptions::new(progress.clone())
     };
-    let report =
-        check_run(plan, &monitor, network_record, summaries, Vec::new(), &options).await?.report;
+    let mut missing = Vec::from_iter(plan.scenario.iter_member_ids());
+    missing.retain(|member| summaries.iter().all(|summary| summary.member != *member));
+    let (mut lost, log_index) =
+        (LostMembers::default(), monitor.client.get_identity().await?.log_index);
+    for &member in missing.iter().filter(|_| missing.len() <= max_lost_count) {
+        ensure!(last_batch >= BatchId::FIRST, "no member has a summary");
+        let (mut stream, mut pages) = (monitor.client.subscribe(member.into(), 0), Vec::new());
+        while stream.cursor() < log_index {
+            pages.push(stream.next_page().await?.frames);
+        }
+        let genesis = &monitor.endpoint.network.genesis;
+        summaries.push(lost.rebuild_summary(genesis, plan, member, pages, last_batch)?);
+    }
+    let mut report =
+        check_run(plan, &monitor, network_record, (summaries, lost), Vec::new(), &options)
+            .await?
+            .report;
+    for file in find_files(summary_directory, FAILURE_PREFIX, ".txt")? {
+        report.failures.push(fs::read_to_string(file)?);
+    }
     kairn_scenario::write_report(output_directory, &report)?;
     Ok(report)
 }

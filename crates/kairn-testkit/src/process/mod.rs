@@ -19,7 +19,9 @@ mod verify;
 use cluster::LocalCluster;
 use cores::{CoreAssignment, pin_thread};
 pub use create::{Topology, create_network};
-pub use distributed::{MemberRunOptions, merge_run, provision_network, run_members};
+pub use distributed::{
+    MemberRunOptions, MergeOptions, drain_run, merge_run, provision_network, run_members,
+};
 pub use history::{HistoryPlan, HistoryReport, run_history};
 pub use layout::NetworkLayout;
 pub use local::{LocalRunOptions, run_locally};

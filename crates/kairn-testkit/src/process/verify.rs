@@ -25,7 +25,7 @@ use crate::{
 
 const RECORD_PREFIX: &str = "record-";
 const RECORD_SUFFIX: &str = ".bin";
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The limit for all replicas to answer one round of reads.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// A replay first waits for its stream, so one thread per core would leave cores idle.
@@ -65,7 +65,7 @@ pub async fn probe_run(
 ) -> Result<()> {
     let file = create_record_file(output_directory, "probe")?;
     let monitor = layout.create_monitor(Sink::File(file.clone()))?;
-    let probes = monitor.probe_reads(PROBE_INTERVAL, plan.scenario.members.len(), |_| None);
+    let probes = monitor.probe_reads(plan.scenario.members.len());
     // The probes end only at the timeout.
     let _ = tokio::time::timeout(duration, probes).await;
     file.close()
@@ -78,14 +78,17 @@ pub async fn verify_run(
     plan: &RunPlan,
     record_directory: &Path,
     isolations: Vec<Isolation>,
+    max_lost_count: usize,
 ) -> Result<Verdict> {
     let files = find_files(record_directory, RECORD_PREFIX, RECORD_SUFFIX)?;
     let kind = plan.get_workload().context("the plan is not a generated workload")?.get_spec().kind;
-    // Some members of these keep their cash scarce to the end.
-    let is_drained = !matches!(
-        kind,
-        WorkloadKind::DeliveryFails | WorkloadKind::UnpayableFlood | WorkloadKind::Mixed
-    );
+    let is_drained = match kind {
+        WorkloadKind::DeliveryFails | WorkloadKind::UnpayableFlood => false,
+        WorkloadKind::Mixed => {
+            files.iter().any(|it| it.ends_with(format!("{RECORD_PREFIX}drain{RECORD_SUFFIX}")))
+        }
+        _ => true,
+    };
     let records = Vec::from_iter(isolations.iter().map(|isolation| isolation.0.clone()));
     let monitor = layout.create_monitor(Sink::Memory(Arc::new(records.into())))?;
     // Fails clearly if the replicas have been stopped.
@@ -107,22 +110,23 @@ pub async fn verify_run(
     let thread_count = THREADS_PER_CORE * std::thread::available_parallelism()?.get();
     let (pool, runtime) =
         (rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?, Handle::current());
-    let check = move || pool.install(|| check_files(&files, &monitor, member_count, &runtime));
+    let check = move || {
+        pool.install(|| check_files(&files, &monitor, member_count, max_lost_count, &runtime))
+    };
     let (mut verdict, has_probes) = tokio::task::spawn_blocking(check).await??;
     let gaps = [
         (!has_probes, "reads during the run (no record of `load probe`)"),
         (isolations.is_empty(), "MinorityRefusal (no --isolated period)"),
-        (!is_drained, "that every trade settles (the workload's cash stays scarce)"),
+        (!is_drained, "that every trade settles (cash stays scarce, or no record of `load drain`)"),
         (replica_count < 2, "IdenticalStreams (one replica)"),
         (!plan.is_mixed(), "trades sent to an isolated replica (not the mixed workload)"),
-        (!plan.is_mixed(), "commands, conflicts and low balances (not the mixed workload)"),
         (
-            true,
-            "trade reads during the run, custody, privacy, wrong results and the work of exclusion",
+            !plan.is_mixed(),
+            "commands, conflicts, low balances and trade reads (not the mixed workload)",
         ),
+        (true, "custody, privacy, wrong results and the work of exclusion"),
     ];
-    verdict.unchecked =
-        gaps.into_iter().filter_map(|(is_gap, text)| is_gap.then_some(text)).collect();
+    verdict.unchecked.extend(gaps.iter().filter(|it| it.0).map(|it| it.1.to_owned()));
     Ok(verdict)
 }
 
@@ -136,6 +140,7 @@ fn check_files(
     files: &[PathBuf],
     monitor: &ReplicaMonitor,
     member_count: usize,
+    max_lost_count: usize,
     runtime: &Handle,
 ) -> Result<(Verdict, bool)> {
     let through_index = runtime.block_on(monitor.client.get_identity())?.log_index;
@@ -178,13 +183,14 @@ fn check_files(
         anyhow::Ok(())
     })?;
     let (mut verdict, mut records, samples) = state.into_inner();
-    let has_probes = records.iter().any(|record| matches!(record.exchange, Exchange::Read { .. }));
+    let has_probes = records.iter().any(|record| matches!(&record.exchange, Exchange::Read { query, .. } if **query == Query::Status));
     runtime.block_on(limit_reads(
         monitor.read_every_replica(&Vec::from_iter(samples.into_values())),
     ))?;
     records.extend(monitor.recorder.take_records());
     checker.finish_checks(
         &records,
+        max_lost_count,
         |stream, _| checksums.lock().get(&stream).copied(),
         &mut verdict,
     );

@@ -1,6 +1,6 @@
 //! An auditor's recorded reads of single replicas, with no failover to hide what each one answers.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,7 +14,9 @@ use tokio::{
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Exchange, compute_checksum, truncate_page};
-use crate::run::ReplicaMonitor;
+use crate::{member::Member, run::ReplicaMonitor};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica sends a page every second, but a busy one serves many streams.
@@ -35,14 +37,8 @@ impl ReplicaMonitor {
         result.ok()
     }
 
-    /// Every `interval`, reads each replica's status, and an account, a batch, a statement and the
-    /// trade that `get_trade` returns for that account's member. It never returns.
-    pub async fn probe_reads(
-        &self,
-        interval: Duration,
-        member_count: usize,
-        get_trade: impl Fn(MemberId) -> Option<Query>,
-    ) {
+    /// Keeps reading each replica's status, and an account, a batch and a statement.
+    pub async fn probe_reads(&self, member_count: usize) {
         let probe_replica = async |replica: ReplicaId, round: u64| {
             let Some(Answer::Status(status)) = self.read_replica(replica, Query::Status).await
             else {
@@ -58,13 +54,33 @@ impl ReplicaMonitor {
                 Query::Batch { batch_id },
                 Query::Statement { batch_id, member },
             ];
-            let queries = queries.into_iter().chain(get_trade(member));
+
             join_all(queries.map(|query| self.read_replica(replica, query))).await;
         };
+        self.repeat_probe(probe_replica).await
+    }
+
+    /// Keeps reading from each replica the newest acknowledged trade of `members`, and one member's last.
+    pub(crate) async fn probe_trades(&self, members: &[Arc<Member>]) {
+        let probe_replica = async |replica: ReplicaId, round: u64| {
+            let trades =
+                Vec::from_iter(members.iter().filter_map(|it| it.ack_record.lock().last_trade));
+            let newest = trades.iter().max_by_key(|(number, _)| *number);
+            let other = trades.get((round + replica.0) as usize % trades.len().max(1));
+            let queries = newest
+                .into_iter()
+                .chain(other)
+                .map(|(_, it)| Query::Trade { trade_date: it.trade_date, trade_id: it.trade_id });
+            join_all(queries.map(|query| self.read_replica(replica, query))).await;
+        };
+        self.repeat_probe(probe_replica).await
+    }
+
+    async fn repeat_probe(&self, probe_replica: impl AsyncFn(ReplicaId, u64)) {
         // The replica set may change, so each loop has an index in it and not an id.
         let loops = (0..limits::MAX_REPLICAS).map(async |index| {
             for round in 0.. {
-                sleep(interval).await;
+                sleep(PROBE_INTERVAL).await;
                 if let Some(replica) = self.list_replicas().get(index) {
                     probe_replica(*replica, round).await;
                 }

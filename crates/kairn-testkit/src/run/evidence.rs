@@ -40,7 +40,7 @@ pub async fn check_run(
     plan: &RunPlan,
     monitor: &ReplicaMonitor,
     NetworkRecord { reports, timings, max_batches_in_flight }: NetworkRecord,
-    summaries: Vec<MemberSummary>,
+    (summaries, lost): (Vec<MemberSummary>, LostMembers),
     faults: Vec<crate::FaultRecord>,
     options: &RunOptions<'_>,
 ) -> Result<RunResult> {
@@ -52,7 +52,7 @@ pub async fn check_run(
         genesis: monitor.endpoint.network.genesis.clone(),
         plan_digest: plan.compute_digest(),
         member_count: plan.scenario.members.len(),
-        expected_counts: compute_expected_counts(plan),
+        expected_counts: compute_expected_counts(plan, &lost),
         replica_views: futures::future::join_all(views).await.concat(),
         summaries,
         reports,
@@ -62,7 +62,11 @@ pub async fn check_run(
         kairn_scenario::write_replica_digests(directory, &evidence.replica_views)?;
     }
     let mut verdict = evidence.check_summaries();
+    verdict.merge(lost.verdict);
     let mut report = Report {
+        unchecked: (!lost.bics.is_empty())
+            .then(|| format!("for lost_members, {UNCHECKED_FOR_LOST_MEMBERS}")),
+        lost_members: lost.bics,
         max_batches_in_flight: max_batches_in_flight.max(1),
         term_count: term_count.unwrap_or(0),
         offered_rate: plan.compute_offered_rate(),
@@ -72,10 +76,11 @@ pub async fn check_run(
     report.split_members(&evidence.summaries, plan);
     if let Some(expected) = count_funded_trades(plan).filter(|_| !options.allows_rolls) {
         let count = report.settled_in_first_batch;
+        let expected = expected.saturating_sub(lost.unsent_count + lost.rolled_trades.len() as u64);
         check!(
             verdict,
             Exclusion,
-            count == expected,
+            count >= expected,
             "{count} trades settled in their first batch, but {expected} were funded"
         );
     }
@@ -111,9 +116,14 @@ fn count_funded_trades(plan: &RunPlan) -> Option<u64> {
 }
 
 /// Members may miss funding calls under faults, but the drain then settles what rolled.
-fn compute_expected_counts(plan: &RunPlan) -> (Option<u64>, u64) {
-    let trade_count = plan.get_workload().map(|workload| workload.count_trades());
-    let min_settled = count_funded_trades(plan).unwrap_or(trade_count.unwrap_or(0).min(1));
+fn compute_expected_counts(plan: &RunPlan, lost: &LostMembers) -> (Option<u64>, u64) {
+    let trade_count =
+        plan.get_workload().map(|workload| workload.count_trades() - lost.unsent_count);
+    let pending_count =
+        lost.rolled_trades.values().filter(|is_pending| **is_pending).count() as u64;
+    let min_settled = count_funded_trades(plan)
+        .map(|count| count.saturating_sub(lost.unsent_count + pending_count))
+        .unwrap_or(trade_count.unwrap_or(0).min(1));
     (trade_count.filter(|_| !plan.is_mixed()), min_settled)
 }
 

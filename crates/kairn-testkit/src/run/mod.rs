@@ -16,7 +16,7 @@ use futures::{
     FutureExt,
     future::{OptionFuture, try_join_all},
 };
-use kairn_protocol::{BatchId, MemberId, Query, StreamId};
+use kairn_protocol::{BatchId, StreamId};
 pub use monitor::{ReplicaMonitor, fetch_current_status, wait_for_replicas};
 pub use network_record::NetworkRecorder;
 pub use provision::{Admissions, Authorities};
@@ -30,7 +30,6 @@ use crate::{
 
 /// From the schedule's command to the start of the load. It covers the command's commit.
 const START_DELAY: Duration = Duration::from_millis(500);
-const READ_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub struct RunOptions<'a> {
@@ -134,12 +133,8 @@ impl Cluster<'_> {
 
     /// Records every stream, and reads from every replica. It returns only an error.
     async fn observe_replicas(&self, cursors: &[watch::Sender<u64>]) -> Result<()> {
-        let get_trade = |member: MemberId| {
-            let trade = self.group.find_member(member)?.ack_record.lock().last_trade?;
-            Some(Query::Trade { trade_date: trade.trade_date, trade_id: trade.trade_id })
-        };
-        let reads =
-            self.monitor.probe_reads(READ_PROBE_INTERVAL, self.group.members.len(), get_trade);
+        let reads = self.monitor.probe_reads(self.group.members.len());
+        let reads = futures::future::join(reads, self.monitor.probe_trades(&self.group.members));
         let streams = (0..).map(StreamId).zip(cursors).map(|(stream, cursor)| {
             self.rerun_after_restore(move || self.monitor.record_pages(stream, cursor))
         });
@@ -188,6 +183,7 @@ impl Cluster<'_> {
         options.report_step("checking every member's record");
         let (summaries, acks) = group.summarise_members().await?.into_iter().unzip();
         group.shut_down().await;
+        let summaries = (summaries, Default::default());
         let check =
             check_run(plan, monitor, network_record, summaries, self.fault_records.take(), options);
         let mut result = RunResult {
@@ -198,7 +194,7 @@ impl Cluster<'_> {
             limit_time("the final reads", timeout, self.record_final_state(cursors)).await?;
             result.records = self.recorder.take_records();
             let verdict =
-                check_records(&result.evidence.genesis, group.members.len(), &result.records)?;
+                check_records(&result.evidence.genesis, group.members.len(), &result.records, 0)?;
             result.verdict.merge(verdict);
             result.report.failures = result.verdict.list_violations();
         }

@@ -18,7 +18,7 @@ use kairn_protocol::Digest;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
-use super::{Settings, driver::Simulation, logging};
+use super::{Settings, activation::activate_rules, driver::Simulation, logging};
 use crate::{Cluster, RunPlan, RunResult, WorkloadPlan, run::RunOptions};
 
 /// The simulated time in which each phase must end.
@@ -79,8 +79,10 @@ pub fn run_seeds(
 /// Runs the mixed workload under the overlapping faults of `settings`, and fails if any check does.
 pub fn run_seed(settings: &Settings) -> Result<SeedReport> {
     let max_gap = Duration::from_millis(settings.max_fault_gap_ms);
-    let result =
-        simulate(settings, async |it| it.inject_overlapping(&settings.fault_kinds, max_gap).await)?;
+    let result = simulate(settings, async |cluster| {
+        let faults = cluster.inject_overlapping(&settings.fault_kinds, max_gap);
+        futures::try_join!(faults, activate_rules(cluster, settings.activation_ms)).map(drop)
+    })?;
     if !result.report.failures.is_empty() {
         bail!("{}", result.report.failures.join("; "));
     }

@@ -23,6 +23,8 @@ pub struct Settings {
     pub parameters: Parameters,
     /// Of the genesis.
     pub rules_version: u32,
+    /// The time of the run from which the operator activates the newest rules.
+    pub activation_ms: Option<u64>,
     pub replica_count: u64,
     pub gateway_count: u16,
     pub max_network_delay_ms: u64,
@@ -71,6 +73,8 @@ impl Settings {
             thread_delay_probability: random.choose_item([0.0, 0.1, 0.5]),
             fault_kinds,
             max_fault_gap_ms: random.choose_item([300, 700, 1_400]),
+            activation_ms: (rules_version < RULES_VERSION && random.draw_bool(0.7))
+                .then(|| random.draw_from(0..LOAD_DURATION_MS * 2 / 3)),
         }
     }
 }

@@ -19,10 +19,11 @@ use crate::{
     run::Authorities,
 };
 
-/// The mean number of actions of one member in one batch.
-const ACTIONS_PER_BATCH: u32 = 2;
+/// In each batch a member has one action for every two of its trades, within these limits.
+const MIN_BATCH_ACTIONS: u64 = 2;
+const MAX_BATCH_ACTIONS: u64 = 8;
 /// Commands name cash, or one of this many instruments, which every member holds.
-const MAX_COMMAND_INSTRUMENTS: usize = 3;
+pub(super) const MAX_COMMAND_INSTRUMENTS: usize = 3;
 
 /// The actions of one process's members, and of the operator and the issuers if it has their keys.
 pub struct Actions<'a> {
@@ -71,8 +72,10 @@ impl<'a> Actions<'a> {
         clock.sleep_until(0).await;
         let traders = Vec::from_iter(self.group.iter_traders());
         let duration = Duration::from_millis(self.group.plan.compute_load_duration_ms());
-        let max_gap =
-            2 * self.get_batch_interval() / (ACTIONS_PER_BATCH * traders.len().max(1) as u32);
+        let spec = &self.workload.spec;
+        let trade_count = spec.count_trades_through(1) / spec.member_count as u64;
+        let action_count = (trade_count / 2).clamp(MIN_BATCH_ACTIONS, MAX_BATCH_ACTIONS) as u32;
+        let max_gap = 2 * self.get_batch_interval() / (action_count * traders.len().max(1) as u32);
         let play_action = async || match self.random.try_choose(&traders) {
             Some(member) => self.play_action(member).await,
             None => Ok(()),
@@ -145,6 +148,7 @@ impl<'a> Actions<'a> {
 
     fn has_rules_4(&self) -> bool {
         self.group.members[0].endpoint.network.genesis.rules_version >= RULES_4
+            || self.authorities.is_some_and(|it| it.has_activated_rules.get())
     }
 
     fn get_batch_interval(&self) -> Duration {
@@ -203,7 +207,7 @@ impl<'a> Actions<'a> {
     /// other member sends a trade of its own, which conflicts only if the two share a party.
     async fn repeat_trade(&self, other: &Member) -> Result<()> {
         let random = &self.random;
-        let generated = other.ack_record.lock().last_trade.map(|trade| (other.id, trade));
+        let generated = other.ack_record.lock().last_trade.map(|(_, trade)| (other.id, trade));
         let age = random.choose_item([4, self.sent.borrow().trades.len() + 1]);
         let earlier = self.sent.borrow().trades.iter().rev().nth(random.draw_from(0..age)).copied();
         let Some((submitter, trade)) = random.choose_item([generated, earlier, earlier]) else {

@@ -5,19 +5,61 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use kairn_client::Client;
 use kairn_member::{Books, MemberNode};
 use kairn_protocol::*;
 
 use super::{
-    Actions,
-    actions::{Sent, to_new_trade},
+    Actions, Workload,
+    actions::{MAX_COMMAND_INSTRUMENTS, Sent, to_new_trade},
 };
-use crate::{member::Member, run::Authorities};
+use crate::{RunPlan, clock::sleep_ms, member::Member, run::Authorities};
 
 /// An amount or quantity that no run exhausts.
 pub(super) const AMPLE_AMOUNT: u64 = 1 << 48;
 /// The share of commands that are sent a second time, with their first key or reference.
 const REPEAT_PROBABILITY: f64 = 0.3;
+
+/// The batches after the load that the issuers wait for a member, whose machine may be lost.
+const MAX_ACTION_BATCHES: u64 = 6;
+
+impl Workload {
+    /// Credits every balance that opened low, or from which its member may have withdrawn.
+    async fn refill_balances(&self, plan: &RunPlan, authorities: &Authorities) -> Result<()> {
+        let balances = plan.scenario.opening_balances.iter().filter(|it| {
+            it.asset.to_index() <= MAX_COMMAND_INSTRUMENTS
+                || it.amount <= self.compute_typical_net(it.asset)
+        });
+        let opening_balances = balances.map(|it| Deposit { amount: AMPLE_AMOUNT, ..*it }).collect();
+        let scenario = kairn_scenario::Scenario { opening_balances, ..Default::default() };
+        let commands = scenario.build_opening_deposits().into_iter();
+        try_join_all(commands.map(|(_, it)| authorities.execute_command(it))).await.map(drop)
+    }
+
+    /// The issuers' part of the drain, for members on other machines. A member's ample cash cap shows
+    /// that it has sent its last trade and withdrawal.
+    pub(crate) async fn drain_remote_members(
+        &self,
+        plan: &RunPlan,
+        authorities: &Authorities,
+        auditor: &Client,
+    ) -> Result<()> {
+        for member in plan.scenario.iter_member_ids() {
+            loop {
+                let AccountView { holdings, last_settled, .. } =
+                    auditor.get_account(member).await?;
+                let has_cap = holdings
+                    .iter()
+                    .any(|it| it.asset == AssetId::CASH && it.standing_cap > AMPLE_AMOUNT / 2);
+                if has_cap || last_settled.0 >= self.spec.batch_count + MAX_ACTION_BATCHES {
+                    break;
+                }
+                sleep_ms(self.spec.batch_interval_ms / 2).await;
+            }
+        }
+        self.refill_balances(plan, authorities).await
+    }
+}
 
 impl Actions<'_> {
     /// With the issuers' keys, it returns once no member has a pending trade. After a restore it
@@ -45,34 +87,32 @@ impl Actions<'_> {
             for command in deposits.chain(reinstatements) {
                 authorities.execute_command(command).await?;
             }
-            self.refill_balances(&sent, authorities).await?;
+            self.workload.refill_balances(&self.group.plan, authorities).await?;
         }
-        try_join_all(members.iter().map(|member| self.drain_member(member, &sent))).await.map(drop)
+        loop {
+            let counts =
+                try_join_all(members.iter().map(|it| self.drain_member(it, &sent))).await?;
+            let is_drained = match self.authorities {
+                Some(_) => counts.iter().all(|count| *count == 0),
+                None => self.has_remote_drain_ended().await?,
+            };
+            if is_drained {
+                return Ok(());
+            }
+        }
     }
 
-    /// Credits every balance that opened low, or from which its member withdrew.
-    async fn refill_balances(&self, sent: &Sent, authorities: &Authorities) -> Result<()> {
-        let opening_balances = self.group.plan.scenario.opening_balances.iter();
-        let low =
-            opening_balances.filter(|it| it.amount <= self.workload.compute_typical_net(it.asset));
-        let withdrawn = sent.commands.iter().filter_map(|(member, command, _)| match command {
-            Command::Withdraw(withdrawal) => Some((withdrawal.asset, *member)),
-            _ => None,
-        });
-        let holdings = BTreeSet::from_iter(low.map(|it| (it.asset, it.member)).chain(withdrawn));
-        let deposits = holdings.into_iter().map(|(asset, member)| Deposit {
-            member,
-            asset,
-            amount: AMPLE_AMOUNT,
-        });
-        let scenario =
-            kairn_scenario::Scenario { opening_balances: deposits.collect(), ..Default::default() };
-        let commands = scenario.build_opening_deposits().into_iter();
-        try_join_all(commands.map(|(_, it)| authorities.execute_command(it))).await.map(drop)
+    /// Members on other machines may send trades until the issuers refill the balances.
+    async fn has_remote_drain_ended(&self) -> Result<bool> {
+        let member = &self.group.members[0];
+        let is_refilled = member.is_refilled();
+        let status = member.call_node(async |node| Ok(node.client().get_status().await?)).await?;
+        Ok(is_refilled && status.settled_trade_count == status.accepted_trade_count
+            || status.pipeline.last_settled >= self.group.plan.compute_last_batch())
     }
 
-    /// Matches and releases the member's pending trades.
-    async fn drain_member(&self, member: &Member, sent: &Sent) -> Result<()> {
+    /// Matches and releases the member's pending trades, and returns their number.
+    async fn drain_member(&self, member: &Member, sent: &Sent) -> Result<usize> {
         let holds = sent.commands.iter().filter_map(|(sender, command, _)| match command {
             Command::Hold { trade } if *sender == member.id => Some(*trade),
             _ => None,
@@ -86,23 +126,17 @@ impl Actions<'_> {
                 .read_books(|books: &Books| Vec::from_iter(books.iter_pending(TradeNumber(0))))
                 .await)
         };
-        loop {
-            let pending = member.call_node(read_pending).await?;
-            tracing::debug!(member = %member.id, ?pending);
-            let received = pending.iter().filter(|it| !it.trade.is_own_submission);
-            member
-                .submit_trades(&Vec::from_iter(received.map(|it| to_new_trade(&it.trade))))
-                .await?;
-            let trades = pending.iter().map(|pending| &pending.trade);
-            let held =
-                trades.filter(|it| holds.contains(&it.number) || held_ids.contains(&it.trade_id));
-            try_join_all(
-                held.map(|it| self.execute_command(member, Command::Release { trade: it.number })),
-            )
-            .await?;
-            if pending.is_empty() || self.authorities.is_none() {
-                return Ok(());
-            }
-        }
+        let pending = member.call_node(read_pending).await?;
+        tracing::debug!(member = %member.id, ?pending);
+        let received = pending.iter().filter(|it| !it.trade.is_own_submission);
+        member.submit_trades(&Vec::from_iter(received.map(|it| to_new_trade(&it.trade)))).await?;
+        let trades = pending.iter().map(|pending| &pending.trade);
+        let held =
+            trades.filter(|it| holds.contains(&it.number) || held_ids.contains(&it.trade_id));
+        try_join_all(
+            held.map(|it| self.execute_command(member, Command::Release { trade: it.number })),
+        )
+        .await?;
+        Ok(pending.len())
     }
 }

@@ -35,6 +35,9 @@ const OPENING_QUANTITY: u64 = 1_000_000_000_000;
 /// The batches within which a default's backlog must drain.
 const MAX_DEFAULT_DRAIN_BATCHES: u64 = 15;
 
+/// The last actions take up to four batches, and the refill and the matching then take several more.
+const MAX_MIXED_DRAIN_BATCHES: u64 = 12;
+
 #[derive(Clone)]
 pub struct Workload {
     spec: WorkloadSpec,
@@ -114,6 +117,7 @@ impl Workload {
     fn count_drain_batches(&self) -> u64 {
         match self.spec.kind {
             WorkloadKind::DealerDefault => MAX_DEFAULT_DRAIN_BATCHES,
+            WorkloadKind::Mixed => MAX_MIXED_DRAIN_BATCHES,
             _ => Settings::default().drain_batches,
         }
     }

@@ -13,7 +13,7 @@ use tonic::Status;
 use super::{Actions, DEALER};
 use crate::{Exchange, member::Member};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns a small purchase from the dealer, whose id is unique to `sequence`.

@@ -207,7 +207,7 @@ fn every_check_fails_for_some_corruption() {
     for (name, expected, corrupt) in list_corruptions() {
         let mut records = records.clone();
         corrupt(&mut records);
-        let verdict = check_records(&evidence.genesis, evidence.member_count, &records);
+        let verdict = check_records(&evidence.genesis, evidence.member_count, &records, 0);
         expect_violation(name, expected, verdict.unwrap());
     }
     for &(name, expected, corrupt) in SUMMARY_CORRUPTIONS {

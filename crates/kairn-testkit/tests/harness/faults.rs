@@ -34,6 +34,7 @@ pub fn build_settings(seed: u64, seconds: u64) -> Settings {
         Parameters { batch_interval_ms, funding_timeout_ms, ..Default::default() };
     Settings {
         rules_version: RULES_VERSION,
+        activation_ms: None,
         replica_count: 5,
         gateway_count: 0,
         max_network_delay_ms: 3,
@@ -188,7 +189,7 @@ fn checker_detects_disks_that_lose_synced_writes() {
     let restore = records.remove(index);
     records
         .retain(|it| it.end_us > restore.end_us || !matches!(it.exchange, Exchange::Page { .. }));
-    let verdict = check_records(&evidence.genesis, evidence.member_count, &records).unwrap();
+    let verdict = check_records(&evidence.genesis, evidence.member_count, &records, 0).unwrap();
     assert!(verdict.list_violated().contains(&Guarantee::TradeDurability), "{verdict}");
 }
 

@@ -3,6 +3,7 @@
 mod corruption;
 mod documentation;
 mod faults;
+mod forgery;
 mod rules;
 mod seeds;
 mod workload;

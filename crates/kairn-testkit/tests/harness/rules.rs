@@ -10,25 +10,25 @@ use kairn_replica::{Faults, testing::*};
 const BOND: AssetId = AssetId(1);
 const CASH: AssetId = AssetId::CASH;
 
-const REPLICAS: [ReplicaId; 5] =
+pub const REPLICAS: [ReplicaId; 5] =
     [ReplicaId(1), ReplicaId(2), ReplicaId(3), ReplicaId(4), ReplicaId(5)];
 
-async fn sleep_ms(duration_ms: u64) {
+pub async fn sleep_ms(duration_ms: u64) {
     tokio::time::sleep(Duration::from_millis(duration_ms)).await;
 }
 
 /// Three members with agreements, and no assets, caps or batch schedule.
-struct Market {
-    cluster: MemoryCluster,
-    operator: Client,
-    members: Vec<Client>,
+pub struct Market {
+    pub cluster: MemoryCluster,
+    pub operator: Client,
+    pub members: Vec<Client>,
     central_bank: Client,
     depository: Client,
     trade_count: u64,
 }
 
 impl Market {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let (batch_interval_ms, funding_timeout_ms) = (1000, 400);
         let parameters = Parameters { batch_interval_ms, funding_timeout_ms, ..Default::default() };
         let mut cluster = MemoryCluster::new(1, 5, parameters);
@@ -72,7 +72,7 @@ impl Market {
         self.operator.with_replica(id).get_status().await.unwrap()
     }
 
-    async fn fund_member(&self, member: u16, asset: AssetId, amount: u64, standing_cap: u64) {
+    pub async fn fund_member(&self, member: u16, asset: AssetId, amount: u64, standing_cap: u64) {
         let issuer = if asset == CASH { &self.central_bank } else { &self.depository };
         let deposit = Deposit { member: MemberId(member), asset, amount };
         issuer.execute(&Command::Deposit(vec![deposit])).await.unwrap();

@@ -35,6 +35,10 @@ pub struct InitArgs {
     /// Exclude whole members, and add none of their trades back
     #[arg(long)]
     no_readmission: bool,
+    /// Make each replica poll faults.toml in its directory, where `delay_settle = true` keeps three
+    /// batches in flight
+    #[arg(long)]
+    fault_injection: bool,
     #[command(flatten)]
     workload: WorkloadArgs,
     /// The trades per second that `kairn load` plays [default: 40000]
@@ -61,6 +65,8 @@ impl InitArgs {
                 Topology::on_loopback(self.replicas, self.gateways, self.members, self.first_port)?
             }
         };
+        let topology =
+            if self.fault_injection { topology.with_fault_injection() } else { topology };
         let spec = self.workload.build_spec();
         let workload = WorkloadSpec {
             rate: self.rate.unwrap_or(spec.rate),

@@ -105,25 +105,63 @@ fn bench_refuses_impossible_options() {
 
 #[test]
 fn bench_keeps_every_promise_under_every_fault() {
+    check_faults(FAULT_KINDS, 0);
+}
+
+#[test]
+fn bench_keeps_every_promise_under_every_fault_with_gateways() {
+    let faults =
+        format!("{FAULT_KINDS},kill-gateway,pause-gateway,kill-all-gateways,replace-gateway");
+    let report = check_faults(&faults, 2);
+    assert_eq!(report["gateway_cpu_seconds"].as_array().unwrap().len(), 3);
+    assert_eq!(report["replica_written_bytes"].as_array().unwrap().len(), 5);
+}
+
+fn check_faults(fault_list: &str, gateway_count: usize) -> Value {
     let workspace = Workspace::new();
-    let arguments =
-        format!("bench {SMALL_WORKLOAD} --batches 30 --faults {FAULT_KINDS} --output results");
+    let arguments = format!(
+        "bench {SMALL_WORKLOAD} --batches 30 --faults {fault_list} --gateways {gateway_count} --output results"
+    );
     let report = get_report(&workspace, &arguments);
     assert_eq!([&report["accepted"], &report["settled"]], [12_000, 12_000]);
     assert_eq!(report["max_batches_in_flight"], 3);
     let faults = report["faults"].as_array().unwrap();
     let kinds: BTreeSet<_> = faults.iter().map(|fault| fault["kind"].as_str().unwrap()).collect();
-    assert_eq!(kinds, FAULT_KINDS.split(',').collect());
+    assert_eq!(kinds, fault_list.split(',').collect());
     let acks = read_rows(&workspace, "results/acks.csv");
     assert_eq!(acks.iter().filter(|row| row.contains(",accepted,")).count(), 12_000);
+    report
+}
+
+#[test]
+fn bench_settles_every_funded_trade_beside_a_flood_and_after_an_outage() {
+    let arguments = format!(
+        "bench {SMALL_WORKLOAD} --batches 20 --replicas 3 --gateways 1 --faults outage \
+         --workload unpayable-flood --flood-trades 5000"
+    );
+    let report = get_report(&Workspace::new(), &arguments);
+    assert_eq!([&report["settled_in_first_batch"], &report["pending"]], [8000, 5000]);
+    let counts =
+        ["heavy_members", "light_members"].map(|it| report[it]["trade_count"].as_u64().unwrap());
+    assert!(counts[0] >= 5000 && counts[0] + counts[1] == 13_000, "{report}");
 }
 
 #[test]
 fn bench_checks_the_mixed_workload_under_member_faults_and_a_restore() {
+    check_member_faults(0);
+}
+
+#[test]
+fn bench_checks_the_mixed_workload_under_member_faults_and_a_restore_with_gateways() {
+    check_member_faults(2);
+}
+
+fn check_member_faults(gateway_count: usize) {
     let faults = "repair-in-turn,wrong-clock,empty-member-disk,old-member-disk,partial-member-disk,\
                   stalled-member,standby-takeover,stop-funding,reordered-commands,restore,partition";
-    let arguments =
-        format!("bench {SMALL_WORKLOAD} --workload mixed --batches 30 --faults {faults}");
+    let arguments = format!(
+        "bench {SMALL_WORKLOAD} --workload mixed --batches 30 --faults {faults} --gateways {gateway_count}"
+    );
     let report = get_report(&Workspace::new(), &arguments);
     assert_eq!(report["faults"].as_array().unwrap().len(), faults.split(',').count());
     assert!(report["pending"] == 0 && report["cancelled"] != 0, "{report}");
@@ -187,12 +225,11 @@ fn forge_trade_amounts(directory: &Path) {
     file.close().unwrap();
 }
 
-#[test]
-fn spread_out_run_passes_only_with_every_summary_and_record() {
-    let mut workspace = Workspace::new();
+/// Starts three replicas of a network for separate machines, and returns its members' directories.
+fn start_spread_out_network(workspace: &mut Workspace, options: &str) -> Vec<String> {
     let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
     workspace.write_file("hosts", &hosts.join("\n"));
-    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} --batches 4"));
+    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} --batches 4 {options}"));
     for id in 1..=3 {
         let name = format!("network/replicas/{id}/replica.toml");
         workspace.write_file(&name, &workspace.read_file(&name).replace("0.0.0.0", "127.0.0.1"));
@@ -202,7 +239,70 @@ fn spread_out_run_passes_only_with_every_summary_and_record() {
     fs::rename(workspace.get_path("network/members"), workspace.get_path("machines")).unwrap();
     let machines = fs::read_dir(workspace.get_path("machines")).unwrap();
     let names = machines.map(|entry| Path::new("machines").join(entry.unwrap().file_name()));
-    let directories: Vec<_> = names.map(|path| path.display().to_string()).collect();
+    Vec::from_iter(names.map(|path| path.display().to_string()).collect::<BTreeSet<_>>())
+}
+
+/// Runs all members, and with `loses_member` kills the process of member 1 after batch 1.
+fn run_spread_out_members(workspace: &Workspace, mut directories: Vec<String>, loses_member: bool) {
+    let arguments = format!("load members {} --output summaries/a", directories.remove(1));
+    let mut process = workspace.create_command(&arguments).spawn().unwrap();
+    let others = format!("load members {} --output summaries/b", directories.join(" "));
+    std::thread::scope(|scope| {
+        scope.spawn(|| workspace.get_text(&others));
+        workspace.get_text("load provision");
+        if loses_member {
+            std::thread::sleep(std::time::Duration::from_millis(4500));
+            process.kill().unwrap();
+        } else {
+            workspace.get_text("load drain --output summaries");
+        }
+    });
+    assert_eq!(process.wait().unwrap().success(), !loses_member);
+}
+
+#[test]
+fn spread_out_run_drains_the_mixed_workload_with_three_batches_in_flight() {
+    let mut workspace = Workspace::new();
+    let directories =
+        start_spread_out_network(&mut workspace, "--workload mixed --fault-injection");
+    for id in 1..=3 {
+        workspace.write_file(&format!("network/replicas/{id}/faults.toml"), "delay_settle = true");
+    }
+    run_spread_out_members(&workspace, directories, false);
+    let report = workspace.get_json("load merge summaries --output results");
+    assert_eq!([&report["pending"], &report["max_batches_in_flight"]], [0, 3]);
+    let verdict = workspace.get_json("load verify summaries");
+    assert!(!verdict["unchecked"].to_string().contains("every trade settles"), "{verdict}");
+    assert!(verdict["counts"]["rolls"].as_u64() > Some(0), "{verdict}");
+}
+
+#[test]
+fn spread_out_run_survives_a_lost_machine_but_not_a_failed_process() {
+    let mut workspace = Workspace::new();
+    let directories = start_spread_out_network(&mut workspace, "");
+    run_spread_out_members(&workspace, directories.clone(), true);
+    let (merge, verify) = ("load merge summaries --output results", "load verify summaries");
+    workspace.expect_error(merge, 1, "member 1 has 0 summaries");
+    workspace.expect_error(verify, 1, "Liveness");
+    let [merge, verify] = [merge, verify].map(|it| format!("{it} --max-lost-members 1"));
+    let report = workspace.get_json(&merge);
+    assert!(report["lost_members"][0] == "KAABDEFF" && report["pending"] != 0, "{report}");
+    assert!(workspace.get_text(&verify).contains("not checked: for the lost members [1]"));
+
+    forge_trade_amounts(&workspace.get_path("summaries/b"));
+    workspace.expect_error(&verify, 1, "violated guarantees: {TradeDurability}");
+    workspace.expect_error(
+        &format!("load members {} --output summaries/a", directories[1]),
+        1,
+        "already run",
+    );
+    workspace.expect_error(&merge, 1, "already run");
+}
+
+#[test]
+fn spread_out_run_passes_only_with_every_summary_and_record() {
+    let mut workspace = Workspace::new();
+    let directories = start_spread_out_network(&mut workspace, "");
     let commands = [
         "load provision".to_owned(),
         "load probe --output summaries --seconds 6".to_owned(),

@@ -93,7 +93,8 @@ impl Replay {
         let (sequence, outcome) = (recorded.command.sequence, recorded.outcome);
         let is_new = self.sequences.insert(sequence) && sequence > self.fence_sequence;
         check!(self.verdict, CommandsOnce, is_new, "sequence {sequence} is repeated or fenced");
-        self.last_sequence = sequence;
+        (self.last_sequence, self.last_position.1) = (sequence, recorded.index_in_entry);
+        self.required_matches.clear();
         let PayloadParts { command, holds_conflicts, .. } = recorded.command.decode_parts()?;
         self.check_order(&command, &outcome);
         match (&command, &outcome) {
@@ -152,6 +153,13 @@ impl Replay {
                 continue;
             };
             let id_hash = hash_trade_id(group.trade_date, &trade_id);
+            if let TradeAck::Rejected(rejection) = ack {
+                self.history
+                    .rejections
+                    .entry(id_hash)
+                    .or_default()
+                    .push((self.last_position, rejection));
+            }
             match ack {
                 TradeAck::Accepted(number) => {
                     let trade = row.terms.to_trade(self.member, number);
@@ -165,6 +173,7 @@ impl Replay {
                         group.trade_date,
                         &trade_id,
                         &trade,
+                        self.member,
                     ));
                 }
                 TradeAck::Duplicate(number) => {
@@ -196,10 +205,12 @@ impl Replay {
             Command::SetAgreements(ref agreements) => {
                 for &Agreement { submitter, limit } in agreements {
                     self.agreements.insert(submitter, limit.get_mode());
-                    let is_limited = limit.get_mode().is_none() || limit.get_value().is_some();
-                    self.history.limited_submitters.extend(is_limited.then_some(submitter));
+                    self.history
+                        .agreements
+                        .push((self.last_position, Agreement { submitter, limit }));
                 }
             }
+            Command::RequireMatch { ref trades } => self.required_matches.clone_from(trades),
             Command::Authorise(ref increments) => {
                 for (asset, amount) in sum_amounts(increments) {
                     self.account.update_holding(asset, |holding| holding.standing_cap += amount);

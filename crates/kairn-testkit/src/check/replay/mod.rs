@@ -22,13 +22,16 @@ use super::{BatchSummary, Verdict, check, hash_trade_id, trade_index::AcceptedTr
 const OWN: usize = 0;
 const COUNTERPARTY: usize = 1;
 
-/// From a log index on, whether a member is suspended.
-pub type Suspension = (LogIndex, MemberId, bool);
+/// A command's log index, and its index in that entry.
+pub type LogPosition = (LogIndex, u32);
+/// From a command on, whether a member is suspended.
+pub type Suspension = (LogPosition, MemberId, bool);
 
 /// One settled batch, as one member saw it.
 #[derive(Default)]
 pub struct MemberBatch {
     pub summary: BatchSummary,
+    pub positions: Vec<Position>,
     pub transfers: Vec<StatementTransfer>,
     pub call_checksum: u128,
     pub statement_checksum: u128,
@@ -51,9 +54,14 @@ pub struct MemberHistory {
     pub deposits: Vec<AssetAmount>,
     /// The cash that the batches of each date debited under their batch caps.
     pub daily_cash_debits: BTreeMap<TradeDate, i128>,
-    /// The submitters whose agreement was ever limited or revoked.
-    pub limited_submitters: FxHashSet<MemberId>,
-    pub was_suspended: bool,
+    /// The agreements that the member granted, in log order.
+    pub agreements: Vec<(LogPosition, Agreement)>,
+    /// Where the log rejected the member's submissions, by the hash of their trade id.
+    pub rejections: FxHashMap<u64, Vec<(LogPosition, TradeRejection)>>,
+    /// The last batch in which each of the member's trades rolled, if it did.
+    pub last_rolls: FxHashMap<TradeNumber, BatchId>,
+    /// Whether funding was stopped when rules 4 became active, which do not remember that.
+    pub must_repeat_stop: bool,
     /// From batch 1.
     pub batches: Vec<MemberBatch>,
     /// From each log index on: the last settled batch, and the account's fingerprint.
@@ -104,6 +112,9 @@ struct Replay {
     /// Of the last `Fence` or `ClaimEpoch`.
     fence_sequence: u64,
     last_sequence: u64,
+    last_position: LogPosition,
+    /// The trades of the last command, if that is an applied `RequireMatch`.
+    required_matches: Vec<TradeNumber>,
     /// The highest sequence that changed each subject.
     subject_sequences: FxHashMap<commands::Subject, u64>,
     agreements: FxHashMap<MemberId, Option<AgreementMode>>,
@@ -148,10 +159,11 @@ pub fn replay_stream(
             while let Some((log_index, event)) = waiting.pop_front_if(|(_, event)| {
                 !matches!(event, Event::FundingClosed { batch_id } if !statements.contains_key(batch_id))
             }) {
-                while let Some((_, member, is_suspended)) = suspensions.next_if(|it| it.0 < log_index) {
+                while let Some((_, member, is_suspended)) = suspensions.next_if(|it| it.0.0 < log_index) {
                     replay.suspended_members.remove(member);
                     replay.suspended_members.extend(is_suspended.then_some(member));
                 }
+                replay.last_position.0 = log_index;
                 replay.apply_event(event, &mut statements)?;
                 let state = (replay.get_last_settled(), replay.account.fingerprint);
                 if replay.history.states.last().is_none_or(|(_, last)| *last != state) {
@@ -197,14 +209,27 @@ impl Replay {
                     if let Some(pending) = self.pending.get_mut(&number) {
                         let is_own = pending.accepted_index.is_some();
                         pending.is_unmatched[COUNTERPARTY] = is_own && !is_matched;
+                        pending.is_unmatched[OWN] |=
+                            !is_matched && self.required_matches.contains(&number);
                     }
                 }
             }
-            Event::SuspensionChanged { is_suspended } => self.history.was_suspended |= is_suspended,
+            Event::RulesActivated { .. } => {
+                let last_switch = self.history.commands.iter().rev().find_map(|it| match it {
+                    (Command::ReportFundingEnabled { is_enabled }, Outcome::Applied(_)) => {
+                        Some(*is_enabled)
+                    }
+                    _ => None,
+                });
+                (self.has_rules_4, self.history.must_repeat_stop) =
+                    (true, last_switch == Some(false));
+            }
             Event::FundingCalled(call) => self.freeze_batch(*call),
             Event::FundingClosed { batch_id } => {
                 let certified = statements.remove(&batch_id).expect("the event waited for it");
                 self.close_funding(batch_id, &certified)?;
+                let rolled = self.pending.keys().filter(|number| number.batch_id() <= batch_id);
+                self.history.last_rolls.extend(rolled.map(|number| (*number, batch_id)));
             }
             Event::Settled(certified) => self.settle_batch(certified.certificate.result.batch_id),
             _ => {}

@@ -6,8 +6,8 @@ use std::{
 };
 
 use kairn_testkit::{
-    Isolation, MemberRunOptions, NetworkLayout, RunPlan, merge_run, probe_run, provision_network,
-    run_members, verify_run,
+    Isolation, MemberRunOptions, MergeOptions, NetworkLayout, RunPlan, drain_run, merge_run,
+    probe_run, provision_network, run_members, verify_run,
 };
 
 use super::{create_progress_sink, print_report};
@@ -52,6 +52,14 @@ enum Step {
         #[arg(long, value_name = "MS")]
         crash_at_ms: Option<u64>,
     },
+    /// Issuers: after `provision`, wait for the end of the mixed workload, and refill its low balances
+    Drain {
+        /// The directory for the record
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
     /// Auditor: check the summaries against each other and the running replicas, and report
     Merge {
         /// The directory that holds every member's summary, at any depth
@@ -67,6 +75,9 @@ enum Step {
         /// Pass even if funded trades rolled, as they may when nodes fail during the run
         #[arg(long)]
         allow_rolls: bool,
+        /// Check up to this many members without a summary from their streams on the replicas
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        max_lost_members: usize,
     },
     /// Auditor: read from each replica during the run, and write the answers to a record
     Probe {
@@ -89,6 +100,9 @@ enum Step {
         /// majority in both directions. May be repeated
         #[arg(long, value_name = "REPLICA:START_MS:END_MS")]
         isolated: Vec<Isolation>,
+        /// Check up to this many members without a complete record from their streams on the replicas
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        max_lost_members: usize,
     },
 }
 
@@ -121,29 +135,39 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
                 format!("wrote {} summaries to {}", files.len(), options.output_directory.display())
             })
         }
-        Step::Merge { summaries, output: output_directory, network, audit, allow_rolls } => {
+        Step::Merge {
+            summaries,
+            output: output_directory,
+            network,
+            audit,
+            allow_rolls,
+            max_lost_members,
+        } => {
+            let options = MergeOptions {
+                audit_mode: audit,
+                allows_rolls: allow_rolls,
+                max_lost_count: max_lost_members,
+            };
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let merge = merge_run(
-                &layout,
-                &plan,
-                &summaries,
-                &output_directory,
-                audit,
-                allow_rolls,
-                &progress,
-            );
+            let merge =
+                merge_run(&layout, &plan, &summaries, &output_directory, options, &progress);
             print_report(&block_on(merge)?)
+        }
+        Step::Drain { output: output_directory, network } => {
+            let layout = NetworkLayout::new(network.get_directory());
+            block_on(drain_run(&layout, &load_plan(layout.get_root())?, &output_directory))
         }
         Step::Probe { output: output_directory, network, seconds } => {
             let layout = NetworkLayout::new(network.get_directory());
             let (plan, duration) = (load_plan(layout.get_root())?, Duration::from_secs(seconds));
             block_on(probe_run(&layout, &plan, &output_directory, duration))
         }
-        Step::Verify { records, network, isolated } => {
+        Step::Verify { records, network, isolated, max_lost_members } => {
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let verdict = block_on(verify_run(&layout, &plan, &records, isolated))?;
+            let verdict =
+                block_on(verify_run(&layout, &plan, &records, isolated, max_lost_members))?;
             output.print(&verdict.summarise(), || verdict.to_string())?;
             let violated = verdict.list_violated();
             anyhow::ensure!(violated.is_empty(), "violated guarantees: {violated:?}");

@@ -1,0 +1,94 @@
+//! Checks a run in which members' machines were lost, together with their summaries and records.
+//!
+//! A lost member's stream is still on the replicas. Its replay applies every rule to the member's
+//! account, and gives the other half of each trade and transfer that a counterparty recorded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use bytes::Bytes;
+use kairn_protocol::*;
+
+use super::{BatchSummary, Checker, MemberSummary, Verdict, replay::replay_stream};
+use crate::{Exchange, Record, RunPlan};
+
+pub const UNCHECKED_FOR_LOST_MEMBERS: &str = "that the network has every trade and command that they \
+    had an answer to, and only those that they sent; their funding decisions, books and latencies; and \
+    that their trades settle";
+
+impl Checker<'_> {
+    /// If more than `max_count` records are incomplete, none is excused.
+    pub(super) fn find_lost_members(
+        &mut self,
+        records: &[Record],
+        max_count: usize,
+        verdict: &mut Verdict,
+    ) {
+        let mut members = BTreeSet::from_iter((0..self.histories.len() as u16).map(MemberId));
+        for record in records {
+            if let Exchange::Books { member, .. } = record.exchange {
+                members.remove(&member);
+            }
+        }
+        if (1..=max_count).contains(&members.len()) {
+            let ids = Vec::from_iter(members.iter().map(|member| member.0));
+            verdict
+                .unchecked
+                .push(format!("for the lost members {ids:?}, {UNCHECKED_FOR_LOST_MEMBERS}"));
+            self.lost_members = members;
+        }
+    }
+}
+
+/// What the replicas' streams show of the members that wrote no summary.
+#[derive(Default)]
+pub struct LostMembers {
+    pub bics: Vec<String>,
+    pub verdict: Verdict,
+    /// Their trades of the plan that the network has not accepted.
+    pub unsent_count: u64,
+    /// For each of their trades that rolled, whether it was still pending at the end of the run.
+    pub rolled_trades: BTreeMap<TradeNumber, bool>,
+}
+
+impl LostMembers {
+    /// Checks the `pages` of the stream of `member`, and returns its summary through `last_batch`.
+    pub fn rebuild_summary(
+        &mut self,
+        genesis: &Genesis,
+        plan: &RunPlan,
+        member: MemberId,
+        pages: Vec<Bytes>,
+        last_batch: BatchId,
+    ) -> Result<MemberSummary> {
+        // A run on several machines suspends no member.
+        let (history, verdict) = replay_stream(genesis, member, pages, &[])?;
+        self.verdict.merge(verdict);
+        self.bics.push(plan.scenario.members[member.to_index()].bic.clone());
+        let rolls = history.last_rolls.into_iter().filter(|it| it.0.batch_id() <= last_batch);
+        self.rolled_trades.extend(rolls.map(|(number, batch_id)| (number, batch_id >= last_batch)));
+        // The replay has checked each trade's outcome and each balance, so the summary omits those.
+        let batches = history.batches.into_iter().take(last_batch.to_index()).map(|it| it.summary);
+        let batches = Vec::from_iter(
+            batches.map(|it| BatchSummary { pending: it.acknowledged + it.received, ..it }),
+        );
+        let accepted_count = batches.iter().map(|batch| batch.acknowledged.count).sum();
+        self.unsent_count +=
+            (plan.iter_trades(member).count() as u64).saturating_sub(accepted_count);
+        let (network_id, plan_digest) = (genesis.compute_network_id(), plan.compute_digest());
+        Ok(MemberSummary {
+            network_id,
+            plan_digest,
+            member,
+            batches,
+            format_version: super::SUMMARY_FORMAT_VERSION,
+            first_submission_us: None,
+            ack_latencies: Vec::new(),
+            ack_timeline: Default::default(),
+            latency_timeline: Default::default(),
+            movements: Default::default(),
+            closing_balances: Default::default(),
+            closing_batch: BatchId(0),
+        })
+    }
+}
