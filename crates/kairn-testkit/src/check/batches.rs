@@ -6,7 +6,10 @@ use kairn_protocol::*;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::{replay::MemberBatch, *};
+use super::{
+    replay::{MemberBatch, sum_by_asset},
+    *,
+};
 
 /// Sixteen rounds and the closing round.
 const MAX_EXCLUSION_ROUNDS: u64 = 17;
@@ -19,6 +22,7 @@ impl Checker<'_> {
         verdict.merge_all(self.reports.par_iter().enumerate().map(|(index, report)| {
             let (mut verdict, views) = (Verdict::default(), Vec::from_iter(iter_views(index)));
             verdict.subject = format!("batch {}", index + 1);
+            check_sums(&views, &mut verdict);
             check_counts(report, &views, &mut verdict);
             check_exclusion(report, &views, &mut verdict);
             verdict
@@ -55,6 +59,24 @@ impl Checker<'_> {
             next_close_ms = close_time_ms + interval_ms;
         }
     }
+}
+
+/// Compares exactly what the summaries compare by their hashes.
+fn check_sums(views: &[&MemberBatch], verdict: &mut Verdict) {
+    let sums = sum_by_asset(views.iter().flat_map(|it| &it.positions).map(|it| (it.asset, it.net)));
+    check!(verdict, FrozenPositions, sums.is_empty(), "the positions sum to {sums:?}");
+    let (mut sent, mut received) = (Vec::new(), Vec::new());
+    for (member, view) in (0..).map(MemberId).zip(views) {
+        for &StatementTransfer { asset, counterparty, amount } in &view.transfers {
+            match amount < 0 {
+                true => sent.push((member, counterparty, asset, amount.unsigned_abs())),
+                false => received.push((counterparty, member, asset, amount.unsigned_abs())),
+            }
+        }
+    }
+    sent.sort_unstable();
+    received.sort_unstable();
+    check!(verdict, Atomicity, sent == received, "a transfer has only one half");
 }
 
 fn check_counts(report: &BatchReport, views: &[&MemberBatch], verdict: &mut Verdict) {

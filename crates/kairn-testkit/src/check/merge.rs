@@ -113,7 +113,7 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
 }
 
 /// Checks one member's view of one batch by itself.
-pub(super) fn check_net(batch: &BatchSummary, verdict: &mut Verdict) {
+fn check_net(batch: &BatchSummary, verdict: &mut Verdict) {
     let carried_net = if batch.is_carrying { batch.earlier_net } else { AssetDigest::default() };
     let is_net = batch.positions + carried_net == batch.settled_net + batch.rolled_net;
     check!(verdict, FrozenPositions, is_net, "the positions are not the net of the trades");

@@ -221,7 +221,15 @@ impl<'a> Requests<'a> {
     fn check_history(mut self, history: &'a MemberHistory, is_lost: bool, verdict: &mut Verdict) {
         let is_same = sum_amounts(&history.deposits) == sum_amounts(&self.deposits);
         check!(verdict, CommandsOnce, is_same, "other deposits were credited than sent");
-        self.switch_surpluses[0] += i64::from(history.must_repeat_stop);
+        // A node repeats a stop from before its first epoch, because earlier rules do not remember it.
+        let early_commands =
+            history.commands.iter().take_while(|it| !matches!(it.0, Command::ClaimEpoch { .. }));
+        let early_switch =
+            early_commands.filter(|it| matches!(it.0, Command::ReportFundingEnabled { .. })).last();
+        self.switch_surpluses[0] += i64::from(matches!(
+            early_switch,
+            Some((Command::ReportFundingEnabled { is_enabled: false }, _))
+        ));
         for (command, outcome) in &history.commands {
             match command {
                 // A node sends these by itself.

@@ -257,7 +257,13 @@ impl Member {
             return self.execute_directly(command, client.reserve_sequences(1).await?).await;
         }
         let execute = |node: MemberNode| async move {
-            node.execute_command(command.clone(), Some(key)).await
+            loop {
+                match node.execute_command(command.clone(), Some(key)).await {
+                    // A node refuses the commands of new rules until it has claimed its first epoch.
+                    Err(MemberError::RulesTooOld(_)) => crate::clock::sleep_ms(100).await,
+                    result => return result,
+                }
+            }
         };
         let outcome = match self.call_node(execute).await {
             Err(MemberError::Rejected(rejection)) => Outcome::Rejected(rejection),

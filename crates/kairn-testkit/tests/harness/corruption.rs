@@ -183,15 +183,18 @@ const SUMMARY_CORRUPTIONS: &[(&str, Guarantee, SummaryCorruption)] = &[
     ("too few settled trades", Liveness, |it| it.expected_counts.1 = u64::MAX),
 ];
 
+fn record_correct_run() -> RunResult {
+    check_faults(7, 12, async |cluster, replicas| {
+        cluster
+            .isolate_replicas(&replicas[..1], tokio::time::sleep(Duration::from_secs(5)))
+            .await?;
+        cluster.inject_fault(FaultKind::ReorderedCommands, false).await
+    })
+}
+
 #[test]
 fn every_check_fails_for_some_corruption() {
-    let RunResult { records, mut evidence, verdict, .. } =
-        check_faults(7, 12, async |cluster, replicas| {
-            cluster
-                .isolate_replicas(&replicas[..1], tokio::time::sleep(Duration::from_secs(5)))
-                .await?;
-            cluster.inject_fault(FaultKind::ReorderedCommands, false).await
-        });
+    let RunResult { records, mut evidence, verdict, .. } = record_correct_run();
     evidence.summaries.reverse();
     assert!(evidence.check_summaries().list_violated().is_empty());
     // The auditor's own tests show that it can fail.
@@ -216,6 +219,52 @@ fn every_check_fails_for_some_corruption() {
         expect_violation(name, expected, evidence.check_summaries());
     }
     assert!(never_failed.is_empty(), "{never_failed:#?}");
+}
+
+#[test]
+fn lost_record_hides_no_violation() {
+    const LOST: MemberId = MemberId(1);
+    let RunResult { mut records, evidence, .. } = record_correct_run();
+    records.retain(|record| {
+        use Exchange::*;
+        !matches!(
+            record.exchange,
+            Trades { member: LOST, .. }
+                | Command { member: Some(LOST), .. }
+                | FundingLimits { member: LOST, .. }
+                | FundingDecision { member: LOST, .. }
+                | FundingSwitch { member: LOST, .. }
+                | Recorded { member: LOST, .. }
+                | Called { member: LOST, .. }
+                | Booked { member: LOST, .. }
+                | Books { member: LOST, .. }
+        )
+    });
+    let list_violated = |records: &[Record], max_lost_count| {
+        check_records(&evidence.genesis, evidence.member_count, records, max_lost_count)
+            .unwrap()
+            .list_violated()
+    };
+    assert_eq!(list_violated(&records, 1), [].into());
+    assert!(list_violated(&records, 0).contains(&Liveness));
+    let is_own_page =
+        |it: &Record| matches!(it.exchange, Exchange::Page { stream, .. } if stream == LOST.into());
+    let (pages, mut others): (Vec<_>, Vec<_>) = records.iter().cloned().partition(is_own_page);
+    // Otherwise the comparison with the replicas' copies would find any change to the stream.
+    others.retain(|record| !matches!(record.exchange, Exchange::StreamCopy { .. }));
+    for (name, expected, corrupt) in list_corruptions() {
+        let (mut records, mut own_pages) = (records.clone(), pages.clone());
+        corrupt(&mut records);
+        assert!(list_violated(&records, 1).contains(&expected), "{name}");
+        corrupt(&mut own_pages);
+        if own_pages != pages {
+            assert_ne!(
+                list_violated(&[own_pages, others.clone()].concat(), 1),
+                [].into(),
+                "{name}, in one stream"
+            );
+        }
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ mod phases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-pub use account::sum_amounts;
 use account::{Account, Amounts};
+pub use account::{sum_amounts, sum_by_asset};
 use bytes::Bytes;
 use kairn_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -60,8 +60,7 @@ pub struct MemberHistory {
     pub rejections: FxHashMap<u64, Vec<(LogPosition, TradeRejection)>>,
     /// The last batch in which each of the member's trades rolled, if it did.
     pub last_rolls: FxHashMap<TradeNumber, BatchId>,
-    /// Whether funding was stopped when rules 4 became active, which do not remember that.
-    pub must_repeat_stop: bool,
+
     /// From batch 1.
     pub batches: Vec<MemberBatch>,
     /// From each log index on: the last settled batch, and the account's fingerprint.
@@ -214,16 +213,7 @@ impl Replay {
                     }
                 }
             }
-            Event::RulesActivated { .. } => {
-                let last_switch = self.history.commands.iter().rev().find_map(|it| match it {
-                    (Command::ReportFundingEnabled { is_enabled }, Outcome::Applied(_)) => {
-                        Some(*is_enabled)
-                    }
-                    _ => None,
-                });
-                (self.has_rules_4, self.history.must_repeat_stop) =
-                    (true, last_switch == Some(false));
-            }
+            Event::RulesActivated { .. } => self.has_rules_4 = true,
             Event::FundingCalled(call) => self.freeze_batch(*call),
             Event::FundingClosed { batch_id } => {
                 let certified = statements.remove(&batch_id).expect("the event waited for it");

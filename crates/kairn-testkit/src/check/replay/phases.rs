@@ -3,10 +3,7 @@
 use kairn_protocol::*;
 
 use super::{MemberBatch, OpenBatch, Replay, account::*};
-use crate::{
-    check::{check, merge::check_net},
-    record::compute_checksum,
-};
+use crate::{check::check, record::compute_checksum};
 
 impl OpenBatch {
     /// Returns the caps that `member` granted for this batch alone.
@@ -105,6 +102,7 @@ impl Replay {
         let statement: Statement = decode(&certified.statement)?;
         let caps = open.compute_caps(self.member);
         let mut batch = MemberBatch {
+            positions: open.call.positions.clone(),
             transfers: statement.transfers.clone(),
             call_checksum: compute_checksum(&open.call),
             statement_checksum: compute_checksum(certified),
@@ -118,8 +116,27 @@ impl Replay {
         check!(self.verdict, FrozenPositions, is_same, "the statement is for another call");
         batch.summary.add_statement(self.member, &open.call, &statement, &certified.certificate);
         self.resolve_trades(&open.trades, &statement, &mut batch);
-        check_net(&batch.summary, &mut self.verdict);
+        let called = open
+            .trades
+            .iter()
+            .filter(|it| open.call.carried.is_none() || it.number.batch_id() == batch_id);
+        let is_net =
+            open.call.positions.iter().map(|it| (it.asset, it.net)).eq(self.net_trades(called));
+        check!(
+            self.verdict,
+            FrozenPositions,
+            is_net,
+            "the positions are not the net of the trades"
+        );
         let net = sum_by_asset(statement.transfers.iter().map(|it| (it.asset, it.amount.into())));
+        let settled = open.trades.iter().filter(|it| !self.pending.contains_key(&it.number));
+        let is_net = net == self.net_trades(settled);
+        check!(
+            self.verdict,
+            Atomicity,
+            is_net,
+            "the transfers are not the net of the settled trades"
+        );
         self.reserve_debits(&caps, &statement, &net);
         let date = TradeDate::from_time_ms(certified.certificate.result.close_time_ms);
         *self.history.daily_cash_debits.entry(date).or_default() +=
