@@ -82,20 +82,33 @@ Paths are below `crates/kairn-testkit/src`. "Summaries" run in every run. "Recor
 ### Differences that remain
 
 A second model, which did not write the change, compared the two harnesses. It found that blank machines, plain deposits, `requires_own_record`, counted
-refusals, the order of bookings and the rate of each old fault had been lost or weakened. Those are restored. These remain:
+refusals, the order of bookings and the rate of each old fault had been lost or weakened. Those are restored, and so are these:
 
-- The record's checks of nets, zero sums and matching transfers compared exact values, and now compare 64-bit sums of hashes, as the summaries always did.
-  They no longer check that a call's positions are sorted; its digest and the member node do.
-- The old record allowed no rejection but a conflict. A suspension, a limited agreement and an expired date are now allowed if the run had that cause
-  for that pair at any time. The old simulation allowed any rejection.
+- The record's nets, zero sums and matching transfers are compared exactly again, and a call's positions must be sorted.
+- A rejection for a suspension or an agreement must be in the submitter's stream, with that cause at its position in the log. It had passed if the pair ever had the cause.
+- Each replica gets reads and a probe trade every 200 ms, and is asked for the newest acknowledged trade. The directed tests have four times as many actions.
+- On separate machines, `load drain` ends the mixed workload, and the dealer reads its trades during the run.
+
+These remain:
+
 - A request without an answer was a violation in the record. Now the back office retries it, and the run fails at its timeout.
 - The order in which a node books batches is judged by their times, so two in the same microsecond count as ordered.
 - The schedule is not checked if a majority of clocks was wrong and a clock went back.
-- Each replica gets reads every 400 ms and a probe trade every 500 ms. The independent check had 200 ms for both. The trade that is read is one member's
-  last, and no longer the newest of all. Repeats and changes of cover are about two and four times rarer than in that check's workload.
-- The `verify` example is gone. `bench --workload mixed` does the same on one machine. On other machines `load` plays the mixed workload, but without the issuers' drain.
 - `checker_detects_disks_that_lose_synced_writes` now loses the writes through a restore that the record does not mention.
 - Stricter: `corrupt-disk` requires self-repair, rolled trades are compared in the summaries, and a rejected trade must not be accepted later.
+
+## Lost members
+
+Among a thousand machines one is lost every few minutes, and a missing summary voided the whole check.
+
+| option | why or why not |
+|---|---|
+| Copy each record to another machine during the run | It adds traffic to the machines that are measured, and still loses the last answers. Not built. |
+| Skip the sums that include the lost member | Every batch's sums include it, so nothing across members would be checked. Not built. |
+| Replay its stream from the replicas, and merge that as its summary | Chosen. The replay already yields summaries, and every sum stays complete. |
+
+`lost_record_hides_no_violation` removes one member's record, and requires every corruption to be found: once in all streams, and once in that member's alone.
+A process that fails also writes no summary, and would have passed as lost. It now writes a file with its error.
 
 ## Cost per trade
 
