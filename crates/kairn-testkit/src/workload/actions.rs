@@ -263,6 +263,10 @@ impl<'a> Actions<'a> {
     async fn withdraw_reserved(&self, member: &Member) -> Result<()> {
         let read_account = async |node: MemberNode| Ok(node.client().get_account(member.id).await);
         let holdings = member.call_node(read_account).await?.into_iter().flat_map(|it| it.holdings);
+        // Issuers on another machine refill only these assets.
+        let holdings = holdings.filter(|it| {
+            self.authorities.is_some() || it.asset.to_index() <= MAX_COMMAND_INSTRUMENTS
+        });
         let reserved = self.random.try_choose(holdings.filter(|holding| holding.reserved > 0));
         let Some(Holding { asset, balance: amount, .. }) = reserved else { return Ok(()) };
         self.execute_command(member, Command::Withdraw(AssetAmount { asset, amount })).await

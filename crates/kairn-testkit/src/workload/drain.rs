@@ -25,9 +25,19 @@ const MAX_ACTION_BATCHES: u64 = 6;
 
 impl Workload {
     /// Credits every balance that opened low, or from which its member may have withdrawn.
-    async fn refill_balances(&self, plan: &RunPlan, authorities: &Authorities) -> Result<()> {
+    async fn refill_balances(
+        &self,
+        plan: &RunPlan,
+        sent: &Sent,
+        authorities: &Authorities,
+    ) -> Result<()> {
+        let withdrawn = BTreeSet::from_iter(sent.commands.iter().filter_map(|it| match it {
+            (member, Command::Withdraw(withdrawal), _) => Some((*member, withdrawal.asset)),
+            _ => None,
+        }));
         let balances = plan.scenario.opening_balances.iter().filter(|it| {
             it.asset.to_index() <= MAX_COMMAND_INSTRUMENTS
+                || withdrawn.contains(&(it.member, it.asset))
                 || it.amount <= self.compute_typical_net(it.asset)
         });
         let opening_balances = balances.map(|it| Deposit { amount: AMPLE_AMOUNT, ..*it }).collect();
@@ -57,7 +67,7 @@ impl Workload {
                 sleep_ms(self.spec.batch_interval_ms / 2).await;
             }
         }
-        self.refill_balances(plan, authorities).await
+        self.refill_balances(plan, &Sent::default(), authorities).await
     }
 }
 
@@ -87,7 +97,7 @@ impl Actions<'_> {
             for command in deposits.chain(reinstatements) {
                 authorities.execute_command(command).await?;
             }
-            self.workload.refill_balances(&self.group.plan, authorities).await?;
+            self.workload.refill_balances(&self.group.plan, &sent, authorities).await?;
         }
         loop {
             let counts =

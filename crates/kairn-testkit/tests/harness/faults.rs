@@ -140,18 +140,7 @@ fn stopping_each_follower_in_turn_barely_delays_acknowledgements() {
         Ok(())
     });
     // In simulated time, so this bounds round trips and timeouts, not speed.
-    // The drain's bulk resubmissions come after the faults, and take several round trips.
-    let submissions = result.records.iter().filter_map(|record| match &record.exchange {
-        Exchange::Trades { replica: None, trades, .. } => Some((record, trades.len())),
-        _ => None,
-    });
-    let load_end_us = submissions.clone().next().unwrap().0.start_us + 13_900_000;
-    let submissions = submissions.filter(|(record, _)| record.start_us < load_end_us);
-    let mut latencies_us =
-        Vec::from_iter(submissions.flat_map(|(it, count)| vec![it.end_us - it.start_us; count]));
-    latencies_us.sort_unstable();
-    let p99_us = latencies_us[latencies_us.len() * 99 / 100];
-    assert!(p99_us <= 50_000, "{p99_us} us");
+    assert!(result.verdict.counts["ack_p99_ms"] <= 50, "{}", result.verdict);
 }
 
 #[test]
