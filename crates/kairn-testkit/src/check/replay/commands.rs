@@ -46,13 +46,13 @@ impl Replay {
         accepted_index: Option<u32>,
         is_unmatched: bool,
     ) {
-        let (is_rolled, is_held, is_cancelled) = Default::default();
+        let (rolled_batch, is_held, is_cancelled) = Default::default();
         let is_unmatched = [is_unmatched, false];
         let pending = PendingTrade {
             trade,
             id_hash,
             accepted_index,
-            is_rolled,
+            rolled_batch,
             is_held,
             is_cancelled,
             is_unmatched,

@@ -86,8 +86,8 @@ struct PendingTrade {
     id_hash: u64,
     /// The index in [`MemberHistory::accepted`], if the member submitted the trade.
     accepted_index: Option<u32>,
-    /// Whether the trade is in no batch.
-    is_rolled: bool,
+    /// The batch that rolled the trade, unless a later one holds it.
+    rolled_batch: Option<BatchId>,
     is_held: [bool; 2],
     is_cancelled: [bool; 2],
     /// Whether the trade waits for that party's submission.

@@ -35,7 +35,7 @@ impl Replay {
         }
         for number in earlier {
             let pending = self.pending.get_mut(&number);
-            let was_rolled = pending.is_some_and(|pending| std::mem::take(&mut pending.is_rolled));
+            let was_rolled = pending.is_some_and(|pending| pending.rolled_batch.take().is_some());
             check!(self.verdict, ExactlyOnce, was_rolled, "retried trade {number} had not rolled");
             numbers.push(number);
         }
@@ -44,15 +44,15 @@ impl Replay {
             .insert(batch_id, OpenBatch { call, trades, summary, authorisation: None });
     }
 
-    /// Returns the carried trades, which must be all rolled ones that may settle.
+    /// Returns the carried trades, which must be all that rolled out of a settled batch and may settle.
+    /// A closed batch under rules 3 keeps the trades that it retried until it settles.
     fn list_carried_trades(
         &mut self,
         joined: &[TradeNumber],
         carried: &CarriedTrades,
     ) -> Vec<TradeNumber> {
         let eligible = self.pending.values().filter(|it| {
-            it.is_rolled
-                && it.trade.number.batch_id() <= self.get_last_settled()
+            it.rolled_batch.is_some_and(|batch_id| batch_id <= self.get_last_settled())
                 && self.get_required_reason(it).is_none()
         });
         let trades: Vec<_> = eligible.map(|pending| pending.trade).collect();
