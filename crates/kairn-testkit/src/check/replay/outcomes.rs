@@ -47,7 +47,8 @@ impl Replay {
         let in_batch = trades.iter().map(|trade| (trade.number, false));
         let cancelled = statement.cancelled.iter().map(|number| (number, true));
         for (number, is_cancelled) in in_batch.chain(cancelled) {
-            let pending = self.pending.remove(&number).filter(|it| it.rolled_batch.is_some() == is_cancelled);
+            let pending =
+                self.pending.remove(&number).filter(|it| it.rolled_batch.is_some() == is_cancelled);
             check!(self.verdict, ExactlyOnce, pending.is_some(), "trade {number} is not pending");
             let Some(pending) = pending else { continue };
             let is_unlisted = batch.summary.is_carrying
@@ -95,7 +96,8 @@ impl Replay {
                     - i64::from(status != TradeStatus::Pending);
             }
             if status == TradeStatus::Pending {
-                self.pending.insert(number, PendingTrade { rolled_batch: Some(batch_id), ..pending });
+                self.pending
+                    .insert(number, PendingTrade { rolled_batch: Some(batch_id), ..pending });
             }
         }
         check!(self.verdict, ExactlyOnce, rolled.is_empty(), "trades outside the batch rolled");
