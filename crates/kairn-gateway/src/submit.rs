@@ -25,6 +25,9 @@ const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// If a control command waits this long, the caller should try elsewhere. Trades may wait for capacity.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A reply has less than 60 KiB, and a member accepts `MAX_REQUEST_BYTES` in a gateway's response.
+const MAX_RESPONSE_REPLIES: usize = 64;
+
 /// An authenticated caller of a replica or of a standalone gateway.
 pub trait Submitter: Send + Sync + 'static {
     fn get_principal(&self) -> Principal;
@@ -88,7 +91,7 @@ impl<S: Submitter> Session<S> {
             let requests = self.requests.as_mut();
             tokio::select! {
                 biased;
-                _ = self.replies.recv_many(&mut replies, usize::MAX) => {
+                _ = self.replies.recv_many(&mut replies, MAX_RESPONSE_REPLIES) => {
                     return Ok(Some(self.build_response(replies)));
                 }
                 Ok(()) = self.is_serving.changed() => self.submitter.check_current().map(drop)?,

@@ -78,6 +78,13 @@ struct PendingCommand {
     unanswered: Option<(ServerId, u32)>,
 }
 
+impl PendingCommand {
+    fn expect_reply(&mut self, server: ServerId) {
+        self.unanswered.take_if(|(id, _)| *id != server);
+        self.unanswered.get_or_insert((server, 0));
+    }
+}
+
 #[derive(Default)]
 pub(super) struct PendingCommands {
     commands: BTreeMap<u64, PendingCommand>,
@@ -201,8 +208,7 @@ impl PendingCommands {
             let pending = self.commands.get_mut(&command.signed.sequence).expect("it is pending");
             pending.state = State::Sent(server);
             pending.send_time = Some(now);
-            pending.unanswered.take_if(|(id, _)| *id != server);
-            pending.unanswered.get_or_insert((server, 0));
+            pending.expect_reply(server);
         }
         request
     }
@@ -264,6 +270,11 @@ impl PendingCommands {
             }
             !pending.waiters.is_empty()
         });
+        // A server that grants no HTTP/2 window takes no command, and can still send heartbeats.
+        let unsent = self.iter_sendable().map(|(server, it)| (server, it.command.signed.sequence));
+        for (server, sequence) in Vec::from_iter(unsent) {
+            self.commands.get_mut(&sequence).expect("it is pending").expect_reply(server);
+        }
         self.count_unanswered_tick(false).or(self.count_unanswered_tick(true))
     }
 

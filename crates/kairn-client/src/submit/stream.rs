@@ -76,6 +76,10 @@ impl SubmitStream {
         let requests = requests.take_until(closed);
         let delay = servers.draw_fallback_delay(&server, MAX_FALLBACK_DELAY);
         let mut client = create_settlement_client(servers.get_command_channel(&server));
+        if server.id.is_gateway() {
+            // A response of empty replies takes 32 times its length once it is decoded.
+            client = client.max_decoding_message_size(kairn_api::MAX_REQUEST_BYTES);
+        }
         let call = async move {
             futures::future::OptionFuture::from(delay.map(tokio::time::sleep)).await;
             client.submit(requests).await

@@ -111,7 +111,9 @@ impl Books {
     }
 
     pub fn list_agreements(&self) -> Vec<Agreement> {
-        let agreements = self.account.agreements.iter();
+        // The ledger ignores an agreement of a member with itself.
+        let agreements =
+            self.account.agreements.iter().filter(|it| *it.0 != self.checkpoint.member);
         agreements.map(|(&submitter, &limit)| Agreement { submitter, limit }).collect()
     }
 

@@ -54,8 +54,7 @@ fn apply_rules_4_command(network: &mut Network, trades: &Trades, rng: &mut ChaCh
             let submitter = MemberId(rng.random_range(0..MEMBER_COUNT));
             let limits = [AgreementLimit::Unlimited, AgreementLimit::MatchedUnlimited];
             let limit = *limits.choose(rng).unwrap();
-            let agreements = (submitter != member).then_some(Agreement { submitter, limit });
-            encode(&Command::SetAgreements(Vec::from_iter(agreements)))
+            encode(&Command::SetAgreements(vec![Agreement { submitter, limit }]))
         }
     };
     if rng.random_ratio(1, 6) {

@@ -1,6 +1,7 @@
 //! Standalone gateways, with honest and faulty parties on either side. Durations are virtual.
 
 mod malformed_messages;
+mod mock_gateway;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,116 @@
+//! A member's client against a gateway that reads no request.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use kairn_api::{
+    MAX_REQUEST_BYTES, create_settlement_server,
+    proto::{settlement_server::Settlement, *},
+    serve,
+};
+use kairn_protocol::Command;
+use kairn_replica::testing::derive_key;
+use tokio::time::Instant;
+use tokio_stream::wrappers::IntervalStream;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tonic::{Request, Response, Status, Streaming, service::Routes};
+
+use super::GatewayFixture;
+use crate::fixture::sleep_ms;
+
+type Responses<T> = BoxStream<'static, Result<T, Status>>;
+
+/// Starts each `Submit` call with a reply of `outcome_bytes`, and then sends heartbeats.
+struct MockGateway {
+    outcome_bytes: usize,
+    call_count: Arc<AtomicUsize>,
+}
+
+#[tonic::async_trait]
+impl Settlement for MockGateway {
+    type SubmitStream = Responses<SubmitResponse>;
+    type SubscribeStream = Responses<EventPage>;
+    type ReadHistoryStream = Responses<HistoryPage>;
+
+    async fn submit(
+        &self,
+        _: Request<Streaming<SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>, Status> {
+        self.call_count.fetch_add(1, Relaxed);
+        let reply = Reply { sequence: 0, outcome: vec![0; self.outcome_bytes].into(), seal: None };
+        let first = SubmitResponse { replies: vec![reply], ..Default::default() };
+        let heartbeats = IntervalStream::new(tokio::time::interval(Duration::from_millis(100)));
+        let responses = stream::iter([first]).chain(heartbeats.map(|_| SubmitResponse::default()));
+        Ok(Response::new(responses.map(Ok).boxed()))
+    }
+
+    async fn subscribe(
+        &self,
+        _: Request<SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
+        Err(Status::unimplemented("subscribe"))
+    }
+
+    async fn query(&self, _: Request<QueryRequest>) -> Result<Response<QueryResponse>, Status> {
+        Err(Status::unimplemented("query"))
+    }
+
+    async fn read_history(
+        &self,
+        _: Request<ReadHistoryRequest>,
+    ) -> Result<Response<Self::ReadHistoryStream>, Status> {
+        Err(Status::unimplemented("read_history"))
+    }
+}
+
+/// Returns the fixture once member 0 uses the mock, and the mock's count of `Submit` calls.
+async fn start_mock_gateway(outcome_bytes: usize) -> (GatewayFixture, Arc<AtomicUsize>) {
+    let mut fixture = GatewayFixture::start().await;
+    fixture.process.abort();
+    sleep_ms(500).await;
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let gateway = MockGateway { outcome_bytes, call_count: call_count.clone() };
+    fixture.process = AbortOnDropHandle::new(tokio::spawn(serve(
+        fixture.network.cluster.network.listen(&fixture.info.address),
+        fixture.get_network_id(),
+        derive_key("gateway"),
+        Routes::new(create_settlement_server(gateway)),
+        |_| true,
+        CancellationToken::new(),
+    )));
+    fixture.network.members[0].enable_gateways().await;
+    sleep_ms(30_000).await;
+    (fixture, call_count)
+}
+
+/// A decoded `SubmitResponse` can take 32 times its length.
+#[tokio::test(start_paused = true)]
+async fn member_ends_the_call_of_a_gateway_whose_response_is_oversized() {
+    for (outcome_bytes, is_refused) in [(MAX_REQUEST_BYTES - 100, false), (MAX_REQUEST_BYTES, true)]
+    {
+        let call_count = start_mock_gateway(outcome_bytes).await.1.load(Relaxed);
+        assert!(call_count > 0 && (call_count > 1) == is_refused, "{call_count} calls");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_leaves_a_gateway_that_sends_heartbeats_and_reads_no_command() {
+    let (fixture, call_count) = start_mock_gateway(0).await;
+    assert_eq!(call_count.load(Relaxed), 1);
+    let start = Instant::now();
+    fixture.network.members[0].execute(&Command::ReportReady).await.unwrap();
+    // The default funding timeout is 2 s.
+    assert!((500..1500).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+
+    let (fixture, _) = start_mock_gateway(0).await;
+    fixture.network.purchase("T1").await;
+}
