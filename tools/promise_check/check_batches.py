@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from kairn import FundingCalled, Settled
 
 from .history import History, compute_net, sum_transfers
-from .record import BATCH_INTERVAL_MS, BatchRead
+from .record import BATCH_INTERVAL_MS, CURRENCY, BatchRead
 from .report import Report
 
 MAX_EXCLUSION_ROUNDS = 17
@@ -44,6 +44,31 @@ def check_batch_order(history: History, report: Report) -> None:
                 backlog |= member.rolled_numbers[last_settled]
 
 
+def check_carried_trades(history: History, report: Report) -> None:
+    """Check each call's carried totals against the trades that the calls have listed."""
+    check = report.check_rule
+    for bic, member in history.members.items():
+        carried: set[int] = set()
+        # The unsettled batch that carries those trades. The next batch then does not.
+        carrying_batch = None
+        for event in member.events:
+            if isinstance(event, FundingCalled):
+                carried = carried.union(event.retried).difference(event.withdrawn)
+                trades = member.list_trades(carried if carrying_batch is None else ())
+                expected = (len(trades), compute_net(bic, trades)[CURRENCY])
+                is_net = (event.carried_count, event.carried_cash) == expected
+                check("FrozenPositions", "the net of the carried trades", is_net, event, expected)
+                if trades:
+                    carrying_batch = event.batch_id
+            elif isinstance(event, Settled):
+                is_carrying = carrying_batch == event.batch_id
+                extra = set(event.retried).difference(carried if is_carrying else ())
+                check("FrozenPositions", "retries of carried trades", not extra, bic, event, extra)
+                if is_carrying:
+                    carried -= member.settled_numbers[event.batch_id]
+                    carrying_batch = None
+
+
 def check_netting(history: History, report: Report) -> None:
     check = report.check_rule
     # The members stopped reading at different batches, after the last that had trades.
@@ -56,8 +81,7 @@ def check_netting(history: History, report: Report) -> None:
             if batch_id not in member.settlements or batch_id not in member.calls:
                 continue
             positions = Counter({item.asset: item.net for item in member.calls[batch_id].positions})
-            # A call's positions omit the carried trades (docs/commands.md), and no event of the
-            # member API has their net, so only their transfers are checked.
+            # A call's positions omit the carried trades, which `check_carried_trades` covers.
             expected = compute_net(bic, member.list_trades(member.new_numbers[batch_id]))
             evidence = (bic, batch_id, positions, expected)
             check("FrozenPositions", "the net of the new trades", positions == expected, evidence)

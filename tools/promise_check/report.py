@@ -6,7 +6,7 @@ PROMISES = {
     "TradeDurability": "An acknowledged trade keeps its batch, number and terms; none is invented.",
     "ExactlyOnce": "A trade is accepted once, is in one batch at a time, and ends once.",
     "Rejections": "A valid trade is rejected only for other terms, or for a majority's clocks.",
-    "FrozenPositions": "Positions are the net of new trades, sum to zero, and never change.",
+    "FrozenPositions": "Positions are the net of the batch, sum to zero, and never change.",
     "Atomicity": "Transfers are the net of the settled trades, with both sides, and at most k - 1.",
     "OrderedFinality": "Batches settle in order, three in flight, in one chain of majorities.",
     "Exclusion": "At most 17 rounds, and only an excluded member's trades roll for lack of cover.",

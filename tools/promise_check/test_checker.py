@@ -55,7 +55,9 @@ def build_pages(bic):
             if settled_count
         ]
         settled = Settled(batch_id, f"s{batch_id}", transfers, retried, rolled, cancelled, [])
-        return Page(10 * batch_id, batch_id, [FundingCalled(batch_id, 0, positions), settled])
+        carried_cash = units["EUR"] * len(retried)
+        call = FundingCalled(batch_id, 0, positions, retried, [], len(retried), carried_cash)
+        return Page(10 * batch_id, batch_id, [call, settled])
 
     events = [Deposited("EUR", 100), Withdrawn("EUR", 7)] if bic == "A" else [Deposited("X", 9)]
     for number, trade_id in enumerate(TRADE_IDS):
@@ -206,6 +208,8 @@ CORRUPTIONS = {
     "a cancellation from the backlog": change_settlement(3, cancelled=[0]),
     "rolls from the batch": change_settlement(3, rolled=[RolledTrades("own_hold", [0])]),
     "the net of the new trades": change_call(1, positions=[]),
+    "the net of the carried trades": change_call(2, carried_cash=-10),
+    "retries of carried trades": change_call(2, retried=[1]),
     "a sum of zero": change_call(3, positions=[Position("EUR", 1)]),
     "the settled net": change_settlement(1, transfers=[]),
     "both sides": change_settlement(1, transfers=[HALF_PAYMENT]),
