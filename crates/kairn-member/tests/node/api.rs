@@ -294,3 +294,29 @@ async fn refuses_a_standing_cap_that_would_bypass_the_own_record_check() {
     let request = CommandRequest::Authorise { asset: "EUR".to_owned(), amount: U64(9) };
     assert_eq!(get_error_code(buyer.api.execute_command(&request, "a").await), "invalid_request");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn malformed_or_foreign_cursor_is_refused() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, _seller) = fixture.start_members().await;
+    let get_status =
+        async |path: String| send_json(&buyer, Method::GET, &path, None, Value::Null).await.0;
+    for cursor in ["", "-1", "1.0", "1e3", "0x1", "%00", "%FF", &"9".repeat(39), &"1".repeat(9999)]
+    {
+        for route in ["events", "pending"] {
+            let status = get_status(format!("/v1/{route}?after={cursor}")).await;
+            assert_eq!(status, StatusCode::BAD_REQUEST, "{route} after {cursor:.40}");
+        }
+    }
+    let boundaries = [0, 1, 1 << 32, i64::MAX as u64, u64::MAX - 1, u64::MAX];
+    for (epoch, log_index) in
+        boundaries.into_iter().flat_map(|it| boundaries.map(|index| (it, index)))
+    {
+        let cursor = u128::from(epoch) << 64 | u128::from(log_index);
+        let expected = if cursor <= 1 { StatusCode::OK } else { StatusCode::GONE };
+        assert_eq!(get_status(format!("/v1/events?after={cursor}")).await, expected, "{cursor}");
+    }
+    for number in boundaries {
+        assert_eq!(get_status(format!("/v1/pending?after={number}")).await, StatusCode::OK);
+    }
+}

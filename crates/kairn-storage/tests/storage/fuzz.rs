@@ -8,7 +8,7 @@ use kairn_protocol::BatchId;
 use kairn_storage::{Chunk, Manifest, Result, TradeIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{faults::create_environment, history, log, snapshot, trade_index};
 
@@ -109,6 +109,37 @@ async fn trade_index_survives_malformed_manifests_and_headers() {
     trade_index::insert_trades(&mut index, 0..300).unwrap();
     trade_index::publish_checkpoint(&store, index.checkpoint(), 300).unwrap();
     fuzz_envelopes(&disk, |environment| read_index(trade_index::open_latest(environment)?.1));
+}
+
+/// The summary of a run of format 2 gives its block boundaries and the widths of its rows' fields.
+#[tokio::test]
+async fn trade_index_survives_malformed_run_summaries() {
+    const HEADER_BYTES: usize = PREFIX_BYTES + 5 * 8 + CHECKSUM_BYTES;
+    // Two boundaries, 64 fingerprints and the row format.
+    const SUMMARY_BYTES: usize = 2 * 4 + 64 * 3 + 10;
+    let (disk, environment) = create_environment(0);
+    let (store, mut index, _) = trade_index::open_latest(&environment).unwrap();
+    trade_index::insert_trades(&mut index, 0..64).unwrap();
+    trade_index::publish_checkpoint(&store, index.checkpoint(), 64).unwrap();
+    let read_file = |path: &Path| disk.read_file(path).unwrap().unwrap();
+    let path = disk.list_files().into_iter().find(|it| read_file(it).starts_with(b"KAIRNIDX"));
+    let (path, mut error_count) = (path.unwrap(), 0);
+    let original = read_file(&path);
+    let salt = u64::from_le_bytes(*original[PREFIX_BYTES + 8..].first_chunk().unwrap());
+    let values = [0, 1, 16, 17, 56, 57, 64, 65, u8::MAX];
+    for (offset, value) in (0..SUMMARY_BYTES).flat_map(|it| values.map(|value| (it, value))) {
+        let (image, mut contents) = (disk.clone_image(), original.clone());
+        let (summary, remainder) = contents[HEADER_BYTES..].split_at_mut(SUMMARY_BYTES);
+        summary[offset] = value;
+        let checksum = xxh3_64_with_seed(summary, salt ^ HEADER_BYTES as u64);
+        remainder[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        image.replace_file(&path, &contents).unwrap();
+        let result = trade_index::open_latest(&Environment::in_memory(&image, 0))
+            .and_then(|(_store, index, _)| read_index(index));
+        assert!(result.is_ok() || contents != original, "the test's checksum is wrong: {result:?}");
+        error_count += usize::from(result.is_err());
+    }
+    assert!(error_count > SUMMARY_BYTES * values.len() / 2, "only {error_count} were refused");
 }
 
 fn read_index(mut index: TradeIndex) -> Result<()> {
