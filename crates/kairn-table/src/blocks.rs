@@ -4,7 +4,7 @@ use std::io::Read;
 
 use memchr::{memchr, memchr_iter, memrchr};
 
-use super::InputError;
+use crate::error::InputError;
 
 /// About a millisecond of parsing, so that a block does not hold a shared thread for long.
 pub(super) const BLOCK_BYTES: usize = 256 * 1024;

@@ -2,7 +2,10 @@
 
 use csv::ByteRecord;
 
-use super::{InputError, build_reader, decode_text};
+use crate::{
+    error::InputError,
+    records::{build_reader, decode_text},
+};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROWS: usize = 20;

@@ -5,53 +5,23 @@
 //! `1,000` and `1.5` are errors, because an amount is an integer in minor units.
 
 mod blocks;
+mod error;
 mod header;
 pub mod jobs;
+mod records;
+mod row;
 
-use std::{
-    borrow::Cow,
-    fmt::{self, Display},
-    fs::File,
-    io::{Cursor, Read},
-    path::Path,
-    sync::Arc,
-};
+use std::{fs::File, io::Read, path::Path, sync::Arc};
 
-use blocks::{BlockSplitter, TextBlock};
-use csv::{ByteRecord, ReaderBuilder, Terminator};
-use encoding_rs::WINDOWS_1252;
 use encoding_rs_io::DecodeReaderBytesBuilder;
-pub use header::normalize_name;
-use header::{find_column, find_header};
-use kairn_protocol::{ParseError, parse_amount};
 
-use crate::jobs::map_ahead;
-
-const MAX_QUOTED_VALUE_BYTES: usize = 80;
-
-/// A file that is missing, unreadable or malformed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub struct InputError {
-    pub file: String,
-    /// Counted from 1. Absent if the cause concerns the whole file.
-    pub line: Option<u64>,
-    pub cause: String,
-}
-
-impl InputError {
-    pub fn new(file: impl Display, line: Option<u64>, cause: impl Display) -> Self {
-        Self { file: file.to_string(), line, cause: cause.to_string() }
-    }
-}
-
-impl Display for InputError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.line {
-            Some(line) => write!(formatter, "{}, line {line}: {}", self.file, self.cause),
-            None => write!(formatter, "{}: {}", self.file, self.cause),
-        }
-    }
-}
+use crate::{
+    blocks::BlockSplitter,
+    header::{find_column, find_header},
+    jobs::map_ahead,
+    row::{Field, Layout, RowBlock},
+};
+pub use crate::{error::InputError, header::normalize_name, row::Row};
 
 /// A CSV file, read one row at a time or in parallel blocks.
 pub struct Table {
@@ -59,27 +29,6 @@ pub struct Table {
     block: RowBlock,
     title_rows: Vec<(u64, Vec<String>)>,
     extra_columns: Vec<(usize, String)>,
-}
-
-/// What the header says about every row.
-#[derive(Clone)]
-struct Layout {
-    name: String,
-    separator: u8,
-    column_names: Vec<&'static str>,
-    /// For each of `column_names`, where a record has it.
-    fields: Vec<Option<Field>>,
-    /// The number of header fields, without trailing empty ones.
-    field_count: usize,
-}
-
-/// Consecutive rows of a table.
-struct RowBlock {
-    layout: Arc<Layout>,
-    reader: csv::Reader<Cursor<Vec<u8>>>,
-    record: ByteRecord,
-    preceding_line_count: u64,
-    end_byte_offset: u64,
 }
 
 /// The values of consecutive rows, from [`Table::parse_in_parallel`].
@@ -92,19 +41,6 @@ pub struct ParsedBlock<T> {
     /// Why the row after `values` cannot be read.
     pub error: Option<InputError>,
 }
-
-#[derive(Clone, Copy)]
-struct Field {
-    index: usize,
-    /// Whether the header has spaces around the name, which shows that those around a value are
-    /// layout. Otherwise they may be part of a trade id.
-    is_padded: bool,
-}
-
-/// The current row of a [`Table`]. A `column` is an index into the required column names followed
-/// by the optional ones.
-#[derive(Clone, Copy)]
-pub struct Row<'a>(&'a RowBlock);
 
 impl Table {
     pub fn open(
@@ -223,162 +159,10 @@ impl Table {
     }
 }
 
-impl RowBlock {
-    fn new(layout: Arc<Layout>, block: TextBlock) -> Self {
-        let TextBlock { text, preceding_line_count, end_byte_offset } = block;
-        let reader = build_reader(Cursor::new(text), layout.separator);
-        Self { layout, reader, record: ByteRecord::new(), preceding_line_count, end_byte_offset }
-    }
-
-    /// Returns whether the block has another non-empty row.
-    #[inline]
-    fn advance_row(&mut self) -> Result<bool, InputError> {
-        while self.read_record() {
-            if self.record.as_slice().trim_ascii_start().is_empty() {
-                continue;
-            }
-            let (actual, expected) = (self.record.len(), self.layout.field_count);
-            if actual < expected
-                || (actual > expected && self.count_fields_without_padding() > expected)
-            {
-                let cause = format!("the row has {actual} fields, but the header has {expected}");
-                return Err(Row(self).build_error(cause));
-            }
-            return Ok(true);
-        }
-        Ok(false)
-    }
-
-    #[inline]
-    fn read_record(&mut self) -> bool {
-        let has_record = self.reader.read_byte_record(&mut self.record);
-        has_record.expect("a flexible reader of bytes in memory cannot fail")
-    }
-
-    #[inline]
-    fn get_field(&self, index: usize) -> &[u8] {
-        let field = &self.record[index];
-        if index + 1 == self.record.len() {
-            field.strip_suffix(b"\r").unwrap_or(field)
-        } else {
-            field
-        }
-    }
-
-    fn iter_texts(&self) -> impl Iterator<Item = String> {
-        self.record.iter().map(|field| decode_text(field).trim().to_owned())
-    }
-
-    fn count_fields_without_padding(&self) -> usize {
-        let padding = self.record.iter().rev().take_while(|field| field.trim_ascii().is_empty());
-        self.record.len() - padding.count()
-    }
-}
-
-impl<'a> Row<'a> {
-    /// Returns the field as given, unless its header is padded. An absent optional column is empty.
-    #[inline]
-    pub fn get_bytes(&self, column: usize) -> &'a [u8] {
-        let Some(Field { index, is_padded }) = self.0.layout.fields[column] else { return &[] };
-        let field = self.0.get_field(index);
-        if is_padded { field.trim_ascii() } else { field }
-    }
-
-    /// Returns the field without surrounding white space.
-    #[inline]
-    pub fn get_text(&self, column: usize) -> Result<&'a str, InputError> {
-        let text = std::str::from_utf8(self.get_bytes(column));
-        text.map(str::trim).map_err(|_| self.build_field_error(column, "is not UTF-8 text"))
-    }
-
-    /// `field_index` is from [`Table::get_extra_columns`].
-    pub fn get_extra_text(&self, field_index: usize) -> Cow<'a, str> {
-        decode_text(self.0.get_field(field_index))
-    }
-
-    /// Returns whether the header has the optional `column`.
-    pub fn has_column(&self, column: usize) -> bool {
-        self.0.layout.fields[column].is_some()
-    }
-
-    /// Applies `parse` to [`Self::get_text`].
-    pub fn parse_field<T>(
-        &self,
-        column: usize,
-        parse: impl FnOnce(&'a str) -> Result<T, ParseError>,
-    ) -> Result<T, InputError> {
-        parse(self.get_text(column)?).map_err(|error| {
-            self.build_error(format!("{} {error}", self.0.layout.column_names[column]))
-        })
-    }
-
-    /// Parses an integer from 0 to 2^63 - 1.
-    #[inline]
-    pub fn parse_amount(&self, column: usize) -> Result<u64, InputError> {
-        self.parse_optional_amount(column)?.ok_or_else(|| {
-            self.build_error(format!("{} is empty", self.0.layout.column_names[column]))
-        })
-    }
-
-    /// Like [`Self::parse_amount`], but an empty field is `None`.
-    #[inline]
-    pub fn parse_optional_amount(&self, column: usize) -> Result<Option<u64>, InputError> {
-        if let Some(amount) = parse_short_digits(self.get_bytes(column)) {
-            return Ok(Some(amount));
-        }
-        self.parse_field(column, |text| (!text.is_empty()).then(|| parse_amount(text)).transpose())
-    }
-
-    /// Returns the line on which the row starts.
-    pub fn get_line(&self) -> u64 {
-        // A record's own position precedes any blank lines, so count back from the record's end.
-        let end = self.0.reader.position();
-        let line_breaks = self.0.record.as_slice().iter().filter(|byte| **byte == b'\n');
-        self.0.preceding_line_count + end.line() - 2 - line_breaks.count() as u64
-    }
-
-    #[cold]
-    pub fn build_error(&self, cause: impl Display) -> InputError {
-        InputError::new(&self.0.layout.name, Some(self.get_line()), cause)
-    }
-
-    /// Builds an error of the form `amount "1.5" <predicate>`.
-    #[cold]
-    pub fn build_field_error(&self, column: usize, predicate: impl Display) -> InputError {
-        let value = quote_value(self.get_bytes(column));
-        self.build_error(format!("{} {value} {predicate}", self.0.layout.column_names[column]))
-    }
-}
-
-/// Parses the usual form of an amount: up to 18 digits, which cannot exceed 2^63 - 1.
-#[inline]
-fn parse_short_digits(bytes: &[u8]) -> Option<u64> {
-    let add_digit =
-        |sum: u64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + u64::from(byte - b'0'));
-    (1..=18).contains(&bytes.len()).then(|| bytes.iter().try_fold(0, add_digit))?
-}
-
-/// Decodes UTF-8, or else Windows-1252, in which spreadsheets write `€` and `£`.
-fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
-    str::from_utf8(bytes).map_or_else(|_| WINDOWS_1252.decode(bytes).0, Cow::Borrowed)
-}
-
-fn quote_value(value: &[u8]) -> String {
-    format!("{:?}", String::from_utf8_lossy(&value[..value.len().min(MAX_QUOTED_VALUE_BYTES)]))
-}
-
-/// CRLF is read as LF with a trailing CR in the last field, which keeps line numbers exact.
-fn build_reader<R: Read>(source: R, separator: u8) -> csv::Reader<R> {
-    ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .delimiter(separator)
-        .terminator(Terminator::Any(b'\n'))
-        .from_reader(source)
-}
-
 #[cfg(test)]
 mod tests {
+    use std::io::Cursor;
+
     use super::*;
 
     fn read_table(bytes: impl Into<Vec<u8>>) -> Result<Vec<(String, u64)>, String> {
