@@ -70,6 +70,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns whether the command runs every member node of a local network in this process.
+    pub fn is_local_run(&self) -> bool {
+        matches!(self, Self::Demo(_) | Self::Simulate(_) | Self::Bench(_))
+    }
+
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Replica(args) => node::run_replica(args),

@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
     let cli = cli::Cli::parse();
-    logging::start_logging(cli.log_format);
+    logging::start_logging(cli.log_format, cli.command.is_local_run());
     raise_open_file_limit();
     let output = output::Output { is_json: cli.json };
     match cli.command.run(output) {
