@@ -28,10 +28,11 @@ pub struct ParametersArgs {
     /// The most new trades in a batch
     #[arg(long, value_name = "N")]
     max_batch_trades: Option<u32>,
-    /// The most rolled trades that rejoin one batch
+    /// Before rules 4: the most rolled trades that one batch retries
     #[arg(long, value_name = "N")]
     max_retry_trades: Option<u32>,
-    /// The most unsettled trades of one submitter
+    /// The most rolled trades of one submitter. A quarter of it limits the unsettled trades with one
+    /// counterparty
     #[arg(long, value_name = "N")]
     max_pending_trades: Option<u64>,
     /// The age of the oldest trade date that is accepted
