@@ -1,6 +1,6 @@
 //! What a replica reports about itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use kairn_protocol::{LogIndex, ReplicaId};
 
@@ -40,6 +40,4 @@ pub struct Progress {
     pub first_log_index: Option<LogIndex>,
     pub last_log_index: Option<LogIndex>,
     pub committed_index: Option<LogIndex>,
-    /// On the leader, the last index that each replica has acknowledged.
-    pub matched_indexes: BTreeMap<ReplicaId, Option<LogIndex>>,
 }

@@ -9,9 +9,7 @@ use tokio::time::Instant;
 use crate::{
     error::FatalError,
     node::Node,
-    raft::{
-        Metrics, Raft, get_committed_index, iter_matched_indexes, read_metrics, wait_for_raft_error,
-    },
+    raft::{Metrics, Raft, get_committed_index, read_metrics, wait_for_raft_error},
     raft_types::{from_raft_membership, get_ballot},
     status::{Progress, Role, Status},
 };
@@ -25,7 +23,6 @@ pub(crate) fn read_progress(node: &Node) -> Progress {
         first_log_index: range.clone().next(),
         last_log_index: range.end.checked_sub(1),
         committed_index: metrics.as_ref().and_then(get_committed_index),
-        matched_indexes: metrics.iter().flat_map(iter_matched_indexes).collect(),
     }
 }
 
