@@ -40,7 +40,8 @@ pub struct Report {
     pub is_audited: bool,
     /// The members without a summary, which were checked from their streams on the replicas.
     pub lost_members: Vec<String>,
-    pub unchecked: Option<String>,
+    /// What the loss of members and replicas left unchecked.
+    pub unchecked: Vec<String>,
     /// The checks that failed. The other figures mean nothing unless it is empty.
     pub failures: Vec<String>,
     pub batches: Vec<BatchRow>,
@@ -218,8 +219,8 @@ impl fmt::Display for Report {
             writeln!(formatter, "  {name}   {}; members: {}", class.ack_ms, class.member_count)?;
         }
         writeln!(formatter, "finality  {}", self.finality_ms)?;
-        if let Some(text) = &self.unchecked {
-            writeln!(formatter, "lost      {}; not checked {text}", self.lost_members.join(", "))?;
+        for text in &self.unchecked {
+            writeln!(formatter, "unchecked {text}")?;
         }
         let audit = if self.is_audited { ", and a full audit" } else { "" };
         match self.failures.len() {

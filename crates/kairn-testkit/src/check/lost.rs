@@ -9,12 +9,20 @@ use anyhow::Result;
 use bytes::Bytes;
 use kairn_protocol::*;
 
-use super::{BatchSummary, Checker, MemberSummary, Verdict, replay::replay_stream};
+use super::{
+    BatchSummary, Checker, MemberSummary, Verdict,
+    replay::{MemberHistory, replay_stream},
+};
 use crate::{Exchange, Record, RunPlan};
 
-pub const UNCHECKED_FOR_LOST_MEMBERS: &str = "that the network has every trade and command that they \
-    had an answer to, and only those that they sent; their funding decisions, books and latencies; and \
-    that their trades settle";
+/// Returns what cannot be checked for `members`.
+pub fn describe_lost_members(members: &[impl std::fmt::Debug]) -> String {
+    format!(
+        "for the lost members {members:?}, that the network has every trade and command that they had \
+         an answer to, and only those that they sent; their funding decisions, books and latencies; \
+         and that their trades settle"
+    )
+}
 
 impl Checker<'_> {
     /// If more than `max_count` records are incomplete, none is excused.
@@ -32,9 +40,7 @@ impl Checker<'_> {
         }
         if (1..=max_count).contains(&members.len()) {
             let ids = Vec::from_iter(members.iter().map(|member| member.0));
-            verdict
-                .unchecked
-                .push(format!("for the lost members {ids:?}, {UNCHECKED_FOR_LOST_MEMBERS}"));
+            verdict.unchecked.push(describe_lost_members(&ids));
             self.lost_members = members;
         }
     }
@@ -51,18 +57,25 @@ pub struct LostMembers {
     pub rolled_trades: BTreeMap<TradeNumber, bool>,
 }
 
+/// The checked stream of one lost member.
+pub struct LostMember(MemberId, MemberHistory, Verdict);
+
+impl LostMember {
+    pub fn replay_stream(genesis: &Genesis, member: MemberId, pages: Vec<Bytes>) -> Result<Self> {
+        // A run on several machines suspends no member.
+        replay_stream(genesis, member, pages, &[]).map(|it| Self(member, it.0, it.1))
+    }
+}
+
 impl LostMembers {
-    /// Checks the `pages` of the stream of `member`, and returns its summary through `last_batch`.
+    /// Returns the member's summary through `last_batch`.
     pub fn rebuild_summary(
         &mut self,
-        genesis: &Genesis,
+        network_id: NetworkId,
         plan: &RunPlan,
-        member: MemberId,
-        pages: Vec<Bytes>,
+        LostMember(member, history, verdict): LostMember,
         last_batch: BatchId,
-    ) -> Result<MemberSummary> {
-        // A run on several machines suspends no member.
-        let (history, verdict) = replay_stream(genesis, member, pages, &[])?;
+    ) -> MemberSummary {
         self.verdict.merge(verdict);
         self.bics.push(plan.scenario.members[member.to_index()].bic.clone());
         let rolls = history.last_rolls.into_iter().filter(|it| it.0.batch_id() <= last_batch);
@@ -75,10 +88,9 @@ impl LostMembers {
         let accepted_count = batches.iter().map(|batch| batch.acknowledged.count).sum();
         self.unsent_count +=
             (plan.iter_trades(member).count() as u64).saturating_sub(accepted_count);
-        let (network_id, plan_digest) = (genesis.compute_network_id(), plan.compute_digest());
-        Ok(MemberSummary {
+        MemberSummary {
             network_id,
-            plan_digest,
+            plan_digest: plan.compute_digest(),
             member,
             batches,
             format_version: super::SUMMARY_FORMAT_VERSION,
@@ -89,6 +101,6 @@ impl LostMembers {
             movements: Default::default(),
             closing_balances: Default::default(),
             closing_batch: BatchId(0),
-        })
+        }
     }
 }

@@ -32,7 +32,7 @@ use rayon::prelude::*;
 
 pub(crate) use self::{
     digest::*,
-    lost::{LostMembers, UNCHECKED_FOR_LOST_MEMBERS},
+    lost::{LostMember, LostMembers, describe_lost_members},
     verdict::check,
 };
 pub use self::{merge::Evidence, summary::*, verdict::*};
@@ -80,6 +80,7 @@ impl<'a> Checker<'a> {
                 replay::replay_stream(genesis, member, read_stream(member.into())?, &suspensions);
             let (mut history, verdict) =
                 replay.with_context(|| format!("cannot decode the stream of member {member}"))?;
+            history.last_rolls = Default::default();
             index_builder.insert_trades(std::mem::take(&mut history.accepted));
             Ok((member, (history, verdict)))
         });

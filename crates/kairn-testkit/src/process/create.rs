@@ -10,7 +10,7 @@ use kairn_protocol::{
     GatewayId, GatewayInfo, Genesis, MemberAdmission, ReplicaId, ReplicaInfo, ReplicaKey,
     limits::{MAX_GATEWAYS, MAX_REPLICAS},
 };
-use kairn_replica::{ConsoleConfig, FaultInjection, ReplicaConfig};
+use kairn_replica::{ConsoleConfig, FaultInjection, Faults, ReplicaConfig};
 use kairn_scenario::ScenarioMember;
 use rayon::prelude::*;
 
@@ -38,7 +38,8 @@ pub struct Topology {
     member_addresses: Vec<SocketAddr>,
     /// The address of each replica's console. Replicas beyond the list have none.
     console_addresses: Vec<SocketAddr>,
-    has_fault_injection: bool,
+    /// The first contents of each replica's fault control file, if the replicas poll one.
+    faults: Option<Faults>,
     cores_per_replica: Option<usize>,
 }
 
@@ -92,8 +93,12 @@ impl Topology {
         }
     }
 
-    pub fn with_fault_injection(self) -> Self {
-        Self { has_fault_injection: true, ..self }
+    pub(crate) fn with_fault_injection(self) -> Self {
+        Self { faults: Some(Faults::default()), ..self }
+    }
+
+    pub fn with_delayed_settlement(self) -> Self {
+        Self { faults: Some(Faults { delay_settle: true, ..Faults::default() }), ..self }
     }
 
     pub(crate) fn for_local_run(options: &LocalRunOptions) -> Result<Self> {
@@ -105,7 +110,7 @@ impl Topology {
         )?;
         topology.console_addresses.truncate(options.has_console.into());
         topology.cores_per_replica = options.cores_per_replica;
-        Ok(Self { has_fault_injection: !options.faults.is_empty(), ..topology })
+        Ok(if options.faults.is_empty() { topology } else { topology.with_fault_injection() })
     }
 }
 
@@ -243,9 +248,11 @@ impl Topology {
             token_file: "console-token".into(),
             tls: None,
         });
-        config.fault_injection = self
-            .has_fault_injection
-            .then(|| FaultInjection { control_file: FAULT_CONTROL_FILE.into() });
+        if let Some(faults) = &self.faults {
+            config.fault_injection =
+                Some(FaultInjection { control_file: FAULT_CONTROL_FILE.into() });
+            save_toml(&layout.get_fault_control_file(replica.id), faults)?;
+        }
         let directory = layout.get_replica_directory(replica.id);
         network.save(&directory.join(NETWORK_FILE))?;
         Ok(save_toml(&directory.join(REPLICA_CONFIG_FILE), &config)?)

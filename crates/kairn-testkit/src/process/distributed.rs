@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::Client;
 use kairn_protocol::{BatchId, Identity, MemberId, Principal};
 
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     DEALER, Progress, ProgressSink, Report, RunPlan,
-    check::{LostMembers, MemberSummary, SUMMARY_FORMAT_VERSION},
+    check::{LostMember, LostMembers, MemberSummary, SUMMARY_FORMAT_VERSION},
     clock::Poller,
     files::find_files,
     member::{Member, MemberGroup},
@@ -32,8 +33,11 @@ use crate::{
 const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// From the schedule's command to the start of the load: several polls of every member.
 const START_DELAY: Duration = Duration::from_secs(3);
+/// A member counts as lost before the start if no other member has started for this long.
+const START_LOSS_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CONCURRENT_READS: usize = 16;
 const CRASH_OUTAGE: Duration = Duration::from_secs(2);
-/// How often the operator is told which member it is waiting for.
+/// How often the operator is told which members it is waiting for.
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 const ALREADY_RUN: &str = "this network has already run: remove every node's data directory and data.served, or create a new network";
 const SUMMARY_PREFIX: &str = "summary-";
@@ -42,10 +46,14 @@ const FAILURE_PREFIX: &str = "failure-";
 
 /// Provisions a new network, waits for up to `timeout` until every member's node has started, and
 /// sets the schedule. Returns the Unix time in milliseconds at which the load starts.
+///
+/// It signs the agreements of up to `max_lost_count` members that do not start, with their keys in
+/// `layout`, so that the other members' trades with them are accepted.
 pub async fn provision_network(
     layout: &NetworkLayout,
     plan: &RunPlan,
     timeout: Duration,
+    max_lost_count: usize,
     progress: &ProgressSink,
 ) -> Result<u64> {
     progress(&Progress::Step("waiting for the replicas".to_owned()));
@@ -59,18 +67,34 @@ pub async fn provision_network(
     let monitor = layout.create_monitor(Sink::Discard)?;
     monitor.wait_for_gateways().await?;
     let poller = Poller::new("every member has started", timeout);
-    let mut last_report = Instant::now();
-    for (id, member) in plan.scenario.iter_member_ids().zip(&plan.scenario.members) {
-        while monitor.client.get_account(id).await?.agreements.len() + 1 < member_count {
-            if last_report.elapsed() >= WAIT_REPORT_INTERVAL {
-                last_report = Instant::now();
-                let bic = &member.bic;
-                progress(&Progress::Step(format!("waiting for member {bic}: see its output")));
-            }
-            let retry = poller.wait_for_retry().await;
-            retry
-                .with_context(|| format!("member {} has not signed its agreements", member.bic))?;
+    let (mut last_report, mut last_start) = (Instant::now(), Instant::now());
+    let mut missing = Vec::from_iter(plan.scenario.iter_member_ids());
+    loop {
+        let find_missing = async |id| {
+            let agreement_count = monitor.client.get_account(id).await?.agreements.len();
+            anyhow::Ok((agreement_count + 1 < member_count).then_some(id))
+        };
+        let reads = stream::iter(missing.clone()).map(find_missing).buffered(MAX_CONCURRENT_READS);
+        let remaining: Vec<_> =
+            reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        if std::mem::replace(&mut missing, remaining).len() > missing.len() {
+            last_start = Instant::now();
         }
+        let Some(first) = missing.first() else { break };
+        let (count, bic) = (missing.len(), &plan.scenario.members[first.to_index()].bic);
+        if count <= max_lost_count && last_start.elapsed() >= START_LOSS_TIMEOUT {
+            progress(&Progress::Step(format!("starting without {count} members, such as {bic}")));
+            layout.sign_agreements(plan, missing).await?;
+            break;
+        }
+        if last_report.elapsed() >= WAIT_REPORT_INTERVAL {
+            last_report = Instant::now();
+            progress(&Progress::Step(format!(
+                "waiting for {count} members, such as {bic}: see its output"
+            )));
+        }
+        let retry = poller.wait_for_retry().await;
+        retry.with_context(|| format!("member {bic} has not signed its agreements"))?;
     }
     Ok(authorities.start_schedule(plan, START_DELAY).await?.get_start_time_ms())
 }
@@ -264,12 +288,23 @@ async fn wait_for_first_close(client: &Client) -> Result<u64> {
     }
 }
 
+/// The most machines that a check may find lost.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct LossLimits {
+    /// Check up to this many members without a summary or a complete record from their streams on
+    /// the replicas
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub max_lost_members: usize,
+    /// Omit up to this many replicas that do not answer
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub max_lost_replicas: usize,
+}
+
 pub struct MergeOptions {
     pub audit_mode: AuditMode,
     /// Whether a fault may have made a funded member miss a funding call.
     pub allows_rolls: bool,
-    /// The most members that may lack a summary.
-    pub max_lost_count: usize,
+    pub limits: LossLimits,
 }
 
 /// Checks the summaries below `summary_directory` against each other and the running replicas, and
@@ -279,7 +314,7 @@ pub async fn merge_run(
     plan: &RunPlan,
     summary_directory: &Path,
     output_directory: &Path,
-    MergeOptions { audit_mode, allows_rolls, max_lost_count }: MergeOptions,
+    MergeOptions { audit_mode, allows_rolls, limits }: MergeOptions,
     progress: &ProgressSink,
 ) -> Result<Report> {
     let mut summaries = read_summaries(summary_directory)?;
@@ -288,8 +323,7 @@ pub async fn merge_run(
     let own_summaries = summaries.iter().filter(|summary| summary.network_id == network_id);
     let last_batch = own_summaries.map(MemberSummary::get_settled_batch).min().unwrap_or_default();
     let monitor = layout.create_monitor(Sink::Discard)?;
-    // Fails clearly if the replicas have been stopped.
-    monitor.client.with_timeout(Duration::from_secs(10)).get_identity().await?;
+    let lost_replicas = monitor.exclude_lost_replicas(limits.max_lost_replicas).await?;
     let network = NetworkRecorder::new(monitor.client.clone(), plan);
     let network_record = tokio::select! {
         record = network.wait_for_batch(last_batch) => record?,
@@ -303,21 +337,28 @@ pub async fn merge_run(
     };
     let mut missing = Vec::from_iter(plan.scenario.iter_member_ids());
     missing.retain(|member| summaries.iter().all(|summary| summary.member != *member));
-    let (mut lost, log_index) =
-        (LostMembers::default(), monitor.client.get_identity().await?.log_index);
-    for &member in missing.iter().filter(|_| missing.len() <= max_lost_count) {
-        ensure!(last_batch >= BatchId::FIRST, "no member has a summary");
+    missing.truncate(if missing.len() <= limits.max_lost_members { missing.len() } else { 0 });
+    ensure!(missing.is_empty() || last_batch >= BatchId::FIRST, "no member has a summary");
+    let log_index = monitor.client.get_identity().await?.log_index;
+    let replay_stream = async |member: MemberId| {
         let (mut stream, mut pages) = (monitor.client.subscribe(member.into(), 0), Vec::new());
         while stream.cursor() < log_index {
             pages.push(stream.next_page().await?.frames);
         }
-        let genesis = &monitor.endpoint.network.genesis;
-        summaries.push(lost.rebuild_summary(genesis, plan, member, pages, last_batch)?);
+        let genesis = monitor.endpoint.network.genesis.clone();
+        tokio::task::spawn_blocking(move || LostMember::replay_stream(&genesis, member, pages))
+            .await?
+    };
+    let mut replays = stream::iter(missing).map(replay_stream).buffered(MAX_CONCURRENT_READS);
+    let mut lost = LostMembers::default();
+    while let Some(member) = replays.try_next().await? {
+        summaries.push(lost.rebuild_summary(network_id, plan, member, last_batch));
     }
     let mut report =
         check_run(plan, &monitor, network_record, (summaries, lost), Vec::new(), &options)
             .await?
             .report;
+    report.unchecked.extend(lost_replicas);
     for file in find_files(summary_directory, FAILURE_PREFIX, ".txt")? {
         report.failures.push(fs::read_to_string(file)?);
     }

@@ -7,15 +7,17 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use kairn_api::{NetworkConfig, TlsConnector, load_key, load_secret};
 use kairn_client::Client;
 use kairn_member::MemberConfig;
 use kairn_platform::Environment;
-use kairn_protocol::{GatewayId, ReplicaId};
+use kairn_protocol::{GatewayId, MemberId, ReplicaId};
 use kairn_replica::ReplicaConfig;
 use tokio::sync::Semaphore;
 
 use crate::{
+    RunPlan,
     driver::{AUDITOR, Endpoint},
     record::{Recorder, Sink},
     run::ReplicaMonitor,
@@ -28,6 +30,8 @@ pub const MEMBER_CONFIG_FILE: &str = "member.toml";
 pub const REPLICA_CONFIG_FILE: &str = "replica.toml";
 pub const FAULT_CONTROL_FILE: &str = "faults.toml";
 pub const DATA_DIRECTORY: &str = "data";
+
+const MAX_CONCURRENT_AGREEMENTS: usize = 64;
 
 /// Simulated members share one disk, often with the replicas. After each batch all of them sync
 /// their statements, and without this limit a replica's log would queue behind hundreds of syncs.
@@ -101,6 +105,21 @@ impl NetworkLayout {
 
     pub(crate) fn create_member_client(&self, bic: &str) -> Result<Client> {
         Ok(load_endpoint(&self.get_member_directory(bic))?.create_client())
+    }
+
+    /// Signs the agreements of `members`, as their nodes would.
+    pub(crate) async fn sign_agreements(
+        &self,
+        plan: &RunPlan,
+        members: Vec<MemberId>,
+    ) -> Result<()> {
+        let sign_agreements = async |member: MemberId| {
+            let client =
+                self.create_member_client(&plan.scenario.members[member.to_index()].bic)?;
+            Ok(client.execute(&plan.scenario.build_agreements(member)).await.map(drop)?)
+        };
+        let agreements = stream::iter(members).map(sign_agreements);
+        agreements.buffer_unordered(MAX_CONCURRENT_AGREEMENTS).try_collect().await
     }
 
     pub(crate) fn create_monitor(&self, sink: Sink) -> Result<ReplicaMonitor> {

@@ -20,7 +20,8 @@ use cluster::LocalCluster;
 use cores::{CoreAssignment, pin_thread};
 pub use create::{Topology, create_network};
 pub use distributed::{
-    MemberRunOptions, MergeOptions, drain_run, merge_run, provision_network, run_members,
+    LossLimits, MemberRunOptions, MergeOptions, drain_run, merge_run, provision_network,
+    run_members,
 };
 pub use history::{HistoryPlan, HistoryReport, run_history};
 pub use layout::NetworkLayout;

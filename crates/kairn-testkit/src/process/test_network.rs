@@ -3,10 +3,9 @@
 use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
 use kairn_member::{MemberConfig, api::ApiClient};
 use kairn_platform::{FileSystem, LocalFileSystem};
-use kairn_protocol::{GatewayInfo, MemberId, ReplicaInfo};
+use kairn_protocol::{GatewayInfo, ReplicaInfo};
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -16,7 +15,6 @@ use crate::{
 };
 
 const MEMBER_START_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_CONCURRENT_AGREEMENTS: usize = 64;
 
 /// The nodes of a network that is ready for trades.
 #[derive(Clone, Debug, Serialize)]
@@ -102,14 +100,7 @@ async fn provision_once(
     }
     progress(&Progress::Step("provisioning members, instruments and balances".to_owned()));
     let authorities = cluster.provision_ledger(plan).await?;
-    let sign_agreements = async |member: MemberId| {
-        let client =
-            cluster.layout.create_member_client(&plan.scenario.members[member.to_index()].bic)?;
-        client.execute(&plan.scenario.build_agreements(member)).await?;
-        anyhow::Ok(())
-    };
-    let agreements = stream::iter(plan.scenario.iter_member_ids()).map(sign_agreements);
-    agreements.buffer_unordered(MAX_CONCURRENT_AGREEMENTS).try_collect::<()>().await?;
+    cluster.layout.sign_agreements(plan, plan.scenario.iter_member_ids().collect()).await?;
     authorities.start_schedule(plan, Duration::ZERO).await.map(drop)
 }
 

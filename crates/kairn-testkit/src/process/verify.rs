@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
-use super::NetworkLayout;
+use super::{LossLimits, NetworkLayout};
 use crate::{
     RunPlan, Verdict, WorkloadKind, check::Checker, files::find_files, record::*,
     run::ReplicaMonitor,
@@ -78,7 +78,7 @@ pub async fn verify_run(
     plan: &RunPlan,
     record_directory: &Path,
     isolations: Vec<Isolation>,
-    max_lost_count: usize,
+    limits: LossLimits,
 ) -> Result<Verdict> {
     let files = find_files(record_directory, RECORD_PREFIX, RECORD_SUFFIX)?;
     let kind = plan.get_workload().context("the plan is not a generated workload")?.get_spec().kind;
@@ -91,8 +91,7 @@ pub async fn verify_run(
     };
     let records = Vec::from_iter(isolations.iter().map(|isolation| isolation.0.clone()));
     let monitor = layout.create_monitor(Sink::Memory(Arc::new(records.into())))?;
-    // Fails clearly if the replicas have been stopped.
-    monitor.client.with_timeout(Duration::from_secs(10)).get_identity().await?;
+    let lost_replicas = monitor.exclude_lost_replicas(limits.max_lost_replicas).await?;
     for (_, command) in plan.scenario.build_opening_deposits() {
         let outcome = Outcome::Applied(Receipt::Done);
         monitor.recorder.record_event(Exchange::Command {
@@ -111,9 +110,12 @@ pub async fn verify_run(
     let (pool, runtime) =
         (rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?, Handle::current());
     let check = move || {
-        pool.install(|| check_files(&files, &monitor, member_count, max_lost_count, &runtime))
+        pool.install(|| {
+            check_files(&files, &monitor, member_count, limits.max_lost_members, &runtime)
+        })
     };
     let (mut verdict, has_probes) = tokio::task::spawn_blocking(check).await??;
+    verdict.unchecked.extend(lost_replicas);
     let gaps = [
         (!has_probes, "reads during the run (no record of `load probe`)"),
         (isolations.is_empty(), "MinorityRefusal (no --isolated period)"),

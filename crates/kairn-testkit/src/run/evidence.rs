@@ -64,8 +64,9 @@ pub async fn check_run(
     let mut verdict = evidence.check_summaries();
     verdict.merge(lost.verdict);
     let mut report = Report {
-        unchecked: (!lost.bics.is_empty())
-            .then(|| format!("for lost_members, {UNCHECKED_FOR_LOST_MEMBERS}")),
+        unchecked: Vec::from_iter(
+            (!lost.bics.is_empty()).then(|| describe_lost_members(&lost.bics)),
+        ),
         lost_members: lost.bics,
         max_batches_in_flight: max_batches_in_flight.max(1),
         term_count: term_count.unwrap_or(0),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use kairn_client::Client;
 use kairn_protocol::*;
@@ -18,6 +18,9 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a replica gets to start, to be elected, or to catch up from an empty disk.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A replica that answers nothing for this long after a run counts as lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// New replicas also leave term 0 one by one, but within far less than this many seconds.
 const MIXED_DATA_SECONDS: u32 = 10;
@@ -49,13 +52,16 @@ pub struct ReplicaMonitor {
     pub recorder: Recorder,
     /// A client that knows the current replicas.
     probe: Mutex<Client>,
+    /// The replicas that [`Self::list_replicas`] omits.
+    lost_replicas: Mutex<Vec<ReplicaId>>,
     usage: Mutex<BTreeMap<Host, Usage>>,
 }
 
 impl ReplicaMonitor {
     pub fn new(endpoint: Endpoint, recorder: Recorder) -> Self {
         let (client, probe) = (endpoint.create_client(), endpoint.create_client().into());
-        Self { client, endpoint, recorder, probe, usage: Mutex::default() }
+        let (lost_replicas, usage) = Default::default();
+        Self { client, endpoint, recorder, probe, lost_replicas, usage }
     }
 
     pub fn set_replicas(&self, replicas: &[ReplicaInfo]) {
@@ -65,7 +71,35 @@ impl ReplicaMonitor {
     }
 
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
-        self.probe.lock().list_replicas().iter().map(|replica| replica.id).collect()
+        let ids = self.probe.lock().list_replicas().into_iter().map(|replica| replica.id);
+        ids.filter(|id| !self.lost_replicas.lock().contains(id)).collect()
+    }
+
+    /// Fails unless the network serves, and at most `max_count` replicas never answer. Later checks
+    /// omit those, and the returned text says so.
+    pub(crate) async fn exclude_lost_replicas(&self, max_count: usize) -> Result<Option<String>> {
+        self.client.with_timeout(LOSS_TIMEOUT).get_identity().await?;
+        let (mut lost, poller) =
+            (self.list_replicas(), Poller::new("replicas answer", LOSS_TIMEOUT));
+        loop {
+            let statuses = self.fetch_statuses().await;
+            lost.retain(|id| statuses.iter().all(|status| status.replica != *id));
+            if lost.is_empty() || max_count == 0 {
+                return Ok(None);
+            }
+            if poller.wait_for_retry().await.is_err() {
+                break;
+            }
+        }
+        let ids = Vec::from_iter(lost.iter().map(|replica| replica.0));
+        ensure!(
+            ids.len() <= max_count,
+            "replicas {ids:?} do not answer, but at most {max_count} may be lost"
+        );
+        *self.lost_replicas.lock() = lost;
+        Ok(Some(format!(
+            "for the lost replicas {ids:?}, why they stopped, and their digests, streams and accounts after the run"
+        )))
     }
 
     /// Returns a client whose reads make one attempt, at `replica`.

@@ -22,6 +22,9 @@ const REPEAT_PROBABILITY: f64 = 0.3;
 
 /// The batches after the load that the issuers wait for a member, whose machine may be lost.
 const MAX_ACTION_BATCHES: u64 = 6;
+/// In each batch of the drain a member repeats this many of the trades that it received, and all that
+/// wait for its match.
+const MAX_REPEATED_TRADES: usize = 1024;
 
 impl Workload {
     /// Credits every balance that opened low, or from which its member may have withdrawn.
@@ -132,21 +135,31 @@ impl Actions<'_> {
         let read_pending = async |node: MemberNode| {
             let last_batch = node.client().get_identity().await?.settled_batch;
             node.wait_for_batch(last_batch.next()).await?;
-            Ok(node
-                .read_books(|books: &Books| Vec::from_iter(books.iter_pending(TradeNumber(0))))
-                .await)
+            let (holds, held_ids) = (holds.clone(), held_ids.clone());
+            let select_trades = move |books: &Books| {
+                let (mut pending_count, mut received, mut held) = (0, Vec::new(), Vec::new());
+                for pending in books.iter_pending(TradeNumber(0)) {
+                    let trade = &pending.trade;
+                    pending_count += 1;
+                    if !trade.is_own_submission
+                        && (pending.is_unmatched || received.len() < MAX_REPEATED_TRADES)
+                    {
+                        received.push(to_new_trade(trade));
+                    }
+                    if holds.contains(&trade.number) || held_ids.contains(&trade.trade_id) {
+                        held.push(trade.number);
+                    }
+                }
+                (pending_count, received, held)
+            };
+            Ok(node.read_books(select_trades).await)
         };
-        let pending = member.call_node(read_pending).await?;
-        tracing::debug!(member = %member.id, ?pending);
-        let received = pending.iter().filter(|it| !it.trade.is_own_submission);
-        member.submit_trades(&Vec::from_iter(received.map(|it| to_new_trade(&it.trade)))).await?;
-        let trades = pending.iter().map(|pending| &pending.trade);
-        let held =
-            trades.filter(|it| holds.contains(&it.number) || held_ids.contains(&it.trade_id));
-        try_join_all(
-            held.map(|it| self.execute_command(member, Command::Release { trade: it.number })),
-        )
-        .await?;
-        Ok(pending.len())
+        let (pending_count, received, held) = member.call_node(read_pending).await?;
+        tracing::debug!(member = %member.id, pending_count, ?received, ?held);
+        let submissions = received.chunks(MAX_REPEATED_TRADES).map(|it| member.submit_trades(it));
+        try_join_all(submissions).await?;
+        let release = |trade| self.execute_command(member, Command::Release { trade });
+        try_join_all(held.into_iter().map(release)).await?;
+        Ok(pending_count)
     }
 }

@@ -8,6 +8,7 @@ use kairn_api::{create_settlement_client, proto::SubmitRequest};
 use kairn_member::NewTrade;
 use kairn_protocol::*;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::{Actions, DEALER};
@@ -44,8 +45,11 @@ pub async fn submit_probe(
         ..Default::default()
     }]);
     let channel = member.endpoint.connector.create_channel(&replica.address, replica.key);
-    let mut responses =
-        create_settlement_client(channel).submit(requests.chain(stream::pending())).await?;
+    // The transport keeps a request stream that has not ended, which counts against the member's calls.
+    let end = CancellationToken::new();
+    let _end_guard = end.clone().drop_guard();
+    let requests = requests.chain(stream::pending()).take_until(end.cancelled_owned());
+    let mut responses = create_settlement_client(channel).submit(requests).await?;
     while let Some(response) = responses.get_mut().message().await? {
         if let Some(reply) = response.replies.first() {
             return decode(&reply.outcome).map_err(|error| Status::internal(error.to_string()));

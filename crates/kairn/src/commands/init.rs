@@ -35,10 +35,9 @@ pub struct InitArgs {
     /// Exclude whole members, and add none of their trades back
     #[arg(long)]
     no_readmission: bool,
-    /// Make each replica poll faults.toml in its directory, where `delay_settle = true` keeps three
-    /// batches in flight
+    /// Keep three batches in flight, through a faults.toml that each replica polls in its directory
     #[arg(long)]
-    fault_injection: bool,
+    delay_settle: bool,
     #[command(flatten)]
     workload: WorkloadArgs,
     /// The trades per second that `kairn load` plays [default: 40000]
@@ -66,7 +65,7 @@ impl InitArgs {
             }
         };
         let topology =
-            if self.fault_injection { topology.with_fault_injection() } else { topology };
+            if self.delay_settle { topology.with_delayed_settlement() } else { topology };
         let spec = self.workload.build_spec();
         let workload = WorkloadSpec {
             rate: self.rate.unwrap_or(spec.rate),

@@ -229,7 +229,7 @@ fn forge_trade_amounts(directory: &Path) {
 fn start_spread_out_network(workspace: &mut Workspace, options: &str) -> Vec<String> {
     let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
     workspace.write_file("hosts", &hosts.join("\n"));
-    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} --batches 4 {options}"));
+    workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} {options}"));
     for id in 1..=3 {
         let name = format!("network/replicas/{id}/replica.toml");
         workspace.write_file(&name, &workspace.read_file(&name).replace("0.0.0.0", "127.0.0.1"));
@@ -264,22 +264,51 @@ fn run_spread_out_members(workspace: &Workspace, mut directories: Vec<String>, l
 fn spread_out_run_drains_the_mixed_workload_with_three_batches_in_flight() {
     let mut workspace = Workspace::new();
     let directories =
-        start_spread_out_network(&mut workspace, "--workload mixed --fault-injection");
-    for id in 1..=3 {
-        workspace.write_file(&format!("network/replicas/{id}/faults.toml"), "delay_settle = true");
-    }
+        start_spread_out_network(&mut workspace, "--batches 10 --workload mixed --delay-settle");
     run_spread_out_members(&workspace, directories, false);
     let report = workspace.get_json("load merge summaries --output results");
     assert_eq!([&report["pending"], &report["max_batches_in_flight"]], [0, 3]);
     let verdict = workspace.get_json("load verify summaries");
     assert!(!verdict["unchecked"].to_string().contains("every trade settles"), "{verdict}");
     assert!(verdict["counts"]["rolls"].as_u64() > Some(0), "{verdict}");
+    // A probe that kept its stream open would use up the probe member's calls.
+    for file in fs::read_dir(workspace.get_path("summaries/b")).unwrap() {
+        for record in read_records(&file.unwrap().path()).unwrap_or_default() {
+            if let Exchange::Trades { answer: Err(error), .. } = record.exchange {
+                assert!(!error.contains(" open"), "{error}");
+            }
+        }
+    }
+}
+
+#[test]
+fn spread_out_run_survives_a_member_that_never_starts_and_a_lost_replica() {
+    let mut workspace = Workspace::new();
+    let mut directories = start_spread_out_network(&mut workspace, "--batches 4");
+    fs::create_dir(workspace.get_path("network/members")).unwrap();
+    let (from, to) = (directories.remove(1), "network/members/KAABDEFF");
+    fs::rename(workspace.get_path(&from), workspace.get_path(to)).unwrap();
+    let members = format!("load members {} --output summaries", directories.join(" "));
+    std::thread::scope(|scope| {
+        scope.spawn(|| workspace.get_text(&members));
+        workspace.get_text("load provision --max-lost-members 1");
+    });
+    workspace.kill_node("replicas/1");
+    let limits = "--max-lost-members 1 --max-lost-replicas 1";
+    for step in ["merge summaries --output results", "verify summaries"] {
+        let unchecked =
+            workspace.get_json(&format!("load {step} {limits}"))["unchecked"].to_string();
+        assert!(
+            unchecked.contains("lost members") && unchecked.contains("lost replicas [1]"),
+            "{unchecked}"
+        );
+    }
 }
 
 #[test]
 fn spread_out_run_survives_a_lost_machine_but_not_a_failed_process() {
     let mut workspace = Workspace::new();
-    let directories = start_spread_out_network(&mut workspace, "");
+    let directories = start_spread_out_network(&mut workspace, "--batches 4");
     run_spread_out_members(&workspace, directories.clone(), true);
     let (merge, verify) = ("load merge summaries --output results", "load verify summaries");
     workspace.expect_error(merge, 1, "member 1 has 0 summaries");
@@ -302,7 +331,7 @@ fn spread_out_run_survives_a_lost_machine_but_not_a_failed_process() {
 #[test]
 fn spread_out_run_passes_only_with_every_summary_and_record() {
     let mut workspace = Workspace::new();
-    let directories = start_spread_out_network(&mut workspace, "");
+    let directories = start_spread_out_network(&mut workspace, "--batches 4");
     let commands = [
         "load provision".to_owned(),
         "load probe --output summaries --seconds 6".to_owned(),

@@ -6,8 +6,8 @@ use std::{
 };
 
 use kairn_testkit::{
-    Isolation, MemberRunOptions, MergeOptions, NetworkLayout, RunPlan, drain_run, merge_run,
-    probe_run, provision_network, run_members, verify_run,
+    Isolation, LossLimits, MemberRunOptions, MergeOptions, NetworkLayout, RunPlan, drain_run,
+    merge_run, probe_run, provision_network, run_members, verify_run,
 };
 
 use super::{create_progress_sink, print_report};
@@ -36,6 +36,10 @@ enum Step {
         /// How long to wait for the members
         #[arg(long, default_value_t = 600, value_name = "SECONDS")]
         wait_seconds: u64,
+        /// Start without up to this many members, once no other has started for 20 s. Their keys must
+        /// be in the network's directory
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        max_lost_members: usize,
     },
     /// Run simulated members to the end of the plan, and write their summaries and their record
     Members {
@@ -75,9 +79,8 @@ enum Step {
         /// Pass even if funded trades rolled, as they may when nodes fail during the run
         #[arg(long)]
         allow_rolls: bool,
-        /// Check up to this many members without a summary from their streams on the replicas
-        #[arg(long, default_value_t = 0, value_name = "N")]
-        max_lost_members: usize,
+        #[command(flatten)]
+        limits: LossLimits,
     },
     /// Auditor: read from each replica during the run, and write the answers to a record
     Probe {
@@ -100,9 +103,8 @@ enum Step {
         /// majority in both directions. May be repeated
         #[arg(long, value_name = "REPLICA:START_MS:END_MS")]
         isolated: Vec<Isolation>,
-        /// Check up to this many members without a complete record from their streams on the replicas
-        #[arg(long, default_value_t = 0, value_name = "N")]
-        max_lost_members: usize,
+        #[command(flatten)]
+        limits: LossLimits,
     },
 }
 
@@ -113,11 +115,12 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
         RunPlan::load_workload(args.plan.as_ref().unwrap_or(&default_file))
     };
     match args.step {
-        Step::Provision { network, wait_seconds } => {
+        Step::Provision { network, wait_seconds, max_lost_members } => {
             let layout = NetworkLayout::new(network.get_directory());
             let (plan, timeout) =
                 (load_plan(layout.get_root())?, Duration::from_secs(wait_seconds));
-            let start_time_ms = block_on(provision_network(&layout, &plan, timeout, &progress))?;
+            let provision = provision_network(&layout, &plan, timeout, max_lost_members, &progress);
+            let start_time_ms = block_on(provision)?;
             output.print(&serde_json::json!({ "start_time_ms": start_time_ms }), || {
                 format!("the load starts at {}", format_time(start_time_ms))
             })
@@ -141,13 +144,9 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
             network,
             audit,
             allow_rolls,
-            max_lost_members,
+            limits,
         } => {
-            let options = MergeOptions {
-                audit_mode: audit,
-                allows_rolls: allow_rolls,
-                max_lost_count: max_lost_members,
-            };
+            let options = MergeOptions { audit_mode: audit, allows_rolls: allow_rolls, limits };
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
             let merge =
@@ -163,11 +162,10 @@ pub fn run(args: LoadArgs, output: Output) -> anyhow::Result<()> {
             let (plan, duration) = (load_plan(layout.get_root())?, Duration::from_secs(seconds));
             block_on(probe_run(&layout, &plan, &output_directory, duration))
         }
-        Step::Verify { records, network, isolated, max_lost_members } => {
+        Step::Verify { records, network, isolated, limits } => {
             let layout = NetworkLayout::new(network.get_directory());
             let plan = load_plan(layout.get_root())?;
-            let verdict =
-                block_on(verify_run(&layout, &plan, &records, isolated, max_lost_members))?;
+            let verdict = block_on(verify_run(&layout, &plan, &records, isolated, limits))?;
             output.print(&verdict.summarise(), || verdict.to_string())?;
             let violated = verdict.list_violated();
             anyhow::ensure!(violated.is_empty(), "violated guarantees: {violated:?}");
