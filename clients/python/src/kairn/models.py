@@ -206,7 +206,7 @@ class Movement:
     """`amount` is negative for a debit."""
 
     batch_id: int
-    kind: Literal["deposit", "withdrawal", "transfer"]
+    kind: Literal["deposit", "withdrawal", "transfer", "other_dates"]
     asset: str
     counterparty: str | None
     amount: int

@@ -135,7 +135,6 @@ pub(super) async fn read_archive<T: Send + 'static>(
     let job = move || read(ArchiveReader::new(disk, member)?);
     node.context().disk.environment.run_blocking(job).await.map_err(|error| match error {
         ReadError::NoBatches(_) => ApiError::not_found(error),
-        ReadError::SeveralSeries(_) => ApiError::invalid(error),
         _ => ApiError::internal(error),
     })
 }

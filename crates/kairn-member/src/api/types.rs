@@ -74,7 +74,8 @@ define_keywords! {
     SubmissionStatus { Accepted, Duplicate, Rejected, Queued, Unknown }
     TradeState { Pending, Settled, Cancelled }
     LimitKind { BatchCash, DailyCash, StandingCap, Agreement }
-    MovementKind { Deposit, Withdrawal, Transfer }
+    /// `other_dates`: the net change by batches between those of this date, which closed on others.
+    MovementKind { Deposit, Withdrawal, Transfer, OtherDates }
     InstructionKind { Hold, Release, Cancel }
     /// `matched`: the submitter's trade settles only once this member has submitted equal terms.
     /// `trusted`: the submitter's trade binds this member by itself.

@@ -15,11 +15,6 @@ pub(crate) enum ReadError {
     #[error("the member has no settled batch in this range on {0}")]
     NoBatches(TradeDate),
     #[error(
-        "the network's clock was corrected, so this date has several series of batches: {0:?}; \
-         request each with first_batch and last_batch"
-    )]
-    SeveralSeries(Vec<RangeInclusive<u64>>),
-    #[error(
         "a file under statements/ is missing or incomplete; remove the checkpoint file and restart"
     )]
     MissingFile,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{AssetId, MemberId, Statement};
+use kairn_protocol::{AssetId, BatchId, MemberId, Statement};
 
 use super::{NameSource, describe_transfers};
 use crate::{
@@ -14,17 +14,47 @@ use crate::{
 pub(super) struct BalanceReplay {
     pub opening: Amounts,
     pub closing: Amounts,
-    /// The assets with a deposit or a withdrawal.
+    /// The assets with a deposit or a withdrawal, or with any movement up to the last gap.
     moved_assets: BTreeSet<AssetId>,
-    /// The assets with a transfer, whose balances the statements certify.
-    pub certified_assets: BTreeSet<AssetId>,
+    /// The assets with a transfer since the last gap, whose balances the statements certify.
+    certified_assets: BTreeSet<AssetId>,
+    /// The assets with a transfer in every series before the last gap, if there is a gap.
+    earlier_certified_assets: Option<BTreeSet<AssetId>>,
     counterparties: BTreeSet<MemberId>,
 }
 
 impl BalanceReplay {
     pub fn new(opening: Amounts) -> Self {
         let (moved_assets, certified_assets, counterparties) = Default::default();
-        Self { closing: opening.clone(), opening, moved_assets, certified_assets, counterparties }
+        let (closing, earlier_certified_assets) = (opening.clone(), None);
+        Self {
+            opening,
+            closing,
+            moved_assets,
+            certified_assets,
+            earlier_certified_assets,
+            counterparties,
+        }
+    }
+
+    /// Returns the assets whose opening and closing balances are certified in every series.
+    pub fn list_certified_assets(&self) -> BTreeSet<AssetId> {
+        let earlier = self.earlier_certified_assets.as_ref().unwrap_or(&self.certified_assets);
+        earlier & &self.certified_assets
+    }
+
+    /// Continues from `balances` after batches of other dates, and returns the net changes by those.
+    pub fn skip_gap(&mut self, balances: Amounts) -> Vec<(AssetId, i128)> {
+        let assets = BTreeSet::from_iter(self.closing.iter_assets().chain(balances.iter_assets()));
+        let get_change =
+            |asset| i128::from(balances.get(asset)) - i128::from(self.closing.get(asset));
+        let changes = assets.into_iter().map(|asset| (asset, get_change(asset)));
+        let changes = Vec::from_iter(changes.filter(|(_, change)| *change != 0));
+        self.earlier_certified_assets = Some(self.list_certified_assets());
+        self.moved_assets.append(&mut self.certified_assets);
+        self.moved_assets.extend(changes.iter().map(|(asset, _)| asset));
+        self.closing = balances;
+        changes
     }
 
     /// Fails unless the result equals the certified balances.
@@ -60,6 +90,21 @@ impl BalanceReplay {
         let members = self.counterparties.iter();
         members.map(|it| CounterpartyLine { bic: names.get_bic(*it), member_id: it.0 }).collect()
     }
+}
+
+/// Describes the result of [`BalanceReplay::skip_gap`], for the gap that ends with `last_batch`.
+pub(super) fn describe_gap(
+    names: &impl NameSource,
+    last_batch: BatchId,
+    changes: &[(AssetId, i128)],
+) -> impl Iterator<Item = MovementView> {
+    changes.iter().map(move |&(asset, change)| MovementView {
+        batch_id: last_batch.0,
+        kind: MovementKind::OtherDates,
+        asset: names.get_asset_name(asset),
+        counterparty: None,
+        amount: I128(change),
+    })
 }
 
 /// Returns the deposits and withdrawals before a batch, then its transfers.

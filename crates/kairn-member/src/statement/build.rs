@@ -4,34 +4,115 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 use bytes::Bytes;
 use kairn_client::Directory;
-use kairn_protocol::{BatchId, Genesis, NetworkId, RollReason, Statement, TradeDate, TradeNumber};
+use kairn_protocol::{
+    AssetId, BatchId, Certificate, CertifiedStatement, Genesis, NetworkId, RollReason, Statement,
+    TradeDate, TradeNumber,
+};
 
 use super::{
     ArchiveReader, ReadError,
-    balances::{BalanceReplay, describe_movements},
+    balances::{BalanceReplay, describe_gap, describe_movements},
     directory::ProofDirectory,
-    proof::{ProofBatch, ProofHeader, encode_trades},
+    proof::{ProofBatch, ProofGap, ProofHeader, encode_trades},
     trades::{TradeReplay, collect_rolled},
 };
 use crate::{
     Checkpoint,
     api::types::{FinalTradeLine, MovementView},
-    books::{Backlog, StatementRecord},
+    books::{Amounts, Backlog, StatementRecord},
 };
 
 pub(crate) struct Day {
     reader: ArchiveReader,
     pub(super) network_id: NetworkId,
     pub(super) date: TradeDate,
+    /// From the first batch of the first series to the last of the last.
     pub(super) batches: RangeInclusive<u64>,
-    /// Whether the date has no later batch in this series, so that the pending trades are listed.
+    /// Whether the last series has no later batch, so that the pending trades are listed.
     pub(super) is_series_end: bool,
     pub(super) header: ProofHeader,
     pub(super) balances: BalanceReplay,
+    /// There are several only if the schedule or the clocks left the date and returned to it.
+    all_series: Vec<Series>,
+}
+
+/// The requested part of a run of consecutive batches of one date.
+struct Series {
+    batches: RangeInclusive<u64>,
+    /// Absent from the first series, which starts from the header.
+    gap: Option<Gap>,
     /// The unsettled trades before the first batch, in ascending order.
     opening_pending: Vec<(TradeNumber, RollReason)>,
-    /// The backlogs at both ends of the series. They have some trades of a batch that stores none.
+    /// The backlogs at both ends of the run. They have some trades of a batch that stores none.
     backlogs: [Backlog; 2],
+}
+
+/// The batches of other dates before a series.
+struct Gap {
+    proof: ProofBatch,
+    balance_changes: Vec<(AssetId, i128)>,
+}
+
+impl Series {
+    /// Opens `batches`, which are part of `run`. Also returns the balances before them.
+    fn open(
+        reader: &mut ArchiveReader,
+        checkpoint: &Checkpoint,
+        date: TradeDate,
+        run: &RangeInclusive<u64>,
+        batches: RangeInclusive<u64>,
+    ) -> Result<(Self, Amounts), ReadError> {
+        let disk = reader.disk.clone();
+        let read_opening =
+            |date, batch_id| disk.read_opening(date, batch_id)?.ok_or(ReadError::MissingFile);
+        let opening = read_opening(date, BatchId(*run.start()))?;
+        let next_batch = BatchId(run.end() + 1);
+        let closing_backlog = if next_batch > checkpoint.settled_batch {
+            checkpoint.backlog.clone()
+        } else {
+            read_opening(reader.find_date(next_batch)?.ok_or(ReadError::MissingFile)?, next_batch)?
+                .backlog
+        };
+        let pending = opening.backlog.iter_pending();
+        let mut pending: BTreeMap<_, _> =
+            pending.filter_map(|it| Some((it.trade.number, it.roll_reason?))).collect();
+        let mut balances = BalanceReplay::new(opening.balances);
+        for batch_id in *run.start()..*batches.start() {
+            let (record, statement) = read_stored_batch(reader, batch_id)?;
+            for number in statement.retried.iter().chain(statement.cancelled.iter()) {
+                pending.remove(&number);
+            }
+            pending.extend(collect_rolled(&statement));
+            balances.apply_batch(&record.movements, &statement)?;
+        }
+        let (opening_pending, backlogs) =
+            (pending.into_iter().collect(), [opening.backlog, closing_backlog]);
+        Ok((Self { batches, gap: None, opening_pending, backlogs }, balances.closing))
+    }
+
+    /// Returns the `signer_changes` and the `previous` of a [`ProofHeader`] for this series.
+    fn read_start(
+        &self,
+        reader: &mut ArchiveReader,
+        genesis: &Genesis,
+        checkpoint: &Checkpoint,
+    ) -> Result<(Vec<Certificate>, Option<CertifiedStatement>), ReadError> {
+        let first_batch = *self.batches.start();
+        let previous = reader.read_batch(BatchId(first_batch - 1))?.map(|it| it.0.certified);
+        let first_proven = BatchId(first_batch - u64::from(previous.is_some()));
+        Ok((checkpoint.signers.truncate(genesis, first_proven).changes, previous))
+    }
+
+    fn encode_known_trades(&self, record: &StatementRecord) -> Bytes {
+        if let Some(rows) = &record.trades {
+            return encode_trades(rows.iter_trades());
+        }
+        let batch_id = record.certified.certificate.result.batch_id;
+        let table = self.backlogs.iter().find_map(|backlog| backlog.get_table(batch_id));
+        encode_trades(
+            table.iter().flat_map(|it| it.iter_pending(TradeNumber(0))).map(|it| it.trade),
+        )
+    }
 }
 
 impl Day {
@@ -44,52 +125,42 @@ impl Day {
         date: TradeDate,
         requested: RangeInclusive<u64>,
     ) -> Result<Self, ReadError> {
-        let (disk, settled_batch) = (reader.disk.clone(), checkpoint.settled_batch.0);
-        let select = |series: &RangeInclusive<u64>| {
-            *series.start().max(requested.start())
-                ..=settled_batch.min(*series.end().min(requested.end()))
-        };
-        let mut all_series =
-            if disk.list_dates()?.contains(&date) { reader.list_series(date)? } else { Vec::new() };
-        all_series.retain(|series| !select(series).is_empty());
-        let series = match &all_series[..] {
-            [] => return Err(ReadError::NoBatches(date)),
-            [series] => series,
-            _ => return Err(ReadError::SeveralSeries(all_series)),
-        };
-        let read_opening =
-            |date, batch_id| disk.read_opening(date, batch_id)?.ok_or(ReadError::MissingFile);
-        let (batches, opening) = (select(series), read_opening(date, BatchId(*series.start()))?);
-        let next_batch = BatchId(series.end() + 1);
-        let closing_backlog = if next_batch.0 > settled_batch {
-            checkpoint.backlog
-        } else {
-            read_opening(reader.find_date(next_batch)?.ok_or(ReadError::MissingFile)?, next_batch)?
-                .backlog
-        };
-
-        let pending = opening.backlog.iter_pending();
-        let mut pending: BTreeMap<_, _> =
-            pending.filter_map(|it| Some((it.trade.number, it.roll_reason?))).collect();
-        let (mut balances, mut context) = (BalanceReplay::new(opening.balances), None);
-        for batch_id in *series.start()..=*batches.end() {
-            let (record, statement) = read_stored_batch(&mut reader, batch_id)?;
-            if batch_id < *batches.start() {
-                for number in statement.retried.iter().chain(statement.cancelled.iter()) {
-                    pending.remove(&number);
-                }
-                pending.extend(collect_rolled(&statement));
-            } else if batch_id == *batches.start() {
-                balances = BalanceReplay::new(balances.closing);
+        let has_date = reader.disk.list_dates()?.contains(&date);
+        let (mut all_series, mut start) = (Vec::<Series>::new(), None);
+        let (mut balances, mut context) = (BalanceReplay::new(Amounts::default()), None);
+        let mut is_series_end = false;
+        for run in if has_date { reader.list_series(date)? } else { Vec::new() } {
+            let last_settled = checkpoint.settled_batch.0.min(*run.end());
+            let batches = *run.start().max(requested.start())..=last_settled.min(*requested.end());
+            if batches.is_empty() {
+                continue;
             }
-            balances.apply_batch(&record.movements, &statement)?;
-            context = record.certified.certificate.result.context;
+            is_series_end = *batches.end() == last_settled;
+            let (mut series, opening) =
+                Series::open(&mut reader, &checkpoint, date, &run, batches)?;
+            let (signer_changes, previous) =
+                series.read_start(&mut reader, genesis, &checkpoint)?;
+            if let Some(earlier) = all_series.last() {
+                let (first, _) = read_stored_batch(&mut reader, earlier.batches.end() + 1)?;
+                let (first, previous) =
+                    (first.certified.certificate, previous.ok_or(ReadError::MissingFile)?);
+                let balance_changes = balances.skip_gap(opening.clone());
+                let proof = Box::new(ProofGap { first, signer_changes, previous, opening });
+                series.gap = Some(Gap { proof: ProofBatch::Gap(proof), balance_changes });
+            } else {
+                (start, balances) = (Some((signer_changes, previous)), BalanceReplay::new(opening));
+            }
+            for batch_id in series.batches.clone() {
+                let (record, statement) = read_stored_batch(&mut reader, batch_id)?;
+                balances.apply_batch(&record.movements, &statement)?;
+                context = record.certified.certificate.result.context;
+            }
+            all_series.push(series);
         }
-        let previous = reader.read_batch(BatchId(batches.start() - 1))?.map(|it| it.0.certified);
-        let first_proven = BatchId(batches.start() - u64::from(previous.is_some()));
+        let (signer_changes, previous) = start.ok_or(ReadError::NoBatches(date))?;
         let header = ProofHeader {
             member: checkpoint.member,
-            signer_changes: checkpoint.signers.truncate(genesis, first_proven).changes,
+            signer_changes,
             previous,
             opening: balances.opening.clone(),
             directory: ProofDirectory::new(directory, context),
@@ -98,12 +169,12 @@ impl Day {
             reader,
             network_id: checkpoint.signers.network_id,
             date,
-            is_series_end: *batches.end() == settled_batch.min(*series.end()),
-            batches,
+            is_series_end,
+            batches: *all_series[0].batches.start()
+                ..=*all_series[all_series.len() - 1].batches.end(),
             header,
             balances,
-            opening_pending: pending.into_iter().collect(),
-            backlogs: [opening.backlog, closing_backlog],
+            all_series,
         })
     }
 
@@ -111,10 +182,17 @@ impl Day {
         &mut self,
         mut write: impl FnMut(MovementView) -> io::Result<()>,
     ) -> Result<(), ReadError> {
-        for batch_id in self.batches.clone() {
-            let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
-            describe_movements(&self.header.directory, &record.movements, &statement)
-                .try_for_each(&mut write)?;
+        let names = &self.header.directory;
+        for Series { batches, gap, .. } in &self.all_series {
+            if let Some(gap) = gap {
+                describe_gap(names, BatchId(batches.start() - 1), &gap.balance_changes)
+                    .try_for_each(&mut write)?;
+            }
+            for batch_id in batches.clone() {
+                let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
+                describe_movements(names, &record.movements, &statement)
+                    .try_for_each(&mut write)?;
+            }
         }
         Ok(())
     }
@@ -126,55 +204,50 @@ impl Day {
     ) -> Result<TradeReplay, ReadError> {
         let mut replay = TradeReplay::default();
         self.for_each_proof_batch(|header, batch, statement| {
-            match batch {
-                ProofBatch::Earlier { trades, pending, .. } => {
-                    replay.add_earlier_batch(Some(statement), trades, pending)?
+            match (batch, statement) {
+                (ProofBatch::Earlier { trades, pending, .. }, _) => {
+                    replay.add_earlier_batch(statement, trades, pending)?
                 }
-                ProofBatch::Listed { trades, has_all_trades, .. } => replay
+                (ProofBatch::Listed { trades, has_all_trades, .. }, Some(statement)) => replay
                     .apply_batch(header, statement, trades, *has_all_trades)?
                     .try_for_each(&mut write)?,
+                _ => replay.skip_gap(),
             }
             Ok(())
         })?;
         Ok(replay)
     }
 
+    /// `visit` gets the statement of each item but a gap.
     pub(super) fn for_each_proof_batch(
         &mut self,
-        mut visit: impl FnMut(&ProofHeader, &ProofBatch, &Statement) -> Result<(), ReadError>,
+        mut visit: impl FnMut(&ProofHeader, &ProofBatch, Option<&Statement>) -> Result<(), ReadError>,
     ) -> Result<(), ReadError> {
-        for pending in
-            self.opening_pending.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id())
-        {
-            let (record, statement) =
-                read_stored_batch(&mut self.reader, pending[0].0.batch_id().0)?;
-            let (trades, pending) = (self.encode_known_trades(&record), pending.to_vec());
-            let batch = ProofBatch::Earlier { certified: Some(record.certified), trades, pending };
-            visit(&self.header, &batch, &statement)?;
-        }
-        for batch_id in self.batches.clone() {
-            let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
-            let (trades, has_all_trades) =
-                (self.encode_known_trades(&record), record.trades.is_some());
-            let StatementRecord { certified, movements, .. } = record;
-            visit(
-                &self.header,
-                &ProofBatch::Listed { certified, movements, trades, has_all_trades },
-                &statement,
-            )?;
+        for series in &self.all_series {
+            if let Some(gap) = &series.gap {
+                visit(&self.header, &gap.proof, None)?;
+            }
+            for pending in series
+                .opening_pending
+                .chunk_by(|left, right| left.0.batch_id() == right.0.batch_id())
+            {
+                let (record, statement) =
+                    read_stored_batch(&mut self.reader, pending[0].0.batch_id().0)?;
+                let (trades, pending) = (series.encode_known_trades(&record), pending.to_vec());
+                let batch =
+                    ProofBatch::Earlier { certified: Some(record.certified), trades, pending };
+                visit(&self.header, &batch, Some(&statement))?;
+            }
+            for batch_id in series.batches.clone() {
+                let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
+                let (trades, has_all_trades) =
+                    (series.encode_known_trades(&record), record.trades.is_some());
+                let StatementRecord { certified, movements, .. } = record;
+                let batch = ProofBatch::Listed { certified, movements, trades, has_all_trades };
+                visit(&self.header, &batch, Some(&statement))?;
+            }
         }
         Ok(())
-    }
-
-    fn encode_known_trades(&self, record: &StatementRecord) -> Bytes {
-        if let Some(rows) = &record.trades {
-            return encode_trades(rows.iter_trades());
-        }
-        let batch_id = record.certified.certificate.result.batch_id;
-        let table = self.backlogs.iter().find_map(|backlog| backlog.get_table(batch_id));
-        encode_trades(
-            table.iter().flat_map(|it| it.iter_pending(TradeNumber(0))).map(|it| it.trade),
-        )
     }
 }
 

@@ -28,7 +28,8 @@ pub(super) struct ProofHeader {
 /// absent if the certified statement has no digest of them.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ProofBatch {
-    /// A batch before the statement, whose trades `pending` were unsettled at the statement's start.
+    /// A batch before the statement, whose trades `pending` were unsettled at the statement's start,
+    /// or at the end of the preceding `Gap`.
     /// Only format 1 lacks `certified`.
     Earlier {
         certified: Option<CertifiedStatement>,
@@ -41,6 +42,18 @@ pub(super) enum ProofBatch {
         trades: Bytes,
         has_all_trades: bool,
     },
+    Gap(Box<ProofGap>),
+}
+
+/// Skips batches that closed on other dates.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ProofGap {
+    /// That of the first skipped batch.
+    pub first: Certificate,
+    /// The other fields are as in [`ProofHeader`], for the batch after the gap.
+    pub signer_changes: Vec<Certificate>,
+    pub previous: CertifiedStatement,
+    pub opening: Amounts,
 }
 
 pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes {

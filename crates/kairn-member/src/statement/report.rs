@@ -18,6 +18,8 @@ pub struct VerificationReport {
     pub last_batch: u64,
     /// The settlement digest of `last_batch`.
     pub settlement_digest: Digest,
+    /// The first and the last of each run of batches that closed on other dates, and are left out.
+    pub gaps: Vec<[u64; 2]>,
     /// The member's BIC. It is `None` before rules 4, whose certificates cover no BIC or ISIN.
     pub certified_bic: Option<String>,
     /// The history epoch of `last_batch`, or `None` before rules 4.
@@ -77,6 +79,13 @@ impl fmt::Display for VerificationReport {
                 formatter,
                 "- The balances of {asset_count} assets without a transfer: {}",
                 assets.escape_debug()
+            )?;
+        }
+        for [first, last] in &self.gaps {
+            writeln!(
+                formatter,
+                "- The content of batches {first} to {last}, which closed on other dates. The \
+                 other_dates movements are the differences between the balances around them."
             )?;
         }
         if !self.is_start_certified {

@@ -67,6 +67,11 @@ impl TradeReplay {
         Ok(trades)
     }
 
+    /// Forgets the pending trades. The proof lists those after the gap again.
+    pub fn skip_gap(&mut self) {
+        self.pending.clear();
+    }
+
     /// See [`super::proof::ProofBatch::Earlier`].
     pub fn add_earlier_batch(
         &mut self,

@@ -1,16 +1,16 @@
 //! Checks the certificates of a proof, and compares what they prove with a statement.
 
 use kairn_protocol::{
-    BacklogSummary, BatchContext, BatchId, CertifiedStatement, Digest, Genesis, Statement,
-    TradeDate, decode,
+    BacklogSummary, BatchContext, BatchId, Certificate, CertifiedStatement, Digest, Genesis,
+    Statement, TradeDate, decode,
 };
 use serde::de::DeserializeOwned;
 
 use super::{
     NameSource, VerificationReport,
-    balances::{BalanceReplay, describe_movements},
+    balances::{BalanceReplay, describe_gap, describe_movements},
     document::{Document, SectionDigest},
-    proof::{ProofBatch, ProofHeader},
+    proof::{ProofBatch, ProofGap, ProofHeader},
     trades::TradeReplay,
 };
 use crate::{
@@ -46,6 +46,18 @@ pub(super) fn decode_hex<T: DeserializeOwned>(text: &str) -> Result<T, Verificat
     Ok(decode(&bytes).map_err(BooksError::from)?)
 }
 
+fn verify_signer_changes(
+    genesis: &Genesis,
+    changes: &[Certificate],
+) -> Result<SignerHistory, BooksError> {
+    let mut signers = SignerHistory::new(genesis);
+    for certificate in changes {
+        signers.verify(certificate)?;
+        signers.advance(certificate);
+    }
+    Ok(signers)
+}
+
 pub(super) struct Verifier<'a> {
     genesis: &'a Genesis,
     header: ProofHeader,
@@ -54,6 +66,10 @@ pub(super) struct Verifier<'a> {
     last_link: Option<(BatchId, Digest)>,
     /// The first listed batch, and its date.
     start: Option<(BatchId, TradeDate)>,
+    /// Whether a listed batch follows the header or the last gap.
+    is_series_started: bool,
+    /// The first and the last batch of each gap.
+    gaps: Vec<[u64; 2]>,
     /// That of the last batch, whose directory has the names of all earlier ones.
     context: Option<BatchContext>,
     backlog: BacklogSummary,
@@ -66,11 +82,7 @@ pub(super) struct Verifier<'a> {
 
 impl<'a> Verifier<'a> {
     pub fn new(header: ProofHeader, genesis: &'a Genesis) -> Result<Self, VerificationError> {
-        let mut signers = SignerHistory::new(genesis);
-        for certificate in &header.signer_changes {
-            signers.verify(certificate).map_err(BooksError::from)?;
-            signers.advance(certificate);
-        }
+        let signers = verify_signer_changes(genesis, &header.signer_changes)?;
         let previous = header.previous.clone();
         require(previous.is_some() || header.opening.is_empty(), "opening balances")?;
         let mut verifier = Self {
@@ -80,6 +92,8 @@ impl<'a> Verifier<'a> {
             signers,
             last_link: None,
             start: None,
+            is_series_started: false,
+            gaps: Vec::new(),
             context: None,
             backlog: BacklogSummary::default(),
             movements_digest: Digest::ZERO,
@@ -102,11 +116,31 @@ impl<'a> Verifier<'a> {
 
     fn open_earlier(&self, certified: &CertifiedStatement) -> Result<Statement, BooksError> {
         let batch_id = certified.certificate.result.batch_id;
-        if self.start.is_some() || self.last_link.is_none_or(|(previous, _)| previous < batch_id) {
+        if self.is_series_started || self.last_link.is_none_or(|(previous, _)| previous < batch_id)
+        {
             return Err(BooksError::UnexpectedBatch(batch_id));
         }
         self.signers.truncate(self.genesis, batch_id).verify(&certified.certificate)?;
         Ok(certified.open_statement(self.header.member)?)
+    }
+
+    /// Both ends of the gap must be of other dates, so that it shortens neither series around it.
+    fn skip_gap(&mut self, gap: ProofGap) -> Result<(), VerificationError> {
+        let ProofGap { first, signer_changes, previous, opening } = gap;
+        let (first_batch, result) = (first.result.batch_id, &previous.certificate.result);
+        let start = self.start.filter(|_| self.is_series_started && first_batch <= result.batch_id);
+        let (_, date) = start.ok_or(VerificationError::Mismatch("batch ids"))?;
+        self.signers.verify_link(&first, self.last_link.take())?;
+        let dates = [&first.result, result].map(|it| TradeDate::from_time_ms(it.close_time_ms));
+        require(!dates.contains(&date), "dates")?;
+        self.signers = verify_signer_changes(self.genesis, &signer_changes)?;
+        self.movements_digest = self.open_next(&previous)?.movements_digest;
+        describe_gap(&self.header.directory, result.batch_id, &self.balances.skip_gap(opening))
+            .for_each(|line| self.movement_lines.add_line(&line));
+        self.trades.skip_gap();
+        self.gaps.push([first_batch.0, result.batch_id.0]);
+        self.is_series_started = false;
+        Ok(())
     }
 
     pub fn apply_batch(&mut self, batch: ProofBatch) -> Result<(), VerificationError> {
@@ -115,6 +149,7 @@ impl<'a> Verifier<'a> {
                 let statement = certified.map(|it| self.open_earlier(&it)).transpose()?;
                 return Ok(self.trades.add_earlier_batch(statement.as_ref(), &trades, &pending)?);
             }
+            ProofBatch::Gap(gap) => return self.skip_gap(*gap),
             ProofBatch::Listed { certified, movements, trades, has_all_trades } => {
                 (certified, movements, trades, has_all_trades)
             }
@@ -122,6 +157,7 @@ impl<'a> Verifier<'a> {
         let (statement, result) = (self.open_next(&certified)?, &certified.certificate.result);
         let date = TradeDate::from_time_ms(result.close_time_ms);
         let (_, first_date) = *self.start.get_or_insert((result.batch_id, date));
+        self.is_series_started = true;
         // Release 0.4.0 kept a batch that closed after the schedule went back under the later date.
         require(date == first_date || (date < first_date && result.context.is_none()), "dates")?;
         (self.context, self.backlog) = (result.context, statement.extension.backlog);
@@ -160,7 +196,8 @@ impl<'a> Verifier<'a> {
         require(document.movements == self.movement_lines, "movements")?;
         require(daily.balances == balances, "closing balances")?;
         require(
-            [daily.first_batch, daily.last_batch] == [first_batch.0, last_batch.0],
+            self.is_series_started
+                && [daily.first_batch, daily.last_batch] == [first_batch.0, last_batch.0],
             "batch ids",
         )?;
         require(daily.date == date.to_string(), "dates")?;
@@ -181,7 +218,7 @@ impl<'a> Verifier<'a> {
                 .try_for_each(|line| line.map(|line| pending.add_line(&line)));
             require(result.is_ok() && pending == *stated, "pending trades")?;
         }
-        let certified_assets = &self.balances.certified_assets;
+        let certified_assets = self.balances.list_certified_assets();
         let uncertified = balances
             .into_iter()
             .filter(|line| !certified_assets.contains(&kairn_protocol::AssetId(line.asset_id)));
@@ -191,6 +228,7 @@ impl<'a> Verifier<'a> {
             first_batch: first_batch.0,
             last_batch: last_batch.0,
             settlement_digest,
+            gaps: self.gaps,
             certified_bic: self.context.map(|_| daily.bic.clone()),
             history_epoch: self.context.map(|context| U64(context.epoch.0)),
             is_start_certified: self.header.previous.is_some() || first_batch == BatchId::FIRST,

@@ -1,6 +1,13 @@
 //! One replica and two members with their APIs, on loopback sockets and real files.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use kairn_api::{Listener, NetworkConfig, TlsConnector, save_key};
 use kairn_client::Client;
@@ -53,6 +60,8 @@ pub struct ProcessFixture {
     pub network: NetworkConfig,
     /// The one date of all batches, unless a test has moved the schedule.
     pub date: TradeDate,
+    /// How far the replica's clock is ahead.
+    pub clock_offset_ms: Arc<AtomicU64>,
     pub replica_shutdown: CancellationToken,
 }
 
@@ -69,8 +78,11 @@ impl ProcessFixture {
         network.save(&directory.path().join("network.toml")).unwrap();
         let mut environment = Environment::from_system();
         let start = tokio::time::Instant::now();
-        environment.wall_clock =
-            Arc::new(move || start_time_ms + start.elapsed().as_millis() as u64);
+        let clock_offset_ms = Arc::new(AtomicU64::new(0));
+        let offset_ms = clock_offset_ms.clone();
+        environment.wall_clock = Arc::new(move || {
+            start_time_ms + start.elapsed().as_millis() as u64 + offset_ms.load(Ordering::Relaxed)
+        });
         let key = derive_key("replica-1");
         let mut config = ReplicaConfig::new(1, "", "", directory.path().join("replica"), &address);
         config.tuning.min_free_disk_bytes = 1 << 20;
@@ -90,6 +102,7 @@ impl ProcessFixture {
             directory,
             network,
             date: TradeDate::from_time_ms(start_time_ms),
+            clock_offset_ms,
             replica_shutdown,
         };
         provision_network(|name| fixture.connect(name), start_time_ms).await;

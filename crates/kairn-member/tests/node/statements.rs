@@ -1,5 +1,7 @@
 //! Daily statements and their offline verification.
 
+use std::sync::atomic::Ordering;
+
 use kairn_member::{
     BooksError,
     VerificationError::{self, Mismatch},
@@ -134,7 +136,12 @@ async fn batch_is_in_the_statement_of_its_own_date_after_the_schedule_went_back(
     seller.api.submit_trades(&[fixture.create_trade("after", 10)]).await.unwrap();
     wait_for_state(api, "after", TradeState::Settled).await;
 
-    assert_eq!(get_error_code(api.get_statement(&today).await), "invalid_request");
+    let whole = api.get_statement(&today).await.unwrap();
+    let report = verify_daily_statement(&whole, &fixture.network.genesis).unwrap();
+    assert_eq!(
+        (report.trade_count, report.gaps),
+        (2, vec![[earlier.first_batch, earlier.last_batch]])
+    );
     let batch_id = Some(earlier.last_batch);
     for (first_batch, last_batch, expected) in
         [(None, batch_id, "before"), (batch_id, None, "after")]
@@ -142,5 +149,55 @@ async fn batch_is_in_the_statement_of_its_own_date_after_the_schedule_went_back(
         let part = api.get_statement_range(&today, first_batch, last_batch).await.unwrap();
         assert_eq!(verify_daily_statement(&part, &fixture.network.genesis).unwrap().trade_count, 1);
         assert_eq!(part.trades[0].trade.trade_id, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statement_of_a_date_that_the_clock_left_and_returned_to_adds_up_and_verifies() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (api, genesis) = (&buyer.api, &fixture.network.genesis);
+    let [today, tomorrow] = [0, 1].map(|offset| TradeDate(fixture.date.0 + offset).to_string());
+    let settle_trade = async |trade_id: &str, amount| {
+        let unpayable = fixture.create_trade(&format!("unpayable-{trade_id}"), 1 << 61);
+        let trades = [fixture.create_trade(trade_id, amount), unpayable];
+        seller.api.submit_trades(&trades).await.unwrap();
+        wait_for_state(api, trade_id, TradeState::Settled).await.final_batch.unwrap()
+    };
+    settle_trade("before", 1).await;
+    fixture.clock_offset_ms.store(DAY_MS, Ordering::Relaxed);
+    wait_until(async || api.get_statement(&tomorrow).await.ok()).await;
+    let misdated_batch = settle_trade("misdated", 10).await;
+    fixture.clock_offset_ms.store(0, Ordering::Relaxed);
+    fixture.connect("operator").execute(&Command::RewindClock).await.unwrap();
+    wait_until(async || api.get_statement_range(&today, Some(misdated_batch), None).await.ok())
+        .await;
+    settle_trade("after", 100).await;
+
+    let statement = api.get_statement(&today).await.unwrap();
+    let misdated = api.get_statement(&tomorrow).await.unwrap();
+    let report = verify_daily_statement(&statement, genesis).unwrap();
+    assert_eq!(report.gaps, [[misdated.first_batch, misdated.last_batch]]);
+    assert_eq!(verify_daily_statement(&misdated, genesis).unwrap().trade_count, 1);
+    let trade_ids = Vec::from_iter(statement.trades.iter().map(|it| &*it.trade.trade_id));
+    assert_eq!(trade_ids, ["before", "after"]);
+    assert_eq!(statement.pending.as_ref().unwrap().len(), 3);
+    let cash_lines = statement.movements.iter().filter(|line| line.asset == "EUR");
+    let expected = [
+        (MovementKind::Deposit, i128::from(OPENING_BALANCE)),
+        (MovementKind::Transfer, -1),
+        (MovementKind::OtherDates, -10),
+        (MovementKind::Transfer, -100),
+    ];
+    assert_eq!(Vec::from_iter(cash_lines.map(|line| (line.kind, line.amount.0))), expected);
+    assert_eq!(statement.balances[0].closing, U64(OPENING_BALANCE - 111));
+
+    let mut forged = statement.clone();
+    forged.movements.retain(|line| line.kind != MovementKind::OtherDates);
+    assert_eq!(verify_daily_statement(&forged, genesis), Err(Mismatch("movements")));
+    for index in 0..statement.proof_batches.len() {
+        let mut forged = statement.clone();
+        forged.proof_batches.remove(index);
+        assert!(verify_daily_statement(&forged, genesis).is_err(), "without item {index}");
     }
 }
