@@ -103,6 +103,8 @@ pub struct Auditor {
     pub(crate) chain: CertificateChain,
     /// The log index and the index in that entry of the input being replayed.
     pub(crate) log_position: (LogIndex, u32),
+    /// The log index of each batch's `Settle`, in ascending order.
+    pub(crate) settle_indexes: Vec<LogIndex>,
     pub(crate) directory: Directory,
     pub(crate) schedule: Schedule,
     pub(crate) clock: Clock,
@@ -129,6 +131,7 @@ impl Auditor {
             workers: Workers::default(),
             chain: CertificateChain::new(genesis),
             log_position: (0, 0),
+            settle_indexes: Vec::new(),
             directory: Directory::new(genesis),
             schedule: Schedule::new(genesis),
             clock: Clock::new(genesis),
@@ -281,6 +284,7 @@ impl Auditor {
         let batch_summary = self.replay_settle(report, &mut streams)?;
         streams.check_all_consumed()?;
         self.chain = next_chain;
+        self.settle_indexes.push(settle.log_index);
         self.summary.batch_count += 1;
         self.summary.settlement_digest = self.chain.digest;
         self.summary.pending = self.summary.accepted - self.summary.settled;

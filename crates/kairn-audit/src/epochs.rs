@@ -15,10 +15,11 @@ impl Auditor {
         epoch: HistoryEpoch,
         streams: &mut Streams,
     ) -> Check {
+        let shared_batch_count = self.settle_indexes.partition_point(|it| *it < epoch.first_index);
         find_mismatch(&[
             ("id", epoch.id > self.summary.history_epoch),
             ("first_index", epoch.first_index <= self.log_position.0),
-            ("last_settled", epoch.last_settled <= self.chain.batch_id),
+            ("last_settled", epoch.last_settled.0 == shared_batch_count as u64),
         ])
         .map_err(ViolationKind::WrongHistoryEpoch)?;
         self.summary.history_epoch = epoch.id;

@@ -3,8 +3,9 @@
 use std::{io, ops::Range, path::Path};
 
 use bytes::Bytes;
+use kairn_coordinator::rejoin::{LogId, compute_epoch};
 use kairn_platform::{Environment, FileSystem};
-use kairn_protocol::{DecodeError, LogIndex};
+use kairn_protocol::{DecodeError, HistoryEpochId, LogIndex};
 use kairn_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
@@ -35,31 +36,52 @@ impl Consensus {
         let entries = self.node.log.read_page(range, PAGE_BYTES).await?;
         Ok(entries.iter().map(|entry| LogRecord(entry.encode_record().into())).collect())
     }
+
+    /// Returns the history epoch of this replica's vote. No leader of a later epoch has committed
+    /// any entry that the owner has received.
+    pub fn get_vote_epoch(&self) -> HistoryEpochId {
+        HistoryEpochId(compute_epoch(self.node.log.get_vote().term))
+    }
+
+    /// Returns the id of the entry at `index`, if it is durable, and no later entry is purged.
+    pub fn find_durable_log_id(&self, index: LogIndex) -> Option<LogId> {
+        let (durable_log_id, view) =
+            (self.node.log.get_durable_log_id(), self.node.log.lock_view());
+        let next_log_id = view.iter_slots(index..).next().map(|slot| slot.header.log_id);
+        let log_id = view.get_purged().into_iter().chain(next_log_id).find(|it| it.index == index);
+        log_id.filter(|log_id| Some(*log_id) <= durable_log_id)
+    }
+
+    /// Returns whether the log has the entry `log_id`, or a snapshot covers its index.
+    pub fn has_entry(&self, log_id: LogId) -> bool {
+        self.node.log.lock_view().contains(log_id)
+    }
 }
 
 /// Writes `pages`, the records that follow `snapshot`, as the log in the empty `config.directory`.
 ///
-/// The log counts as a lost disk, because it may lack committed entries.
+/// The log counts as a lost disk, because it may lack committed entries. Returns its last entry.
 pub fn restore_log(
     environment: &Environment,
     config: &ConsensusConfig,
     snapshot: Option<&ApplyPoint>,
     pages: impl Iterator<Item = Result<Vec<LogRecord>, StorageError>>,
-) -> Result<(), StorageError> {
+) -> Result<LogId, StorageError> {
     let (mut disk, _) = Disk::open(environment, config, None)?;
     if let Some(point) = snapshot {
         disk.purge(point.log_id)?;
     }
-    let mut vote = snapshot.map(|point| point.log_id.ballot).unwrap_or_default();
+    let mut last_log_id = snapshot.map(|point| point.log_id).unwrap_or_default();
     for page in pages {
         let records: Vec<_> = page?.into_iter().map(|record| record.0).collect();
         disk.log.append(disk.log.get_range().end, &records)?;
         if let Some(Ok(last)) = records.last().map(Entry::decode_record) {
-            vote = last.header.log_id.ballot;
+            last_log_id = last.header.log_id;
         }
     }
     disk.log.sync()?;
-    disk.update_metadata(|metadata| metadata.vote = vote)
+    disk.update_metadata(|metadata| metadata.vote = last_log_id.ballot)?;
+    Ok(last_log_id)
 }
 
 /// Lets the stopped replica whose log is in `directory` start although a majority of disks is lost.

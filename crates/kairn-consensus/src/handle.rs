@@ -7,7 +7,6 @@ use kairn_api::Connector;
 use kairn_coordinator::{
     clock::MajorityTime,
     flow::{NetworkProgress, ProgressReport, StageIndexes},
-    rejoin::Ballot,
 };
 use kairn_platform::Environment;
 use kairn_protocol::{LogIndex, ReplicaId};
@@ -116,12 +115,6 @@ impl Consensus {
     /// is pending until the replica has rejoined.
     pub fn was_lost_majority_allowed(&self) -> bool {
         self.node.log.is_lost_majority_allowed
-    }
-
-    /// Returns the index of the log's first entry of history `epoch`, or its end if it has none.
-    pub fn find_epoch_start(&self, epoch: u64) -> LogIndex {
-        let view = self.node.log.lock_view();
-        view.find_first_index_above(Ballot::from_epoch(epoch)).unwrap_or(view.get_range().end)
     }
 
     /// Queues `payload` on the leader. The caller bounds how much is in flight.

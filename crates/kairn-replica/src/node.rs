@@ -7,7 +7,9 @@ use kairn_coordinator::schedule::PipelineView;
 use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
 use kairn_platform::Environment;
-use kairn_protocol::{Digest, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey};
+use kairn_protocol::{
+    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey,
+};
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -74,6 +76,7 @@ pub(crate) struct AdmissionProgress {
     pub pipeline: PipelineState,
     /// The digest of the result of `pipeline.last_settled`.
     pub settled_digest: Digest,
+    pub history_epoch: HistoryEpochId,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -9,7 +9,12 @@ use kairn_consensus::{Role, Status};
 use kairn_protocol::{Command, Principal, ReplicaRole, ReplicaStatus, SignedCommand};
 use tokio::time::timeout;
 
-use crate::{ReplicaError, durability, node::Node};
+use crate::{
+    ReplicaError,
+    backup::is_epoch_pending,
+    durability,
+    node::{Node, wait_until},
+};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +44,7 @@ pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError>
 }
 
 async fn serve_once_caught_up(node: &Arc<Node>) {
+    wait_until(&node.admission_progress, |it| !is_epoch_pending(node, it.history_epoch)).await;
     // The second pass covers what was committed during the first.
     for _ in 0..2 {
         let read_index = loop {

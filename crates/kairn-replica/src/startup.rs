@@ -221,6 +221,8 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(maintenance::monitor_health(node.clone()));
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(durability::poll_peer_storage(node.clone()));
+    let commit_points = supervisor.supervise(backup::record_commit_points(node.clone()));
+    node.environment.spawn_worker("commit-point", commit_points);
     let spawn_background = |name, worker: BoxFuture<'static, _>| {
         node.environment.spawn_background_worker(name, supervisor.supervise(worker));
     };

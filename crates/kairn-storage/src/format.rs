@@ -63,16 +63,12 @@ impl Format {
     }
 
     /// Returns an envelope of fixed length.
-    pub(crate) fn encode_header<const N: usize>(self, words: [u64; N]) -> Vec<u8> {
+    pub fn encode_header<const N: usize>(self, words: [u64; N]) -> Vec<u8> {
         self.wrap_payload(|bytes| bytes.extend(words.map(u64::to_le_bytes).as_flattened()))
     }
 
     /// Decodes the header at the start of `bytes`.
-    pub(crate) fn decode_header<const N: usize>(
-        self,
-        path: &Path,
-        bytes: &[u8],
-    ) -> Result<[u64; N]> {
+    pub fn decode_header<const N: usize>(self, path: &Path, bytes: &[u8]) -> Result<[u64; N]> {
         let header = bytes.get(..Self::get_header_length(N));
         let header = header.ok_or_else(|| StorageError::corrupt(path, "incomplete header"))?;
         let (words, _) = self.unwrap_payload(path, header)?.as_chunks();

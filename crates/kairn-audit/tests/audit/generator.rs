@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
+use crate::history::Chunk;
 use crate::network::{BANK, DEPOSITORY, Network, derive_key};
 
 const MAX_MEMBER_COUNT: u16 = 7;
@@ -371,11 +372,10 @@ impl Generator {
     fn begin_epoch(&mut self) {
         let id = HistoryEpochId(self.rng.random_range(0..5));
         let first_index = self.network.ledger.log_index() + self.rng.random_range(0..3);
-        self.network.apply_entry(Entry::BeginEpoch {
-            last_settled: BatchId(u64::MAX),
-            id,
-            first_index,
-        });
+        let is_shared = |chunk: &&Chunk| chunk.records.iter().all(|it| it.log_index < first_index);
+        let shared_count = self.network.get_settled_chunks().iter().filter(is_shared).count();
+        let last_settled = BatchId(shared_count as u64);
+        self.network.apply_entry(Entry::BeginEpoch { id, first_index, last_settled });
     }
 
     fn freeze_batch(&mut self) {

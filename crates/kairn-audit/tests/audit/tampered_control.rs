@@ -117,6 +117,20 @@ fn detects_a_history_epoch_that_does_not_follow() {
 }
 
 #[test]
+fn detects_a_history_epoch_that_omits_a_shared_batch() {
+    let mut network = Network::default();
+    network.run_batch();
+    let kind = audit_last_edit(restore_network(network), |chunk, _| {
+        for record in &mut chunk.records {
+            if let Event::EpochBegan(epoch) = &mut record.event {
+                epoch.last_settled.0 -= 1;
+            }
+        }
+    });
+    assert_eq!(kind, WrongHistoryEpoch("last_settled"));
+}
+
+#[test]
 fn detects_a_certificate_with_another_epoch_or_directory() {
     let edits: [fn(&mut Option<BatchContext>); 3] = [
         |context| context.as_mut().unwrap().epoch = HistoryEpochId(0),

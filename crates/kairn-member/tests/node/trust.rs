@@ -276,17 +276,10 @@ async fn stops_when_the_cluster_has_lost_an_acknowledged_trade() {
     assert!(matches!(error, MemberError::RolledBack(Rollback::Acknowledgement(_))), "{error}");
 }
 
-/// Loses a majority of disks and the seller's trade, and checks that the buyer's node stops.
-async fn lose_trade_of_counterparty(has_snapshot: bool) -> Fixture {
+#[tokio::test(start_paused = true)]
+async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterparty() {
     let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
     let mut fixture = Fixture::start(14, parameters).await;
-    if has_snapshot {
-        for id in (1..=3).map(ReplicaId) {
-            fixture.cluster.kill_replica(id);
-            fixture.cluster.get_machine(id).config.tuning.snapshot_interval_batches = 1;
-        }
-        fixture.cluster.start_all();
-    }
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     wait_for_batches(&buyer, 1).await;
     sleep(BATCH_INTERVAL).await;
@@ -303,20 +296,7 @@ async fn lose_trade_of_counterparty(has_snapshot: bool) -> Fixture {
     let error = await_bounded(buyer.wait_for_failure()).await;
     assert!(matches!(error, MemberError::RolledBack(Rollback::Restored { .. })), "{error}");
     fixture.cut_power(buyer);
-    fixture
-}
-
-#[tokio::test(start_paused = true)]
-async fn entries_that_may_be_uncommitted_are_not_shared_with_the_new_history_epoch() {
-    let mut fixture = lose_trade_of_counterparty(false).await;
-    let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
-    assert!(matches!(result, Err(MemberError::RolledBack(Rollback::Restored { .. }))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterparty() {
-    let mut fixture = lose_trade_of_counterparty(true).await;
-    // The snapshot covers the buyer's checkpoint, so a restart continues in the new history.
+    // The buyer's checkpoint precedes the fork, so a restart continues in the new history.
     let buyer = fixture.start_node(BUYER).await;
     sleep(Duration::from_secs(25)).await;
     assert!(buyer.is_ready());

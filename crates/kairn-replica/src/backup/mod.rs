@@ -14,7 +14,7 @@
 //! All files but the manifest are immutable, so a repeated backup copies only the new ones, and an
 //! interrupted one leaves the previous backup whole. The functions here block between their awaits.
 
-mod committed_point;
+mod commit_point;
 mod create;
 mod directory;
 mod lost_majority;
@@ -28,7 +28,7 @@ use kairn_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    committed_point::{find_committed_point, read_committed_point},
+    commit_point::{find_fork_point, is_epoch_pending, read_commit_point, record_commit_points},
     lost_majority::{read_bootstrap_deadline_ms, record_first_service},
     restore::check_restore_finished,
 };

@@ -11,7 +11,7 @@ use kairn_storage::Chunk;
 
 use super::{
     BackupSummary,
-    committed_point::record_backup_end,
+    commit_point::{CommitPoint, write_commit_point},
     directory::{BackupDirectory, is_directory_empty},
     verify::{CopyPlan, FileSource},
 };
@@ -91,8 +91,10 @@ pub async fn restore_backup(
         ConsensusConfig::new(ReplicaId(config.id), Default::default(), target.join("consensus"));
     consensus_config.tuning = config.consensus.clone();
     let pages = manifest.log_pages.iter().map(|digest| backup.read_log_page(*digest));
-    restore_log(environment, &consensus_config, snapshot_point.map(|it| it.point).as_ref(), pages)?;
-    record_backup_end(environment, config, &copy.summary)?;
+    let snapshot_point = snapshot_point.map(|snapshot| snapshot.point);
+    let log_id = restore_log(environment, &consensus_config, snapshot_point.as_ref(), pages)?;
+    let end = CommitPoint { log_id, last_settled: copy.summary.settled_batch };
+    write_commit_point(environment, config, end)?;
     file_system.remove_file(&marker)?;
     file_system.sync_directory(target)?;
     Ok(copy.summary)

@@ -76,12 +76,10 @@ async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
 
 /// Returns once the log holds the beginning of epoch `id`, which pauses settlement. The ledger
 /// ignores the repetition by a leader that is still replaying its log.
-async fn begin_history_epoch(node: &Node, id: HistoryEpochId) -> Result<(), ReplicaError> {
+async fn begin_history_epoch(node: &Arc<Node>, id: HistoryEpochId) -> Result<(), ReplicaError> {
     while node.pipeline.borrow().history_epoch < id {
-        let end_index = node.consensus.find_epoch_start(id.0);
-        let (committed_index, last_settled) =
-            crate::backup::find_committed_point(node, end_index).await?;
-        let first_index = committed_index + 1;
+        let fork = crate::backup::find_fork_point(node).await?;
+        let (first_index, last_settled) = (fork.log_id.index + 1, fork.last_settled);
         if propose_entry(node, &Entry::BeginEpoch { id, first_index, last_settled }).await.is_ok() {
             tracing::warn!(%id, "the history continues in a new epoch, after a loss of data");
             break;

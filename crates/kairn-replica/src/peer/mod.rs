@@ -46,8 +46,8 @@ pub(crate) enum PeerRequest {
     ReportCorruptChunk(BatchId),
     /// Answered with the digest of each chunk's file, if it is readable.
     HashChunks(Vec<BatchId>),
-    /// Answered with a `(LogIndex, BatchId)` that the peer knows to be committed.
-    CommittedPoint,
+    /// Answered with the peer's `CommitPoint`.
+    CommitPoint,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -74,8 +74,8 @@ impl PeerService {
                 })
                 .await
             }
-            PeerRequest::CommittedPoint => {
-                let point = crate::backup::read_committed_point(node);
+            PeerRequest::CommitPoint => {
+                let point = node.run_blocking(crate::backup::read_commit_point).await;
                 return Ok(encode(&point.map_err(to_unavailable)?));
             }
             PeerRequest::ReportCorruptFile { digest } => {

@@ -191,6 +191,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         progress.max_batches_in_flight =
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
         progress.pipeline = pipeline;
+        progress.history_epoch = admission.history_epoch().id;
         progress.settled_digest = admission.chain().digest;
     });
 }

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     ReplicaError,
+    backup::is_epoch_pending,
     durability::find_lost_batches,
     node::Node,
     peer::{Subject, gather_attestations},
@@ -28,7 +29,11 @@ pub(crate) async fn build_snapshots(node: Arc<Node>) -> Result<(), ReplicaError>
             state.request.take()
         };
         let (admission, settlement) = request.expect("only this worker takes requests");
-        build_snapshot(&node, admission, settlement).await?;
+        if is_epoch_pending(&node, admission.admission.history_epoch().id) {
+            node.snapshots.state.lock().is_building = false;
+        } else {
+            build_snapshot(&node, admission, settlement).await?;
+        }
     }
 }
 

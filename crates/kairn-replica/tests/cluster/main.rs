@@ -7,6 +7,7 @@ mod failover;
 mod fixture;
 mod flow_control;
 mod gateways;
+mod history_epochs;
 mod index_records;
 mod overload;
 mod repair;
