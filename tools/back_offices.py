@@ -64,6 +64,12 @@ class BackOffices:
             self.withdraw_cash(bic, amount, idempotency_key)
         return len(withdrawals)
 
+    def forget_answers(self) -> None:
+        """After a loss of data, accept new trade numbers, and book the events from the start."""
+        self._trade_numbers.clear()
+        self._cursors = dict.fromkeys(self.clients, 0)
+        self._event_balances = {bic: Counter[str]() for bic in self.clients}
+
     def record_deposit(self, bic: str, asset: str, amount: int) -> None:
         self._deposits[bic][asset] += amount
 

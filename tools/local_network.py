@@ -44,22 +44,29 @@ class LocalNetwork:
         check_equal(f"the occurrences of {key} in {path}", match_count, 1)
         path.write_text(config)
 
-    def run_command(self, *arguments: object) -> Any:
-        """Return the command's JSON output."""
-        command = [str(part) for part in (self.executable, *arguments, "--json")]
-        result = subprocess.run(
-            command,
+    def _run_process(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [str(part) for part in (self.executable, *arguments)],
             cwd=self.directory,
             capture_output=True,
             check=False,
             text=True,
             timeout=TIMEOUT_SECONDS,
         )
+
+    def run_command(self, *arguments: object) -> Any:
+        """Return the command's JSON output."""
+        result = self._run_process(*arguments, "--json")
         if result.returncode != 0:
             raise CommandError(
-                f"{' '.join(command)} exited with {result.returncode}: {result.stderr.strip()}"
+                f"{' '.join(result.args)} exited with {result.returncode}: {result.stderr.strip()}"
             )
         return json.loads(result.stdout)
+
+    def read_output(self, *arguments: object) -> str:
+        """Return what the command prints on both streams, whatever its exit code."""
+        result = self._run_process(*arguments)
+        return result.stdout + result.stderr
 
     def provision_ledger(self) -> None:
         """Admit and fund the members that `kairn init` planned. No node runs afterwards."""
@@ -117,7 +124,9 @@ class LocalNetwork:
 
     def list_statuses(self) -> list[dict[str, Any]]:
         """Return the status of each replica that serves."""
-        statuses = [replica["status"] for replica in self.run_command("status")["replicas"]]
+        # The exit code is 1 during a pause too.
+        status = json.loads(self._run_process("status", "--json").stdout or '{"replicas": []}')
+        statuses = [replica["status"] for replica in status["replicas"]]
         return [status for status in statuses if status and status["is_serving"]]
 
     def wait_for_replicas(self, replica_count: int) -> None:
@@ -126,7 +135,9 @@ class LocalNetwork:
         )
 
     def get_settled_batch(self) -> int:
-        return int(max(status["pipeline"]["last_settled"] for status in self.list_statuses()))
+        batch_ids = [status["pipeline"]["last_settled"] for status in self.list_statuses()]
+        check_equal("whether a replica serves", bool(batch_ids), True)
+        return int(max(batch_ids))
 
     def wait_for_snapshots(self) -> None:
         """Wait until each replica has a new snapshot, and so agrees with a majority's state."""

@@ -55,7 +55,7 @@ class RoutedNetwork(LocalNetwork):
         )
         assert holder.stdout is not None
         holder.stdout.readline()
-        link, subnet = f"node{len(self._hosts)}", f"10.77.{len(self._hosts)}"
+        link, subnet = f"host{len(self._hosts)}", f"10.78.{len(self._hosts)}"
         self._namespace_holders[node], self._hosts[node] = holder, f"{subnet}.2"
         run_ip_commands(
             [
