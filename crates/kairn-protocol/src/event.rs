@@ -138,9 +138,22 @@ pub struct EventBuffer {
     bytes: Vec<u8>,
     /// Each event's stream, and the offset in `bytes` at which it ends.
     ends: Vec<(StreamId, usize)>,
+    has_implicit_trades: bool,
 }
 
 impl EventBuffer {
+    /// Returns a buffer that gets no [`Event::TradeReceived`]. The record of a trade group then
+    /// stands for itself, followed by one such event for each accepted row. History derives those
+    /// when a stream is read.
+    pub fn with_implicit_trades() -> Self {
+        Self { has_implicit_trades: true, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn has_implicit_trades(&self) -> bool {
+        self.has_implicit_trades
+    }
+
     #[inline]
     pub fn push(&mut self, stream: StreamId, event: &Event) {
         encode_into(event, &mut self.bytes);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AssetId, DecodeError, MemberId, TradeDate, TradeNumber, decode_sequence, encode_into,
+    AssetId, DecodeError, MemberId, TradeDate, TradeNumber, decode_next, encode_into,
     limits::MAX_TRADE_ID_BYTES,
 };
 
@@ -109,7 +109,12 @@ impl TradeGroup {
 
     #[inline]
     pub fn iter_rows(&self) -> impl Iterator<Item = Result<TradeRow<'_>, DecodeError>> {
-        decode_sequence(&self.rows)
+        let mut input = &self.rows[..];
+        std::iter::from_fn(move || match TradeRow::decode_fast(&mut input) {
+            Some(row) => Some(Ok(row)),
+            None if input.is_empty() => None,
+            None => Some(decode_next(&mut input).inspect_err(|_| input = &[])),
+        })
     }
 }
 

@@ -11,8 +11,10 @@ mod format;
 mod history;
 mod log;
 mod packing;
-mod prefetch;
+mod row_format;
 mod snapshot;
+#[cfg(test)]
+mod test_events;
 mod trade_index;
 
 pub use error::{Result, StorageError};

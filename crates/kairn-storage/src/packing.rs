@@ -2,10 +2,10 @@
 //!
 //! The lengths of a trade's numbers are unpredictable, and postcard mispredicts most of them.
 
-use kairn_protocol::{decode_next, encode, encode_into};
+use kairn_protocol::{decode_next, encode_into};
 
 /// The widest field that one unaligned word holds at any bit position.
-pub(crate) const MAX_FIELD_BITS: u32 = 56;
+const MAX_FIELD_BITS: u32 = 56;
 /// A [`BitWriter`] may clear this many bytes after its last bit.
 pub(crate) const WRITER_SLACK_BYTES: usize = 8;
 const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
@@ -19,10 +19,10 @@ pub(crate) fn count_bits(value: u64) -> u32 {
 /// Returns the low `width` bits of `value`. `width` is below 64.
 #[inline]
 pub(crate) fn mask_bits(value: u64, width: u32) -> u64 {
-    value & !(u64::MAX << width)
+    value & !u64::MAX.wrapping_shl(width)
 }
 
-/// Writes consecutive little-endian fields. The bits from its start on must be zero.
+/// Writes consecutive little-endian fields.
 pub(crate) struct BitWriter<'a> {
     /// Starts with the byte that holds `pending`.
     bytes: &'a mut [u8],
@@ -32,9 +32,14 @@ pub(crate) struct BitWriter<'a> {
 
 impl<'a> BitWriter<'a> {
     #[inline]
-    pub fn new(bytes: &'a mut [u8], bit_position: usize) -> Self {
-        let bytes = &mut bytes[bit_position / 8..];
-        Self { pending: bytes[0].into(), pending_bits: bit_position as u32 % 8, bytes }
+    pub fn new(bytes: &'a mut [u8]) -> Self {
+        Self { bytes, pending: 0, pending_bits: 0 }
+    }
+
+    /// Returns the number of bytes after the last one that has a written bit.
+    #[inline]
+    pub fn count_free_bytes(&self) -> usize {
+        self.bytes.len() - usize::from(self.pending_bits > 0)
     }
 
     /// `value` must fit `width`, which is at most 64.
@@ -78,21 +83,26 @@ impl BitReader<'_> {
 
     #[inline(always)]
     fn read_word(&mut self, width: u32) -> u64 {
-        let bytes = self.bytes.get(self.bit_position / 8..).unwrap_or_default();
-        let word = match bytes.first_chunk() {
-            Some(word) => u64::from_le_bytes(*word),
-            None => bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+        let offset = self.bit_position / 8;
+        let word = match self.bytes.get(offset..offset + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("the range has 8 bytes")),
+            None => read_last_bytes(self.bytes, offset),
         };
         let value = mask_bits(word >> (self.bit_position % 8), width);
-        self.bit_position += width as usize;
+        self.bit_position = self.bit_position.wrapping_add(width as usize);
         value
     }
 }
 
+#[cold]
+fn read_last_bytes(bytes: &[u8], offset: usize) -> u64 {
+    bytes.iter().skip(offset).rfold(0, |word, byte| word << 8 | u64::from(*byte))
+}
+
+/// Returns the offset of `part`, which is a subslice of `bytes`.
 #[inline]
-pub(crate) fn count_varint_bytes(value: u64) -> usize {
-    // Equals the division by 7 for every width.
-    ((value | 1).ilog2() as usize * 37 / 256) + 1
+pub(crate) fn get_offset(bytes: &[u8], part: &[u8]) -> usize {
+    part.as_ptr().addr() - bytes.as_ptr().addr()
 }
 
 /// Returns the little-endian bytes and the length of the varint of `value`, which is below 2^56.
@@ -125,23 +135,6 @@ pub(crate) fn write_varint(value: u64, output: &mut Vec<u8>) {
     }
     let (word, length) = spread_varint(value);
     write_truncated(&word.to_le_bytes(), length, output);
-}
-
-/// Advances `input` past `expected`, if it starts with that.
-#[inline(always)]
-pub(crate) fn strip_bytes(input: &mut &[u8], expected: &[u8]) -> Option<()> {
-    (input.split_off(..expected.len())? == expected).then_some(())
-}
-
-/// Advances `input` past the shortest varint of `value`, if it starts with that.
-#[inline(always)]
-pub(crate) fn strip_varint(input: &mut &[u8], value: u64) -> Option<()> {
-    let (expected, length) = spread_varint(value);
-    let Some(word) = input.first_chunk().filter(|_| value >> 56 == 0) else {
-        return strip_bytes(input, &encode(&value));
-    };
-    *input = &input[length..];
-    ((u64::from_le_bytes(*word) ^ expected) << (64 - 8 * length) == 0).then_some(())
 }
 
 /// Reads a varint of postcard from the start of `input`, and advances `input` past it.
@@ -203,7 +196,8 @@ mod tests {
     #[test]
     fn fields_of_every_width_are_read_back() {
         let mut bytes = vec![0; 2000];
-        let mut writer = BitWriter::new(&mut bytes, 3);
+        let mut writer = BitWriter::new(&mut bytes);
+        writer.write_field(5, 3);
         iter_boundaries().for_each(|value| writer.write_field(value, count_bits(value)));
         let bit_count = 3 + iter_boundaries().map(count_bits).sum::<u32>() as usize;
         let mut reader = BitReader { bytes: &bytes[..bit_count.div_ceil(8)], bit_position: 3 };

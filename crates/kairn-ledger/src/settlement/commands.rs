@@ -251,7 +251,7 @@ impl Settlement {
                     );
                 }
             }
-            if !self.options.skips_trade_events {
+            if !self.options.skips_trade_events && !events.has_implicit_trades() {
                 let receiver = row.terms.counterparty;
                 let event = Event::TradeReceived {
                     number,

@@ -70,7 +70,7 @@ impl SettlementStage {
         Self {
             node,
             history,
-            events: EventBuffer::default(),
+            events: EventBuffer::with_implicit_trades(),
             next_freeze_step: now,
             last_freeze: now,
         }

@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    span::{HistoryPage, Span, StreamBuffer},
-    table::{TableReader, extract_trades, pack_trades},
+    page::HistoryPage,
+    span::Span,
+    table::{TableReader, pack_trades, write_residual},
 };
 use crate::{
     Format, Result, StorageError,
@@ -30,6 +31,8 @@ const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
 const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 2 };
 /// No LZ4 block expands by more.
 const MAX_COMPRESSION_RATIO: u64 = 255;
+/// The uncompressed size at which a block of frames ends. A read decompresses whole blocks.
+const BLOCK_BYTES: usize = 256 << 10;
 const HASHED_PAGE_BYTES: usize = 16 << 20;
 
 pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
@@ -203,7 +206,9 @@ impl Chunk {
             let table = self.blocks.read().find_table(block.last_index);
             let is_complete = match table {
                 Some(table) => self.read_table(&table, stream, &block, &mut page, max_bytes)?,
-                None => self.read_frames(&block)?.extend_page(&mut page, max_bytes),
+                None => page
+                    .extend_from_frames(&self.read_block(&block)?, max_bytes)
+                    .ok_or_else(|| self.build_block_error(&block))?,
             };
             if !is_complete {
                 return Ok(page);
@@ -293,10 +298,6 @@ impl Chunk {
             .map_err(|_| self.build_block_error(block))
     }
 
-    fn read_frames(&self, block: &Block) -> Result<StreamBuffer> {
-        StreamBuffer::parse(self.read_block(block)?).ok_or_else(|| self.build_block_error(block))
-    }
-
     /// Extends `page`, and returns false if `max_bytes` ended it.
     fn read_table(
         &self,
@@ -365,24 +366,37 @@ impl ChunkWriter {
         let (after_index, through_index) =
             (spans[0].after_index, spans[spans.len() - 1].through_index);
         assert_eq!(after_index, self.header.through_index, "a chunk's spans are consecutive");
-        if allows_table && let Some(trades) = extract_trades(spans.iter().map(Arc::as_ref)) {
-            let (directory, tiles) = pack_trades(&trades);
+        let stream_count = spans.iter().map(|span| span.count_streams()).max().unwrap_or(0);
+        let streams = (0..stream_count as u32).map(StreamId);
+        if allows_table && let Some((directory, tiles)) = pack_trades(spans) {
             let directory = self.compress_block(&directory, through_index)?;
             let tiles = append_block(&mut self.file, &tiles, tiles.len(), through_index)?;
             self.blocks.write().tables.push(Table { after_index, directory, tiles });
-            for (stream, residual) in (0..).map(StreamId).zip(&trades.residuals) {
-                if let Some(residual) = residual {
-                    self.append_stream_block(stream, residual, through_index)?;
+            let mut residual = Vec::new();
+            for stream in streams {
+                if write_residual(spans, stream, &mut residual) {
+                    self.append_stream_block(stream, &residual, through_index)?;
                 }
             }
         } else {
-            for (stream, buffer) in spans.iter().flat_map(|span| span.iter_streams()) {
-                for (frames, last_index) in buffer.iter_blocks() {
-                    self.append_stream_block(stream, frames, last_index)?;
-                }
-            }
+            streams.into_iter().try_for_each(|stream| self.append_frames(spans, stream))?;
         }
         self.header.through_index = through_index;
+        Ok(())
+    }
+
+    /// Writes the frames of `stream` as blocks of format 1.
+    fn append_frames(&mut self, spans: &[Arc<Span>], stream: StreamId) -> Result<()> {
+        let mut page = HistoryPage::begin_after(spans[0].after_index);
+        for span in spans {
+            while !span.extend_page(stream, &mut page, BLOCK_BYTES) {
+                self.append_stream_block(stream, &page.frames, page.through_index)?;
+                page.frames.clear();
+            }
+        }
+        if !page.frames.is_empty() {
+            self.append_stream_block(stream, &page.frames, page.through_index)?;
+        }
         Ok(())
     }
 

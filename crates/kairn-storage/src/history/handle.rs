@@ -34,19 +34,24 @@ impl HistoryHandle {
         after_index: LogIndex,
         max_bytes: usize,
     ) -> Option<HistoryPage> {
-        let tail = self.0.tail.read();
-        let first = tail.frozen.partition_point(|span| span.through_index <= after_index);
-        let spans = tail.frozen.range(first..).map(Arc::as_ref).chain([&tail.active]);
         let mut page = HistoryPage::begin_after(after_index);
-        for span in spans {
-            if span.after_index > page.through_index {
-                return None;
+        loop {
+            let tail = self.0.tail.read();
+            let position = tail.frozen.partition_point(|it| it.through_index <= page.through_index);
+            let frozen = tail.frozen.get(position).cloned();
+            if frozen.as_deref().unwrap_or(&tail.active).after_index > page.through_index {
+                return (page.through_index > after_index).then_some(page);
             }
+            let Some(span) = frozen else {
+                tail.active.extend_page(stream, &mut page, max_bytes);
+                return Some(page);
+            };
+            // Building the frames of a frozen span must not delay an append.
+            drop(tail);
             if !span.extend_page(stream, &mut page, max_bytes) {
-                break;
+                return Some(page);
             }
         }
-        Some(page)
     }
 
     /// Returns the frames of `stream` after `after_index`: at most `max_bytes`, but at least one

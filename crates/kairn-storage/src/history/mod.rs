@@ -12,8 +12,10 @@ mod archive;
 mod catalog;
 mod check;
 mod chunk;
+mod group;
 mod handle;
 mod import;
+mod page;
 mod retained;
 mod span;
 mod table;
@@ -35,8 +37,8 @@ pub use handle::HistoryHandle;
 pub use import::{ChunkImport, VerifiedImport};
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, EventBuffer, LogIndex};
+pub use page::HistoryPage;
 use parking_lot::{Mutex, RwLock};
-pub use span::HistoryPage;
 use span::Span;
 
 use crate::{

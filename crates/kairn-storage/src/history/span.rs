@@ -1,93 +1,88 @@
 //! Recent events in memory, by stream.
+//!
+//! An accepted trade is kept once, as a row of the submitter's recorded group. The receiver's stream
+//! has a reference to it, from which a read builds the `TradeReceived` event.
 
-use kairn_protocol::{BatchId, EventBuffer, LogIndex, StreamId};
+use std::ops::Range;
 
-use crate::packing::{read_bytes, read_varint, write_bytes, write_varint};
+use kairn_protocol::{
+    BatchId, EventBuffer, LogIndex, MemberId, StreamId,
+    limits::{MAX_MEMBERS, MAX_TRADE_ID_BYTES},
+    prefetch_line,
+};
 
-/// The uncompressed size at which a block ends. A read decompresses whole blocks.
-const BLOCK_BYTES: usize = 256 << 10;
-/// Includes the bytes that [`write_varint`] writes beyond a varint.
-const MAX_FRAME_HEADER_BYTES: usize = 18;
+use super::{
+    group::{GroupRow, Origin, RecordedGroup, write_received_frame},
+    page::{HistoryPage, PageWriter, write_frame},
+};
+use crate::{packing::get_offset, row_format::read_trade_row};
 
-/// Appends an encoded [`kairn_protocol::EventFrame`].
-#[inline]
-pub(super) fn write_frame(log_index: LogIndex, event: &[u8], output: &mut Vec<u8>) {
-    write_varint(log_index, output);
-    write_bytes(event, output);
+/// A read loads the row of the trade that is this many ahead.
+const PREFETCH_TRADES: usize = 8;
+
+/// The accepted rows of one recorded group.
+pub(super) struct Group {
+    pub log_index: LogIndex,
+    pub first_number: u64,
+    /// Ordinals count a span's trades in log order.
+    pub ordinals: Range<u32>,
+    pub submitter: MemberId,
+    pub date: u16,
+    /// Whether every row is accepted and canonical.
+    pub is_regular: bool,
+    /// Both are offsets in the `bytes` of the submitter's stream.
+    event: Range<u32>,
+    id_prefix: Range<u32>,
 }
 
-#[inline(always)]
-pub(super) fn read_frame<'a>(input: &mut &'a [u8]) -> Option<(LogIndex, &'a [u8])> {
-    Some((read_varint(input)?, read_bytes(input)?))
+#[derive(Clone, Copy)]
+struct EventPosition {
+    log_index: LogIndex,
+    ordinal: u32,
+    end_offset: u32,
+    group_index: Option<u32>,
 }
 
-/// All frames of one stream in an interval of log indexes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HistoryPage {
-    /// Consecutive encoded [`kairn_protocol::EventFrame`] values.
-    pub frames: Vec<u8>,
-    /// The inclusive end of the interval, and the `after_index` of the next read.
-    pub through_index: LogIndex,
+pub(super) struct StoredEvent<'a> {
+    pub log_index: LogIndex,
+    /// The number of the span's trades that precede it.
+    pub ordinal: u32,
+    pub bytes: &'a [u8],
+    pub group: Option<&'a Group>,
 }
 
-impl HistoryPage {
-    pub(super) fn begin_after(after_index: LogIndex) -> Self {
-        Self { frames: Vec::new(), through_index: after_index }
-    }
-
-    pub(super) fn advance_to(&mut self, through_index: LogIndex) {
-        self.through_index = self.through_index.max(through_index);
-    }
+#[derive(Clone, Copy)]
+struct ReceivedTrade {
+    ordinal: u32,
+    group_index: u32,
+    /// In the `bytes` of the submitter's stream.
+    row_offset: u32,
 }
 
 #[derive(Default)]
-pub(super) struct StreamBuffer {
-    pub frames: Vec<u8>,
-    /// Each log index that has frames, and the offset at which they end.
-    ends: Vec<(LogIndex, usize)>,
+struct StreamBuffer {
+    /// Consecutive encoded events.
+    bytes: Vec<u8>,
+    events: Vec<EventPosition>,
+    received: Vec<ReceivedTrade>,
 }
 
-impl StreamBuffer {
-    pub(super) fn parse(frames: Vec<u8>) -> Option<Self> {
-        let mut ends = Vec::new();
-        let mut remainder = &frames[..];
-        while !remainder.is_empty() {
-            let (log_index, _) = read_frame(&mut remainder)?;
-            set_end(&mut ends, log_index, frames.len() - remainder.len());
-        }
-        ends.is_sorted().then_some(Self { frames, ends })
-    }
-
-    /// Extends `page` by whole log indexes. Returns false if `max_bytes` ended the page.
-    pub(super) fn extend_page(&self, page: &mut HistoryPage, max_bytes: usize) -> bool {
-        let first = self.ends.partition_point(|(index, _)| *index <= page.through_index);
-        let start_offset = first.checked_sub(1).map_or(0, |previous| self.ends[previous].1);
-        let ends = &self.ends[first..];
-        let free_bytes = max_bytes.saturating_sub(page.frames.len());
-        let count = ends.partition_point(|(_, end)| end - start_offset <= free_bytes);
-        let count = count.max(usize::from(page.frames.is_empty())).min(ends.len());
-        if let Some((index, end_offset)) = ends[..count].last() {
-            page.frames.extend_from_slice(&self.frames[start_offset..*end_offset]);
-            page.through_index = *index;
-        }
-        count == ends.len()
-    }
-
-    /// Splits the frames at log-index boundaries. Returns each block with its last log index.
-    pub(super) fn iter_blocks(&self) -> impl Iterator<Item = (&[u8], LogIndex)> {
-        let mut start = 0;
-        self.ends.iter().filter_map(move |(index, end)| {
-            let is_block_end = end - start >= BLOCK_BYTES || *end == self.frames.len();
-            is_block_end.then(|| (&self.frames[std::mem::replace(&mut start, *end)..*end], *index))
-        })
+/// Doubling would make the cache twice as large as its contents.
+#[inline(always)]
+fn reserve_items<T>(items: &mut Vec<T>, count: usize) {
+    if items.capacity() - items.len() < count {
+        items.reserve_exact(count + 4 + items.len() / 4);
     }
 }
 
-fn set_end(ends: &mut Vec<(LogIndex, usize)>, log_index: LogIndex, offset: usize) {
-    match ends.last_mut() {
-        Some((last_index, end)) if *last_index == log_index => *end = offset,
-        _ => ends.push((log_index, offset)),
-    }
+/// A buffer with much unused capacity shrinks, so that one large event does not hold memory for ever.
+fn recycle_buffer<T>(items: &mut Vec<T>) {
+    items.shrink_to(items.len() + items.len() / 2);
+    items.clear();
+}
+
+fn to_offset(length: usize) -> u32 {
+    length.try_into().expect("a stream has less than 4 GiB in one span")
 }
 
 /// The events of all streams in `(after_index, through_index]`, which lies within one chunk.
@@ -97,13 +92,16 @@ pub(super) struct Span {
     pub through_index: LogIndex,
     /// Indexed by stream id.
     streams: Vec<StreamBuffer>,
+    /// In log order.
+    pub groups: Vec<Group>,
+    /// The memory of its contents.
     pub byte_count: usize,
     /// Set if this is the last span of that batch's chunk.
     pub sealed_batch: Option<BatchId>,
 }
 
 impl Span {
-    /// Returns the span of the one entry `log_index`, with buffers that never grow.
+    /// Returns the span of the one entry `log_index`, with event buffers that never grow.
     pub(super) fn from_entry(
         after_index: LogIndex,
         log_index: LogIndex,
@@ -112,49 +110,178 @@ impl Span {
         let mut capacities = Vec::new();
         for (stream, event) in events.iter() {
             capacities.resize(capacities.len().max(stream.to_index() + 1), 0);
-            capacities[stream.to_index()] += MAX_FRAME_HEADER_BYTES + event.len();
+            capacities[stream.to_index()] += event.len();
         }
-        let create_buffer =
-            |capacity| StreamBuffer { frames: Vec::with_capacity(capacity), ends: Vec::new() };
+        let create_buffer = |capacity| StreamBuffer {
+            bytes: Vec::with_capacity(capacity),
+            ..StreamBuffer::default()
+        };
         let streams = capacities.into_iter().map(create_buffer).collect();
         let mut span = Self { after_index, streams, ..Self::default() };
         span.append(log_index, events);
         span
     }
 
-    /// Returns an empty span with this one's buffers, whose pages are already mapped. A buffer with
-    /// much unused capacity shrinks, so that one large event does not hold memory for ever.
+    /// Returns an empty span with this one's buffers, whose pages are already mapped.
     pub(super) fn recycle_buffers(mut self) -> Self {
-        for StreamBuffer { frames, ends } in &mut self.streams {
-            frames.shrink_to(frames.len() + frames.len() / 2);
-            ends.shrink_to(2 * ends.len());
-            frames.clear();
-            ends.clear();
+        for StreamBuffer { bytes, events, received } in &mut self.streams {
+            recycle_buffer(bytes);
+            recycle_buffer(events);
+            recycle_buffer(received);
         }
-        Self { streams: self.streams, ..Self::default() }
+        recycle_buffer(&mut self.groups);
+        Self { streams: self.streams, groups: self.groups, ..Self::default() }
     }
 
     pub(super) fn start_after(self, after_index: LogIndex) -> Self {
         Self { after_index, through_index: after_index, ..self }
     }
 
+    pub(super) fn count_trades(&self) -> u32 {
+        self.groups.last().map_or(0, |group| group.ordinals.end)
+    }
+
+    /// Returns a number above the id of every stream that has events.
+    pub(super) fn count_streams(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub(super) fn count_received_trades(&self, stream: StreamId) -> usize {
+        self.streams.get(stream.to_index()).map_or(0, |buffer| buffer.received.len())
+    }
+
+    #[inline(always)]
+    fn get_buffer_mut(&mut self, stream: StreamId) -> &mut StreamBuffer {
+        if self.streams.len() <= stream.to_index() {
+            self.streams.resize_with(stream.to_index() + 1, StreamBuffer::default);
+        }
+        &mut self.streams[stream.to_index()]
+    }
+
     pub(super) fn append(&mut self, log_index: LogIndex, events: &EventBuffer) {
         for (stream, event) in events.iter() {
-            if self.streams.len() <= stream.to_index() {
-                self.streams.resize_with(stream.to_index() + 1, StreamBuffer::default);
+            let group = events.has_implicit_trades().then(|| RecordedGroup::parse(event)).flatten();
+            let (ordinal, group_index) =
+                (self.count_trades(), group.is_some().then_some(self.groups.len() as u32));
+            let StreamBuffer { bytes, events, .. } = self.get_buffer_mut(stream);
+            let start_offset = bytes.len();
+            reserve_items(bytes, event.len());
+            bytes.extend_from_slice(event);
+            let end_offset = to_offset(bytes.len());
+            reserve_items(events, 1);
+            events.push(EventPosition { log_index, ordinal, end_offset, group_index });
+            self.byte_count += event.len() + size_of::<EventPosition>();
+            if let Some(group) = group {
+                assert_eq!(stream, group.submitter.into(), "a group is in its submitter's stream");
+                self.add_group(log_index, &group, start_offset as u32..end_offset);
             }
-            let StreamBuffer { frames, ends } = &mut self.streams[stream.to_index()];
-            let start_offset = frames.len();
-            let max_frame_bytes = MAX_FRAME_HEADER_BYTES + event.len();
-            if frames.capacity() - start_offset < max_frame_bytes {
-                // Doubling would make the cache twice as large as its events.
-                frames.reserve_exact(max_frame_bytes + start_offset / 4);
-            }
-            write_frame(log_index, event, frames);
-            set_end(ends, log_index, frames.len());
-            self.byte_count += frames.len() - start_offset;
         }
         self.through_index = log_index;
+    }
+
+    fn add_group(&mut self, log_index: LogIndex, group: &RecordedGroup, event: Range<u32>) {
+        let (first_ordinal, group_index) = (self.count_trades(), self.groups.len() as u32);
+        let (mut ordinal, mut is_regular) = (first_ordinal, true);
+        group.visit_rows(|GroupRow { row, range, is_accepted, is_canonical }| {
+            is_regular &= is_accepted & is_canonical;
+            if !is_accepted {
+                return;
+            }
+            assert!(
+                group.id_prefix.len() + row.id_suffix.len() <= MAX_TRADE_ID_BYTES
+                    && row.terms.counterparty.to_index() < MAX_MEMBERS,
+                "an accepted row of log index {log_index} has an invalid id or counterparty"
+            );
+            let received = &mut self.get_buffer_mut(row.terms.counterparty.into()).received;
+            let row_offset = event.start + range.start as u32;
+            reserve_items(received, 1);
+            prefetch_line(received, size_of_val(&received[..]) + 64);
+            received.push(ReceivedTrade { ordinal, group_index, row_offset });
+            ordinal += 1;
+        });
+        let prefix_start = event.start + get_offset(group.event, group.id_prefix) as u32;
+        self.groups.push(Group {
+            log_index,
+            first_number: group.acks.first_number.0,
+            ordinals: first_ordinal..ordinal,
+            submitter: group.submitter,
+            date: group.date,
+            is_regular,
+            event,
+            id_prefix: prefix_start..prefix_start + group.id_prefix.len() as u32,
+        });
+        self.byte_count +=
+            size_of::<Group>() + (ordinal - first_ordinal) as usize * size_of::<ReceivedTrade>();
+    }
+
+    #[inline(always)]
+    fn get_submitter_bytes(&self, group: &Group) -> &[u8] {
+        &self.streams[StreamId::from(group.submitter).to_index()].bytes
+    }
+
+    #[inline(always)]
+    pub(super) fn get_id_prefix(&self, group: &Group) -> &[u8] {
+        let Range { start, end } = group.id_prefix;
+        &self.get_submitter_bytes(group)[start as usize..end as usize]
+    }
+
+    pub(super) fn parse_group(&self, group: &Group) -> RecordedGroup<'_> {
+        let Range { start, end } = group.event;
+        RecordedGroup::parse(&self.get_submitter_bytes(group)[start as usize..end as usize])
+            .expect("the event was parsed when it was appended")
+    }
+
+    /// Returns the events of `stream` after `after_index`, without the derived ones.
+    pub(super) fn iter_events(
+        &self,
+        stream: StreamId,
+        after_index: LogIndex,
+    ) -> impl Iterator<Item = StoredEvent<'_>> {
+        let buffer = self.streams.get(stream.to_index());
+        buffer.into_iter().flat_map(move |StreamBuffer { bytes, events, .. }| {
+            let first = events.partition_point(|event| event.log_index <= after_index);
+            let mut start = events[..first].last().map_or(0, |event| event.end_offset as usize);
+            events[first..].iter().map(move |event| {
+                let end = event.end_offset as usize;
+                StoredEvent {
+                    log_index: event.log_index,
+                    ordinal: event.ordinal,
+                    bytes: &bytes[std::mem::replace(&mut start, end)..end],
+                    group: event.group_index.map(|index| &self.groups[index as usize]),
+                }
+            })
+        })
+    }
+
+    /// Writes and removes the first `trades`, up to `end_ordinal`. Returns `None` if the page is full.
+    fn write_received_frames(
+        &self,
+        trades: &mut &[ReceivedTrade],
+        end_ordinal: u32,
+        writer: &mut PageWriter,
+    ) -> Option<()> {
+        let locate_row = |trade: &ReceivedTrade| {
+            let group = &self.groups[trade.group_index as usize];
+            (group, &self.get_submitter_bytes(group)[trade.row_offset as usize..])
+        };
+        while let Some(trade) = trades.first().filter(|trade| trade.ordinal < end_ordinal) {
+            if let Some((group, bytes)) = trades.get(PREFETCH_TRADES).map(locate_row) {
+                [0, 32].into_iter().for_each(|offset| prefetch_line(bytes, offset));
+                prefetch_line(self.get_id_prefix(group), 0);
+            }
+            let (group, mut bytes) = locate_row(trade);
+            let (row, _) = read_trade_row(&mut bytes).expect("the row was read when appended");
+            let Group { log_index, date, submitter, .. } = *group;
+            let number = group.first_number + u64::from(trade.ordinal - group.ordinals.start);
+            let write_id = |output: &mut Vec<u8>| {
+                output.extend_from_slice(self.get_id_prefix(group));
+                output.extend_from_slice(row.id_suffix);
+            };
+            let origin = Origin { log_index, number, date, submitter };
+            write_received_frame(origin, &row.terms, write_id, writer.begin_frame(log_index)?);
+            *trades = &trades[1..];
+        }
+        Some(())
     }
 
     /// Returns false if `max_bytes` ended the page.
@@ -164,15 +291,23 @@ impl Span {
         page: &mut HistoryPage,
         max_bytes: usize,
     ) -> bool {
-        let buffer = self.streams.get(stream.to_index());
-        let is_complete = buffer.is_none_or(|buffer| buffer.extend_page(page, max_bytes));
+        let after_index = page.through_index;
+        let trades = self.streams.get(stream.to_index()).map_or(&[][..], |it| &it.received);
+        let is_earlier =
+            |it: &ReceivedTrade| self.groups[it.group_index as usize].log_index <= after_index;
+        let mut trades = &trades[trades.partition_point(is_earlier)..];
+        let mut writer = PageWriter::new(page, max_bytes);
+        let mut write_frames = || {
+            for event in self.iter_events(stream, after_index) {
+                self.write_received_frames(&mut trades, event.ordinal, &mut writer)?;
+                write_frame(event.log_index, event.bytes, writer.begin_frame(event.log_index)?);
+            }
+            self.write_received_frames(&mut trades, u32::MAX, &mut writer)
+        };
+        let is_complete = write_frames().is_some() && writer.end_entry();
         if is_complete {
             page.advance_to(self.through_index);
         }
         is_complete
-    }
-
-    pub(super) fn iter_streams(&self) -> impl Iterator<Item = (StreamId, &StreamBuffer)> {
-        (0..).map(StreamId).zip(&self.streams)
     }
 }

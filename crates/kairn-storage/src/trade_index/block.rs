@@ -74,8 +74,7 @@ impl RowFormat {
             return block.extend_from_slice(entries.as_flattened());
         }
         block.resize(length + WRITER_SLACK_BYTES, 0);
-        let (mut writer, implied_bits) =
-            (BitWriter::new(block, 0), self.layout.count_implied_bits());
+        let (mut writer, implied_bits) = (BitWriter::new(block), self.layout.count_implied_bits());
         for entry in entries {
             let (key, record) = (decode_key(entry), decode_record(entry));
             writer.write_field((key.0 >> 64) as u64, u64::BITS);

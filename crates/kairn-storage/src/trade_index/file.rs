@@ -6,14 +6,14 @@
 use std::ops::Range;
 
 use bytes::BufMut;
-use kairn_protocol::{TradeDate, TradeKey, TradeRecord};
+use kairn_protocol::{TradeDate, TradeKey, TradeRecord, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     block::RowFormat,
     entry::{Entry, Fingerprint, Layout, decode_key, decode_record},
 };
-use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile, prefetch::prefetch_line};
+use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
 
 const FORMAT: Format = Format { magic: *b"KAIRNIDX", version: 2 };
 const HEADER_BYTES: usize = Format::get_header_length(5);

@@ -7,8 +7,10 @@
 
 use std::ops::Range;
 
+use kairn_protocol::prefetch_line;
+
 use super::entry::{Fingerprint, KeyHash, Layout};
-use crate::{packing::count_bits, prefetch::prefetch_line};
+use crate::packing::count_bits;
 
 const FIRST_BUCKET_COUNT: usize = 256;
 /// A shard that grows gets at least one free slot for this many keys.

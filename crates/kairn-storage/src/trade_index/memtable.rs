@@ -3,13 +3,12 @@
 //! The table is hand-written because lookups must touch their slots ahead of time, which library
 //! tables do not expose.
 
-use kairn_protocol::{TradeKey, TradeRecord};
+use kairn_protocol::{TradeKey, TradeRecord, prefetch_line};
 
 use super::{
     entry::{Entry, KeyHash, Layout, decode_key, decode_record},
     spare::SpareBuffers,
 };
-use crate::prefetch::prefetch_line;
 
 /// A slot is 0, or an entry's position plus 1 in these low bits under some bits of its hash.
 const POSITION_BITS: u32 = 21;

@@ -1,75 +1,84 @@
-//! Writes extracted trades as tiles and their directory.
+//! Writes the trades of some spans as tiles and their directory.
+//!
+//! A tile holds its number of rows, their keys, their bodies and a checksum. A *key* is a row's head,
+//! then its date, its receiver and its submitter. Keys have one width, so a reader scans them quickly.
 
-use kairn_protocol::encode;
+use std::sync::Arc;
+
+use kairn_protocol::{MemberId, encode, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{
-    CHECKSUM_BYTES, Directory, IdBuffer, PREFETCH_BYTES, Run, WORD_CHARACTERS,
-    extract::{Extraction, Group, Row},
-};
+use super::{Directory, Run, get_member_bits};
 use crate::{
-    packing::{BitWriter, count_bits, write_varint},
-    prefetch::prefetch_line,
+    history::{
+        group::GroupRow,
+        span::{Group, Span},
+    },
+    packing::{BitWriter, WRITER_SLACK_BYTES, count_bits, write_varint},
+    row_format::{MAX_ROW_BYTES, Row, RowEncoder, RowStatistics},
 };
 
 /// The mean number of trades in a tile. Smaller tiles mean fewer trades of others in a member's read,
 /// but more reads and more checksums.
-const TILE_TRADES: usize = 64;
+const TILE_TRADES: usize = 128;
+/// How far a pass over a group's rows loads ahead.
+const PREFETCH_BYTES: usize = 512;
 
-#[derive(Clone, Default)]
-struct Tile {
-    row_count: usize,
-    word_count: usize,
-    last_ordinal: u64,
-    /// The bitwise OR of all ordinal gaps, and then of each of [`super::Terms::values`].
-    unions: [u64; 4],
-    widths: [u32; 4],
-    bit_position: usize,
+#[derive(Clone, Copy)]
+struct TableGroup<'a> {
+    span: &'a Span,
+    group: &'a Group,
+    /// Within the table.
+    first_ordinal: u32,
 }
 
-impl<'a> Extraction<'a> {
-    /// Calls `visit` with each trade's ordinal, in ascending order.
-    #[inline(always)]
-    fn visit_trades(&self, mut visit: impl FnMut(u64, &Group<'a>, &Row<'a>)) {
-        let mut ordinal = 0;
-        for group in &self.groups {
-            for row in &self.rows[group.rows.clone()] {
-                prefetch_line(std::slice::from_ref(row), PREFETCH_BYTES);
-                visit(ordinal, group, row);
-                ordinal += 1;
-            }
-        }
+fn list_groups(spans: &[Arc<Span>]) -> Vec<TableGroup<'_>> {
+    let (mut groups, mut trade_count) = (Vec::new(), 0);
+    for span in spans {
+        groups.extend(span.groups.iter().map(|group| TableGroup {
+            span,
+            group,
+            first_ordinal: trade_count + group.ordinals.start,
+        }));
+        trade_count += span.count_trades();
     }
-
-    fn collect_runs(&self) -> Vec<Run> {
-        let (mut runs, mut first_ordinal) = (Vec::<Run>::new(), 0);
-        for Group { origin, first_number, rows } in &self.groups {
-            let (log_index, first_number) = (origin.log_index, *first_number);
-            let is_continued = runs.last().is_some_and(|run| {
-                let trade_count = u64::from(first_ordinal - run.first_ordinal);
-                (run.log_index, run.first_number.wrapping_add(trade_count))
-                    == (log_index, first_number)
-            });
-            runs.extend((!is_continued).then_some(Run { first_ordinal, log_index, first_number }));
-            first_ordinal += rows.len() as u32;
-        }
-        runs
-    }
-
-    /// Returns the prefix that the id prefixes of each member's groups share.
-    fn find_prefixes(&self, member_count: usize) -> Vec<&'a [u8]> {
-        let mut prefixes = vec![None; member_count];
-        for Group { origin, .. } in &self.groups {
-            let prefix = prefixes[usize::from(origin.submitter)].get_or_insert(origin.id_prefix);
-            let pairs = prefix.iter().zip(origin.id_prefix);
-            *prefix = &prefix[..pairs.take_while(|(left, right)| left == right).count()];
-        }
-        prefixes.into_iter().map(Option::unwrap_or_default).collect()
-    }
+    groups
 }
 
-/// Returns the bounds of the bands. `volumes` has each member's number of trades.
-fn divide_into_bands(volumes: &[usize], trade_count: usize) -> Vec<u16> {
+fn collect_runs(groups: &[TableGroup]) -> Vec<Run> {
+    let mut runs = Vec::<Run>::new();
+    for &TableGroup { group: &Group { log_index, first_number, .. }, first_ordinal, .. } in groups {
+        let is_continued = runs.last().is_some_and(|run| {
+            let trade_count = u64::from(first_ordinal - run.first_ordinal);
+            (run.log_index, run.first_number + trade_count) == (log_index, first_number)
+        });
+        runs.extend((!is_continued).then_some(Run { first_ordinal, log_index, first_number }));
+    }
+    runs
+}
+
+/// Returns the prefix that the id prefixes of each member's groups share.
+fn find_prefixes<'a>(groups: &[TableGroup<'a>], member_count: usize) -> Vec<&'a [u8]> {
+    let mut prefixes = vec![None; member_count];
+    for TableGroup { span, group, .. } in groups {
+        let id_prefix = span.get_id_prefix(group);
+        let prefix = prefixes[group.submitter.to_index()].get_or_insert(id_prefix);
+        let pairs = prefix.iter().zip(id_prefix);
+        *prefix = &prefix[..pairs.take_while(|(left, right)| left == right).count()];
+    }
+    prefixes.into_iter().map(Option::unwrap_or_default).collect()
+}
+
+/// Returns the bounds of bands whose members are parties to about equally many trades.
+fn divide_into_bands(spans: &[Arc<Span>], member_count: usize) -> Vec<u16> {
+    let mut volumes = vec![0; member_count];
+    for span in spans {
+        for (member, volume) in (0..).map(MemberId).zip(&mut volumes) {
+            *volume += span.count_received_trades(member.into());
+        }
+        span.groups.iter().for_each(|it| volumes[it.submitter.to_index()] += it.ordinals.len());
+    }
+    let trade_count = volumes.iter().sum::<usize>() / 2;
     let band_volume = 2 * trade_count / (trade_count / TILE_TRADES).isqrt().max(1);
     let (mut bounds, mut total) = (vec![0], 0);
     for (member, volume) in (0..).zip(volumes) {
@@ -79,200 +88,143 @@ fn divide_into_bands(volumes: &[usize], trade_count: usize) -> Vec<u16> {
         }
         total += volume;
     }
-    bounds.push(volumes.len() as u16);
+    bounds.push(member_count as u16);
     bounds
 }
 
-/// Returns the encoded directory and the tiles.
-pub(in crate::history) fn pack_trades(trades: &Extraction) -> (Vec<u8>, Vec<u8>) {
-    let member_count = trades.residuals.len() - 1;
-    let prefixes = trades.find_prefixes(member_count);
-    let (mut volumes, mut is_used) = (vec![0; member_count], [false; 256]);
-    let mut mark_used =
-        |bytes: &[u8]| bytes.iter().for_each(|byte| is_used[usize::from(*byte)] = true);
-    let (mut min_length, mut max_length) = (usize::MAX, 0);
-    for Group { origin, rows, .. } in &trades.groups {
-        volumes[usize::from(origin.submitter)] += rows.len();
-        // The part of the group's prefix that each of its rows must store.
-        let infix = &origin.id_prefix[prefixes[usize::from(origin.submitter)].len()..];
-        mark_used(infix);
-        for row in &trades.rows[rows.clone()] {
-            volumes[usize::from(row.terms.receiver)] += 1;
-            prefetch_line(std::slice::from_ref(row), PREFETCH_BYTES);
-            prefetch_line(row.id_suffix, PREFETCH_BYTES / 2);
-            mark_used(row.id_suffix);
-            let length = infix.len() + row.id_suffix.len();
-            (min_length, max_length) = (min_length.min(length), max_length.max(length));
-        }
+/// Returns the encoded directory and the tiles, or `None` if `spans` have no trade.
+pub(in crate::history) fn pack_trades(spans: &[Arc<Span>]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let groups = list_groups(spans);
+    let dates = groups.iter().map(|it| it.group.date);
+    let (min_date, max_date) = (dates.clone().min()?, dates.max()?);
+    let member_count = spans.iter().map(|span| span.count_streams()).max()? - 1;
+    let band_bounds = divide_into_bands(spans, member_count);
+    let band_count = band_bounds.len() - 1;
+    let band_sizes = band_bounds.array_windows().map(|[start, end]| usize::from(end - start));
+    let bands = (0..).zip(band_sizes).flat_map(|(band, size)| std::iter::repeat_n(band, size));
+    let mut packer = Packer {
+        bands: bands.collect(),
+        band_bounds,
+        prefixes: find_prefixes(&groups, member_count),
+        min_date,
+        date_bits: count_bits((max_date - min_date).into()),
+        tiles: vec![Tile::default(); band_count],
+        key_buffer: Vec::new(),
+        body_buffer: Vec::new(),
+        output: Vec::with_capacity(spans.iter().map(|span| span.byte_count).sum::<usize>() / 2),
+        tile_offsets: vec![[0; 4]],
+    };
+    let mut groups_by_band = vec![Vec::new(); band_count];
+    for group in &groups {
+        groups_by_band[usize::from(packer.bands[group.group.submitter.to_index()])].push(*group);
     }
-    let alphabet: Vec<_> = (0..=u8::MAX).filter(|byte| is_used[usize::from(*byte)]).collect();
-    let dates = trades.groups.iter().map(|group| group.origin.date);
-    let min_date = dates.clone().min().unwrap_or(0);
-    let mut directory = Directory {
-        runs: trades.collect_runs(),
-        band_bounds: divide_into_bands(&volumes, trades.rows.len()),
-        tile_lengths: Vec::new(),
+    // One band at a time, so that its rows stay in the processor's cache.
+    let encoders: Vec<_> =
+        groups_by_band.iter().enumerate().map(|(band, it)| packer.pack_band(band, it)).collect();
+    let Packer { band_bounds, prefixes, date_bits, output, tile_offsets, .. } = packer;
+    let directory = Directory {
+        runs: collect_runs(&groups),
+        band_bounds,
+        row_formats: encoders.iter().map(RowEncoder::get_format).collect(),
+        tile_offsets: tile_offsets.as_flattened(),
         prefix_lengths: &Vec::from_iter(prefixes.iter().map(|prefix| prefix.len() as u8)),
         prefixes: &prefixes.concat(),
-        alphabet: &alphabet,
         min_date,
-        date_bits: count_bits((dates.max().unwrap_or(0) - min_date).into()) as u8,
-        min_suffix_length: min_length as u8,
-        suffix_length_bits: count_bits((max_length - min_length) as u64) as u8,
+        date_bits: date_bits as u8,
     };
-    let tiles = TileWriter::new(&directory).write_tiles(trades, &mut directory);
-    (encode(&directory), tiles)
+    Some((encode(&directory), output))
 }
 
-#[derive(Clone, Copy)]
-struct BandPosition {
-    band: usize,
-    offset: u64,
-    offset_bits: u32,
+#[derive(Clone, Default)]
+struct Tile<'a> {
+    /// Each with its submitter's offset in the band, and its date's offset.
+    rows: Vec<(Row<'a>, u16, u16)>,
+    last_ordinal: u32,
 }
 
-struct TileWriter {
-    /// Indexed by member id.
-    members: Vec<BandPosition>,
-    band_count: usize,
-    tiles: Vec<Tile>,
+struct Packer<'a> {
+    band_bounds: Vec<u16>,
+    /// By member, like `prefixes`.
+    bands: Vec<u16>,
+    prefixes: Vec<&'a [u8]>,
+    min_date: u16,
+    date_bits: u32,
+    /// Those of the current submitter's band, by the receiver's band.
+    tiles: Vec<Tile<'a>>,
+    key_buffer: Vec<u8>,
+    body_buffer: Vec<u8>,
+    output: Vec<u8>,
+    tile_offsets: Vec<[u8; 4]>,
 }
 
-impl TileWriter {
-    fn new(directory: &Directory) -> Self {
-        let mut members = Vec::new();
-        for (band, [start, end]) in directory.band_bounds.array_windows().enumerate() {
-            let (offsets, offset_bits) =
-                (0..u64::from(end - start), directory.get_member_bits(band));
-            members.extend(offsets.map(|offset| BandPosition { band, offset, offset_bits }));
-        }
-        let band_count = directory.band_bounds.len() - 1;
-        Self { members, band_count, tiles: vec![Tile::default(); band_count * band_count] }
-    }
-
-    /// Returns a trade's tile, submitter and receiver, and its distance from the tile's previous one.
-    #[inline(always)]
-    fn advance_tile(
-        &mut self,
-        ordinal: u64,
-        group: &Group,
-        row: &Row,
-    ) -> (&mut Tile, [BandPosition; 2], u64) {
-        let get_position = |member: u16| self.members[usize::from(member)];
-        let parties = [get_position(group.origin.submitter), get_position(row.terms.receiver)];
-        let tile = &mut self.tiles[parties[0].band * self.band_count + parties[1].band];
-        let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
-        (tile, parties, gap)
-    }
-
-    /// Also fills the `tile_lengths` of `directory`.
-    fn write_tiles(mut self, trades: &Extraction, directory: &mut Directory) -> Vec<u8> {
-        trades.visit_trades(|ordinal, group, row| {
-            let (tile, _, gap) = self.advance_tile(ordinal, group, row);
-            let prefix_length = directory.prefix_lengths[usize::from(group.origin.submitter)];
-            let id_length = group.origin.id_prefix.len() + row.id_suffix.len();
-            tile.row_count += 1;
-            tile.word_count += (id_length - usize::from(prefix_length)).div_ceil(WORD_CHARACTERS);
-            tile.unions[0] |= gap;
-            tile.unions[1..].iter_mut().zip(row.terms.values).for_each(|(it, value)| *it |= value);
-        });
-        let mut bytes = self.allocate_tiles(directory);
-        self.write_rows(trades, directory, &mut bytes);
-        let mut remainder = &mut bytes[..];
-        for (index, length) in (0..).zip(&directory.tile_lengths) {
-            let tile = remainder.split_off_mut(..*length as usize).expect("the tile is allocated");
-            if let Some((body, checksum)) = tile.split_last_chunk_mut() {
-                *checksum = xxh3_64_with_seed(body, index).to_le_bytes();
+impl<'a> Packer<'a> {
+    /// Appends the tiles of `groups`, which are all that `band` submitted.
+    fn pack_band(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowEncoder {
+        let encoder = RowEncoder::new(&self.distribute_rows(band, groups));
+        for receiver_band in 0..self.tiles.len() {
+            if !self.tiles[receiver_band].rows.is_empty() {
+                self.write_tile(&encoder, [band, receiver_band]);
             }
+            let end = u32::try_from(self.output.len()).expect("a table has less than 4 GiB");
+            self.tile_offsets.push(end.to_le_bytes());
         }
-        bytes
+        encoder
     }
 
-    /// Returns the tiles with their headers, and with zeros for their rows and checksums.
-    fn allocate_tiles(&mut self, directory: &mut Directory) -> Vec<u8> {
-        let row_count: usize = self.tiles.iter().map(|tile| tile.row_count).sum();
-        let mut bytes = Vec::with_capacity(24 * row_count);
-        for (index, tile) in self.tiles.iter_mut().enumerate() {
-            let start = bytes.len();
-            if tile.row_count > 0 {
-                let widths = tile.unions.map(count_bits);
-                bytes.extend(widths.map(|width| width as u8));
-                write_varint(tile.row_count as u64, &mut bytes);
-                let row_bits = directory.get_member_bits(index / self.band_count)
-                    + directory.get_member_bits(index % self.band_count)
-                    + u32::from(directory.suffix_length_bits + directory.date_bits + 1)
-                    + widths.iter().sum::<u32>();
-                let bit_count = tile.row_count * row_bits as usize
-                    + tile.word_count * directory.get_word_bits() as usize;
-                (tile.widths, tile.bit_position, tile.last_ordinal) = (widths, 8 * bytes.len(), 0);
-                bytes.resize(bytes.len() + bit_count.div_ceil(8) + CHECKSUM_BYTES, 0);
-            }
-            directory.tile_lengths.push((bytes.len() - start) as u32);
-        }
-        bytes
-    }
-
-    fn write_rows(&mut self, trades: &Extraction, directory: &Directory, bytes: &mut [u8]) {
-        let (radix, word_bits) = (directory.alphabet.len() as u64, directory.get_word_bits());
-        // What each character adds to a word, at each of its positions.
-        let mut terms = [[0u32; 256]; WORD_CHARACTERS];
-        for (position, terms) in (0..).zip(&mut terms) {
-            for (digit, character) in (0..).zip(directory.alphabet) {
-                terms[usize::from(*character)] = (digit * radix.pow(position)) as u32;
-            }
-        }
-        let encode_word = |characters: &[u8]| {
-            let terms = characters.iter().zip(&terms).map(|(it, terms)| terms[usize::from(*it)]);
-            u64::from(terms.fold(0, u32::wrapping_add))
-        };
-        let mut joined: IdBuffer = [0; _];
-        trades.visit_trades(|ordinal, group, row| {
-            let (tile, [submitter, receiver], gap) = self.advance_tile(ordinal, group, row);
-            let prefix_length = directory.prefix_lengths[usize::from(group.origin.submitter)];
-            let suffix = match &group.origin.id_prefix[usize::from(prefix_length)..] {
-                [] => row.id_suffix,
-                infix => {
-                    let suffix = &mut joined[..infix.len() + row.id_suffix.len()];
-                    suffix[..infix.len()].copy_from_slice(infix);
-                    suffix[infix.len()..].copy_from_slice(row.id_suffix);
-                    suffix
+    fn distribute_rows(&mut self, band: usize, groups: &[TableGroup<'a>]) -> RowStatistics {
+        let mut statistics = RowStatistics::default();
+        for &TableGroup { span, group, first_ordinal } in groups {
+            let recorded = span.parse_group(group);
+            // The part of the group's prefix that each of its rows must store.
+            let infix = &recorded.id_prefix[self.prefixes[group.submitter.to_index()].len()..];
+            let (submitter, date) =
+                (group.submitter.0 - self.band_bounds[band], group.date - self.min_date);
+            let mut ordinal = first_ordinal;
+            recorded.visit_rows(|GroupRow { row, is_accepted, .. }| {
+                prefetch_line(row.id_suffix, PREFETCH_BYTES);
+                if is_accepted {
+                    let receiver_band = self.bands[row.terms.counterparty.to_index()];
+                    let tile = &mut self.tiles[usize::from(receiver_band)];
+                    let gap = ordinal - std::mem::replace(&mut tile.last_ordinal, ordinal);
+                    let row = Row::new(gap.into(), [infix, row.id_suffix], &row.terms);
+                    statistics.add_row(&row);
+                    tile.rows.push((row, submitter, date));
+                    ordinal += 1;
                 }
-            };
-            prefetch_line(row.id_suffix, PREFETCH_BYTES / 2);
-            prefetch_line(bytes, tile.bit_position / 8 + 64);
-            let mut writer = BitWriter::new(bytes, tile.bit_position);
-            let mut bit_count = 0u32;
-            let mut write_field = |value, width| {
-                writer.write_field(value, width);
-                bit_count = bit_count.wrapping_add(width);
-            };
-            let extra_length = (suffix.len() - usize::from(directory.min_suffix_length)) as u64;
-            let key_fields = [
-                (submitter.offset, submitter.offset_bits),
-                (receiver.offset, receiver.offset_bits),
-                (extra_length, directory.suffix_length_bits.into()),
-            ];
-            let (key, key_bits) =
-                key_fields.iter().rfold((gap, tile.widths[0]), |key, (value, width)| {
-                    (key.0.wrapping_shl(*width) | value, key.1.wrapping_add(*width))
-                });
-            write_field(key, key_bits);
-            let date = u64::from(group.origin.date - directory.min_date);
-            write_field(date << 1 | u64::from(row.terms.side), u32::from(directory.date_bits) + 1);
-            for (value, width) in row.terms.values.iter().zip(&tile.widths[1..]) {
-                write_field(*value, *width);
-            }
-            let (words, remainder) = suffix.as_chunks::<WORD_CHARACTERS>();
-            let (pairs, odd_word) = words.as_chunks();
-            for [low, high] in pairs {
-                write_field(encode_word(low) | encode_word(high) << word_bits, 2 * word_bits);
-            }
-            for word in [odd_word.as_flattened(), remainder] {
-                if !word.is_empty() {
-                    write_field(encode_word(word), word_bits);
-                }
-            }
-            tile.bit_position += bit_count as usize;
-        });
+            });
+        }
+        statistics
+    }
+
+    /// `bands` are the submitter's and the receiver's.
+    fn write_tile(&mut self, encoder: &RowEncoder, bands: [usize; 2]) {
+        let Self { band_bounds, key_buffer, body_buffer, output, .. } = self;
+        let Tile { rows, last_ordinal } = &mut self.tiles[bands[1]];
+        let [submitter_bits, receiver_bits] = bands.map(|it| get_member_bits(band_bounds, it));
+        let date_shift = encoder.get_format().get_head_bits();
+        let receiver_shift = date_shift + self.date_bits;
+        let submitter_shift = receiver_shift + receiver_bits;
+        let (key_bits, first_receiver) = (submitter_shift + submitter_bits, band_bounds[bands[1]]);
+        for (buffer, row_bytes) in [(&mut *key_buffer, 8), (&mut *body_buffer, MAX_ROW_BYTES)] {
+            buffer.resize(buffer.len().max(rows.len() * row_bytes + WRITER_SLACK_BYTES), 0);
+        }
+        let (mut keys, mut bodies) = (BitWriter::new(key_buffer), BitWriter::new(body_buffer));
+        for (row, submitter, date) in rows.iter() {
+            let head = encoder.encode_head(row);
+            let key = u64::from(*submitter).wrapping_shl(submitter_shift)
+                | u64::from(row.counterparty.0 - first_receiver).wrapping_shl(receiver_shift)
+                | u64::from(*date).wrapping_shl(date_shift);
+            keys.write_field(key | head, key_bits);
+            encoder.write_body(row, head, &mut bodies);
+        }
+        let (start, free_counts) = (output.len(), [keys, bodies].map(|it| it.count_free_bytes()));
+        write_varint(rows.len() as u64, output);
+        for (buffer, free_count) in [key_buffer, body_buffer].into_iter().zip(free_counts) {
+            output.extend_from_slice(&buffer[..buffer.len() - free_count]);
+        }
+        let tile_index = self.tile_offsets.len() as u64 - 1;
+        output.extend(xxh3_64_with_seed(&output[start..], tile_index).to_le_bytes());
+        rows.clear();
+        *last_ordinal = 0;
     }
 }

@@ -4,7 +4,7 @@
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "std has no stable prefetch")]
-pub(crate) fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
+pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch of any address has no visible effect.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(slice.as_ptr().cast::<i8>().wrapping_add(byte_offset)) }
@@ -12,6 +12,6 @@ pub(crate) fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
 
 #[inline(always)]
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
+pub fn prefetch_line<T: Copy>(slice: &[T], byte_offset: usize) {
     std::hint::black_box(slice.get(byte_offset / size_of::<T>()).copied());
 }

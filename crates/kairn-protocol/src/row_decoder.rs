@@ -1,0 +1,78 @@
+//! A fast decoder of the usual [`TradeRow`]. postcard mispredicts the length of most of its varints.
+
+use crate::{AssetId, MemberId, Side, TradeRow, TradeTerms};
+
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
+/// Reads two shortest varints that have at most eight bytes together. `input` must have eight bytes.
+#[inline(always)]
+fn read_varint_pair(input: &mut &[u8]) -> Option<[u64; 2]> {
+    let word = u64::from_le_bytes(*input.first_chunk()?);
+    let first_flags = !word & CONTINUATION_BITS;
+    let second_flags = first_flags & first_flags.wrapping_sub(1);
+    let mask = second_flags ^ second_flags.wrapping_sub(1);
+    // A padded varint ends with a zero byte that follows a continuation byte.
+    let nonzero_flags = (word & !CONTINUATION_BITS).wrapping_add(!CONTINUATION_BITS) | word;
+    if second_flags == 0 || !nonzero_flags & word << 8 & CONTINUATION_BITS & mask != 0 {
+        return None;
+    }
+    *input = &input[(second_flags.trailing_zeros() as usize >> 3) + 1..];
+    let groups = word & mask;
+    let groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+    let groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x3fff_0000_3fff_0000) >> 2;
+    let groups = (groups & 0x0fff_ffff) | (groups >> 32 << 28);
+    let last_flag = first_flags.trailing_zeros();
+    let first_bits = last_flag.wrapping_sub(last_flag >> 3) % 64;
+    Some([groups & !(u64::MAX << first_bits), groups >> first_bits])
+}
+
+impl<'a> TradeRow<'a> {
+    /// Reads a row from the start of `input`, and advances `input` past it.
+    ///
+    /// It returns `None` and leaves `input` unchanged if the row is invalid, has a padded varint or
+    /// very large values, or is near the end of `input`. [`crate::decode_next`] handles those cases.
+    #[inline(always)]
+    pub fn decode_fast(input: &mut &'a [u8]) -> Option<Self> {
+        let (&length @ ..0x80, remainder) = input.split_first()? else { return None };
+        let (id_suffix, remainder) = remainder.split_at_checked(length.into())?;
+        let (&side @ ..=1, mut remainder) = remainder.split_first()? else { return None };
+        let [counterparty, instrument] = read_varint_pair(&mut remainder)?;
+        let [quantity, amount] = read_varint_pair(&mut remainder)?;
+        let terms = TradeTerms {
+            side: if side == 0 { Side::Buy } else { Side::Sell },
+            counterparty: MemberId(counterparty.try_into().ok()?),
+            instrument: AssetId(instrument.try_into().ok()?),
+            quantity,
+            amount,
+        };
+        *input = remainder;
+        Some(Self { id_suffix, terms })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode_next, encode};
+
+    #[test]
+    fn fast_decoder_accepts_only_the_shortest_encoding_of_the_same_row() {
+        // Every sequence of nine of these bytes after the side, and then eight more bytes.
+        const BYTES: [u8; 4] = [0, 0x01, 0x80, 0xff];
+        let mut accepted_count = 0;
+        for case in 0..1usize << 18 {
+            let mut bytes = vec![1, b'A', (case % 3) as u8];
+            bytes.extend((0..9).map(|index| BYTES[case >> (2 * index) & 3]).chain([0x7f; 8]));
+            let (mut fast_input, mut input) = (&bytes[..], &bytes[..]);
+            let Some(row) = TradeRow::decode_fast(&mut fast_input) else {
+                assert_eq!(fast_input, input);
+                continue;
+            };
+            assert_eq!(decode_next(&mut input), Ok(row));
+            assert_eq!(fast_input, input);
+            assert_eq!(encode(&row), bytes[..bytes.len() - input.len()]);
+            accepted_count += 1;
+        }
+        assert!(accepted_count > 10_000, "only {accepted_count} rows were accepted");
+    }
+}

@@ -1,0 +1,76 @@
+//! A stream's events, without the trades that a table holds.
+//!
+//! Each event has the distances of its log index and its ordinal from the previous event's, and then
+//! a body of bytes that starts with a literal. For a trade group the literal ends at the id prefix,
+//! and is followed by the prefix's length and by pairs: a literal, and a count of accepted rows
+//! shifted left by one. The low bit is set if those rows are in the literal.
+
+use std::{ops::Range, sync::Arc};
+
+use kairn_protocol::StreamId;
+
+use crate::{
+    history::{
+        group::{GroupRow, RecordedGroup},
+        span::Span,
+    },
+    packing::{get_offset, write_bytes, write_varint},
+};
+
+/// Replaces `residual` with that of `stream` in `spans`. Returns whether the stream has any event.
+pub(in crate::history) fn write_residual(
+    spans: &[Arc<Span>],
+    stream: StreamId,
+    residual: &mut Vec<u8>,
+) -> bool {
+    residual.clear();
+    let (mut last_index, mut last_ordinal, mut first_ordinal, mut body) = (0, 0, 0, Vec::new());
+    for span in spans {
+        for event in span.iter_events(stream, 0) {
+            body.clear();
+            match event.group {
+                Some(group) => write_group(&span.parse_group(group), group.is_regular, &mut body),
+                None => write_bytes(event.bytes, &mut body),
+            }
+            let ordinal = first_ordinal + event.ordinal;
+            write_varint(event.log_index - last_index, residual);
+            write_varint((ordinal - last_ordinal).into(), residual);
+            write_bytes(&body, residual);
+            (last_index, last_ordinal) = (event.log_index, ordinal);
+        }
+        first_ordinal += span.count_trades();
+    }
+    !residual.is_empty() || spans.iter().any(|span| span.count_received_trades(stream) > 0)
+}
+
+fn write_group(group: &RecordedGroup, is_regular: bool, output: &mut Vec<u8>) {
+    let RecordedGroup { event, id_prefix, rows, .. } = *group;
+    let (prefix_offset, rows_offset) = (get_offset(event, id_prefix), get_offset(event, rows));
+    write_bytes(&event[..prefix_offset], output);
+    write_varint(id_prefix.len() as u64, output);
+    let mut write_pair = |literal: Range<usize>, row_count: u32, is_in_literal: bool| {
+        write_bytes(&event[literal], output);
+        write_varint(u64::from(row_count) << 1 | u64::from(is_in_literal), output);
+    };
+    let (mut literal, mut row_count) = (prefix_offset + id_prefix.len()..rows_offset, 0);
+    if is_regular {
+        row_count = group.acks.row_count;
+    } else {
+        group.visit_rows(|GroupRow { range, is_accepted, is_canonical, .. }| {
+            if is_accepted && is_canonical {
+                return row_count += 1;
+            }
+            if row_count > 0 {
+                write_pair(literal.clone(), std::mem::take(&mut row_count), false);
+                literal.start = range.start;
+            }
+            literal.end = range.end;
+            if is_accepted {
+                write_pair(literal.clone(), 1, true);
+                literal.start = literal.end;
+            }
+        });
+    }
+    write_pair(literal, row_count, false);
+    write_pair(rows_offset + rows.len()..event.len(), 0, false);
+}
