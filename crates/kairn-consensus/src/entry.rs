@@ -62,6 +62,11 @@ impl Entry {
         [&encode(&self.header)[..], &self.payload].concat()
     }
 
+    /// Returns the payload within an encoded record.
+    pub fn locate_payload(mut record: &[u8]) -> Option<&[u8]> {
+        decode_next::<EntryHeader>(&mut record).ok().map(|_| record)
+    }
+
     pub fn decode_record(record: &Bytes) -> Result<Self, DecodeError> {
         let mut remainder = &record[..];
         let header = decode_next(&mut remainder)?;

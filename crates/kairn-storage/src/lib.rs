@@ -22,7 +22,7 @@ pub use format::{Format, read_value, write_value};
 pub use history::{
     Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage, VerifiedImport,
 };
-pub use log::{Log, LogOptions, compute_unpadded_length};
+pub use log::{EntryLocator, Log, LogOptions, compute_unpadded_length};
 pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};
 pub use trade_index::{
     IndexCheckpoint, PartialLookup, TradeIndex, TradeIndexOptions, TradeIndexReader,

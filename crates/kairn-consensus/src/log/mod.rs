@@ -23,6 +23,7 @@ use crate::{
     config::ConsensusConfig,
     entry::{Entry, get_next_index},
     error::FatalError,
+    handle::Consensus,
     lifecycle::Lifecycle,
 };
 
@@ -49,6 +50,13 @@ pub(crate) struct LogStore {
     pub is_lost_majority_allowed: bool,
     /// An injected fault: the time added to each sync.
     pub sync_delay: watch::Sender<std::time::Duration>,
+}
+
+impl Consensus {
+    /// Lets the log pack the trades of large entries, in segments that release 0.4.0 cannot read.
+    pub fn enable_format_2(&self) {
+        self.node.log.log.enable_format_2(Entry::locate_payload);
+    }
 }
 
 impl LogStore {

@@ -57,6 +57,7 @@ fn decode_metadata(snapshot: &Snapshot) -> Result<Metadata, ReplicaError> {
 /// of release 0.4.0 may copy these files, and this replica may go back to that release.
 fn select_stored_format(node: &Node, batch_id: BatchId) {
     if node.get_directory().get_rules_version(batch_id) >= RULES_4 {
+        node.consensus.enable_format_2();
         node.history.enable_format_2();
         node.trade_index.read().enable_format_2();
     }

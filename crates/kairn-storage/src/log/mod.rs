@@ -8,17 +8,19 @@
 //! A marker is not itself synced. Damage to the last synced group, together with a power loss
 //! right after that sync, therefore looks like a torn tail.
 
+mod packed_record;
 mod recovery;
 mod segment;
 
 use std::{
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use kairn_platform::Environment;
+pub use packed_record::EntryLocator;
 use parking_lot::Mutex;
 pub use segment::compute_unpadded_length;
 use segment::{Segment, SegmentFile, get_segment_path};
@@ -106,6 +108,8 @@ struct Shared {
     directory: PathBuf,
     options: LogOptions,
     failure: FailureLatch,
+    /// Set once format 2 is enabled.
+    entry_locator: OnceLock<EntryLocator>,
     /// Held while records are removed.
     removal: Mutex<()>,
     /// Held during a sync. All records below this index are durable.
@@ -133,6 +137,7 @@ impl Log {
             directory: directory.to_owned(),
             options,
             failure: FailureLatch::default(),
+            entry_locator: OnceLock::new(),
             removal: Mutex::default(),
             durable_index: Mutex::new(next_index),
             write_buffer: Mutex::default(),
@@ -140,6 +145,12 @@ impl Log {
         };
         shared.cut_tail(next_index)?;
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// From the next segment on, packs the trade rows of large records. Release 0.4.0 cannot read
+    /// those segments. It does not block.
+    pub fn enable_format_2(&self, entry_locator: EntryLocator) {
+        self.0.entry_locator.get_or_init(|| entry_locator);
     }
 
     /// Returns the indexes of the stored records. It does not block.
@@ -166,10 +177,11 @@ impl Log {
         self.0.failure.run(|| {
             let (tail, end_offset) = self.0.prepare_tail(first_index)?;
             let mut offsets = Vec::with_capacity(records.len());
+            let entry_locator = self.0.entry_locator.get().copied();
             buffer.clear();
             for (index, record) in (first_index..).zip(records) {
                 offsets.push(end_offset + buffer.len() as u64);
-                tail.encode_record(index, record.as_ref(), &mut buffer);
+                tail.encode_record(index, record.as_ref(), entry_locator, &mut buffer);
             }
             let byte_count = buffer.len();
             self.0.pad_append(&tail, end_offset, &mut buffer)?;
@@ -290,7 +302,8 @@ impl Shared {
         };
         let salt = xxh3_64_with_seed(&sequence.to_le_bytes(), self.environment.generate_u64());
         let path = get_segment_path(&self.directory, sequence);
-        let segment = SegmentFile { file, path, sequence, first_index, salt };
+        let is_format_2 = self.entry_locator.get().is_some();
+        let segment = SegmentFile { file, path, sequence, first_index, salt, is_format_2 };
         segment.file.write_all_at(&segment.encode_header(), 0)?;
         segment.file.sync_data()?;
         file_system.rename_file(&old_path, &segment.path)?;
@@ -374,7 +387,7 @@ impl Shared {
             let bytes = Bytes::from(bytes);
             for (index, offset) in (index..).zip(&offsets[..offsets.len() - 1]) {
                 let payload =
-                    segment.decode_record(index, &bytes[(offset - offsets[0]) as usize..]);
+                    segment.decode_record(index, &bytes.slice((offset - offsets[0]) as usize..));
                 let payload = payload.ok_or_else(|| {
                     StorageError::corrupt(&segment.path, format_args!("record {index} is invalid"))
                 })?;
@@ -382,7 +395,7 @@ impl Shared {
                 if byte_count > max_bytes && !records.is_empty() {
                     return Ok(records);
                 }
-                records.push(bytes.slice_ref(payload));
+                records.push(payload);
             }
         }
     }

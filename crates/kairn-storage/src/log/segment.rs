@@ -9,17 +9,20 @@ use std::{
     sync::Arc,
 };
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use kairn_platform::File;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::packed_record::{EntryLocator, pack_record, unpack_record};
 use crate::{Format, Result, StorageError};
 
-const FORMAT: Format = Format { magic: *b"KAIRNLOG", version: 1 };
+const FORMAT: Format = Format { magic: *b"KAIRNLOG", version: 2 };
 const HEADER_BYTES: u64 = Format::get_header_length(3) as u64;
 const RECORD_HEADER_BYTES: usize = 12;
 /// The value of the length field that starts a sync marker.
 const MARKER_TAG: u32 = u32::MAX;
+/// Set in the length field of a packed record.
+const PACKED_FLAG: u32 = 1 << 31;
 const MARKER_BYTES: usize = 28;
 
 pub(super) fn get_segment_path(directory: &Path, sequence: u64) -> PathBuf {
@@ -46,29 +49,57 @@ pub(super) struct SegmentFile {
     pub sequence: u64,
     pub first_index: u64,
     pub salt: u64,
+    /// Only format 2 has packed records.
+    pub is_format_2: bool,
 }
 
 impl SegmentFile {
     pub(super) fn encode_header(&self) -> Vec<u8> {
-        FORMAT.encode_header([self.sequence, self.first_index, self.salt])
+        let format = if self.is_format_2 { FORMAT } else { Format { version: 1, ..FORMAT } };
+        format.encode_header([self.sequence, self.first_index, self.salt])
     }
 
     fn compute_checksum(&self, index: u64, payload: &[u8]) -> u64 {
         xxh3_64_with_seed(payload, self.salt.wrapping_add(index))
     }
 
-    pub(super) fn encode_record(&self, index: u64, payload: &[u8], buffer: &mut Vec<u8>) {
-        buffer.put_u32_le(payload.len() as u32);
-        buffer.put_u64_le(self.compute_checksum(index, payload));
-        buffer.put_slice(payload);
+    /// The checksum of a packed record is inverted, so that it covers the flag too.
+    fn compute_record_checksum(&self, index: u64, stored: &[u8], is_packed: bool) -> u64 {
+        self.compute_checksum(index, stored) ^ if is_packed { u64::MAX } else { 0 }
+    }
+
+    /// Packs the record if there is a `locator`, and the segment has format 2.
+    pub(super) fn encode_record(
+        &self,
+        index: u64,
+        payload: &[u8],
+        locator: Option<EntryLocator>,
+        buffer: &mut Vec<u8>,
+    ) {
+        let packed = locator.filter(|_| self.is_format_2).and_then(|it| pack_record(payload, it));
+        let (stored, is_packed) = (packed.as_deref().unwrap_or(payload), packed.is_some());
+        buffer.put_u32_le(stored.len() as u32 | if is_packed { PACKED_FLAG } else { 0 });
+        buffer.put_u64_le(self.compute_record_checksum(index, stored, is_packed));
+        buffer.put_slice(stored);
+    }
+
+    /// If `bytes` starts with the intact record `index`, returns its stored bytes, and whether they
+    /// are packed.
+    fn check_record<'a>(&self, index: u64, mut bytes: &'a [u8]) -> Option<(&'a [u8], bool)> {
+        let length = bytes.try_get_u32_le().ok()?;
+        let checksum = bytes.try_get_u64_le().ok()?;
+        let (stored, is_packed) =
+            (bytes.get(..(length & !PACKED_FLAG) as usize)?, length & PACKED_FLAG != 0);
+        (self.compute_record_checksum(index, stored, is_packed) == checksum)
+            .then_some((stored, is_packed))
     }
 
     /// Returns the payload if `bytes` starts with the intact record `index`.
-    pub(super) fn decode_record<'a>(&self, index: u64, mut bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let length = bytes.try_get_u32_le().ok()?;
-        let checksum = bytes.try_get_u64_le().ok()?;
-        let payload = bytes.get(..length as usize)?;
-        (self.compute_checksum(index, payload) == checksum).then_some(payload)
+    pub(super) fn decode_record(&self, index: u64, bytes: &Bytes) -> Option<Bytes> {
+        match self.check_record(index, bytes)? {
+            (packed, true) => unpack_record(packed).map(Bytes::from),
+            (payload, false) => Some(bytes.slice_ref(payload)),
+        }
     }
 
     /// Returns a marker which states that all records below `durable_index` were synced.
@@ -120,19 +151,22 @@ impl Segment {
         path: PathBuf,
         contents: &[u8],
     ) -> Result<(Self, u64)> {
-        let [sequence, first_index, salt] = FORMAT.decode_header(&path, contents)?;
-        let mut segment = Self::new(SegmentFile { file, path, sequence, first_index, salt });
+        let format = FORMAT.match_version(contents);
+        let [sequence, first_index, salt] = format.decode_header(&path, contents)?;
+        let is_format_2 = format == FORMAT;
+        let mut segment =
+            Self::new(SegmentFile { file, path, sequence, first_index, salt, is_format_2 });
         let mut durable_index = first_index;
         loop {
             let remainder = &contents[segment.end_offset as usize..];
             if let Some(index) = segment.file.decode_marker(remainder) {
                 durable_index = index;
                 segment.end_offset += MARKER_BYTES as u64;
-            } else if let Some(payload) =
-                segment.file.decode_record(segment.get_next_index(), remainder)
+            } else if let Some((stored, _)) =
+                segment.file.check_record(segment.get_next_index(), remainder)
             {
                 segment.record_offsets.push(segment.end_offset);
-                segment.end_offset += (RECORD_HEADER_BYTES + payload.len()) as u64;
+                segment.end_offset += (RECORD_HEADER_BYTES + stored.len()) as u64;
             } else {
                 segment.check_torn_tail(remainder)?;
                 return Ok((segment, durable_index));

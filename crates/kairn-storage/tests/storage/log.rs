@@ -5,6 +5,7 @@ use std::{
 };
 
 use kairn_platform::{Environment, FileSystem};
+use kairn_protocol::*;
 use kairn_storage::{Log, LogOptions, Result, StorageError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -304,4 +305,51 @@ fn each_purge_removes_a_bounded_number_of_surplus_segments() {
         disk.list_files().iter().filter(|path| !path.ends_with("start")).count()
     });
     assert_eq!(file_counts, [10, 7, 4, 3]);
+}
+
+/// Returns an entry with one group of 1,000 trades.
+fn build_trade_record(sequence: u64) -> Vec<u8> {
+    let trade_ids: Vec<_> = (0..1000).map(|row| format!("{:016X}", row * sequence * 977)).collect();
+    let (side, counterparty, instrument) = (Side::Buy, MemberId(1), AssetId(9));
+    let terms = TradeTerms { side, counterparty, instrument, quantity: 500, amount: sequence };
+    let group = TradeGroup::pack(TradeDate(1), trade_ids.iter().map(|it| (it.as_bytes(), terms)));
+    let payload = SignedCommand::encode_trade_payload(group, true);
+    let (signer, signature) = (Principal::Member(MemberId(0)), Signature([7; 64]));
+    encode(&Entry::Commands(vec![SignedCommand { signer, sequence, payload, signature }]))
+}
+
+#[test]
+fn format_2_packs_trades_from_the_next_segment_on_and_survives_a_crash_at_any_step() {
+    let records: Vec<_> = (1..=6).map(build_trade_record).collect();
+    let options = LogOptions { segment_bytes: records[0].len() as u64 * 3 / 2, ..OPTIONS };
+    let append_records = |environment: &Environment, durable_count: &mut u64| {
+        let log = open_log_with(environment, options)?;
+        for index in log.get_range().end..records.len() as u64 {
+            log.append(index, &records[index as usize..][..1])?;
+            *durable_count = log.sync()?;
+            log.enable_format_2(|record| Some(record));
+        }
+        Ok(())
+    };
+    crash_at_every_operation(
+        2,
+        |environment, _, durable_count| append_records(environment, durable_count),
+        |environment, durable_count| {
+            let stored = read_all(&open_log_with(environment, options).unwrap()).unwrap();
+            assert!(stored.len() as u64 >= *durable_count && records.starts_with(&stored));
+            append_records(environment, durable_count).unwrap();
+        },
+    );
+
+    let (disk, environment) = create_environment(0);
+    append_records(&environment, &mut 0).unwrap();
+    assert!(read_all(&open_log_with(&environment, options).unwrap()).unwrap() == records);
+    let names = disk.list_directory(Path::new("/log")).unwrap();
+    let read_segment = |name| disk.read_file(&Path::new("/log").join(name)).unwrap().unwrap();
+    let segments: Vec<_> = names.iter().map(read_segment).collect();
+    // The version follows the magic. The first segment keeps format 1, and its plain records.
+    assert_eq!((segments[0][8], segments[1][8]), (1, 2));
+    assert!(segments[0].len() > records[0].len() + records[1].len());
+    let packed_bytes: usize = segments[1..].iter().map(Vec::len).sum();
+    assert!(packed_bytes < records[2..].concat().len() * 3 / 4, "{packed_bytes} bytes");
 }
