@@ -129,6 +129,7 @@ pub(crate) struct PreparedGroup {
 pub(crate) struct PreparedRow {
     pub trade_id: TradeId,
     pub terms: TradeTerms,
+    /// That of rules 4.
     pub terms_hash: u64,
     /// `Admission` sets this if it accepts the row under a matched agreement.
     pub is_unmatched: bool,
@@ -296,7 +297,7 @@ fn decode_group(
         rows.push(TradeId::from_parts(&group.id_prefix, row.id_suffix).map(|trade_id| {
             let key = trade_id.compute_key();
             let lookup_index = table.insert(group.trade_date, key);
-            let terms_hash = key.hash_terms(&row.terms);
+            let terms_hash = key.summarize_terms(&row.terms);
             PreparedRow {
                 trade_id,
                 terms: row.terms,

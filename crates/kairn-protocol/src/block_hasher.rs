@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, TradeDate, TradeId, TradeNumber, TradeTerms, encode_into};
+use crate::{
+    Digest, TradeDate, TradeId, TradeNumber, TradeTerms, encode_into, limits::MAX_TRADE_ID_BYTES,
+    prefetch_line,
+};
 
 /// BLAKE3 needs this much input to use all its SIMD lanes.
 const BLOCK_BYTES: usize = 16 << 10;
@@ -22,7 +25,7 @@ impl Default for BlockHasher {
 
 impl BlockHasher {
     /// Adds a trade as one of its parties sees it; see [`crate::StatementExtension::trades_digest`].
-    #[inline]
+    #[inline(always)]
     pub fn add_trade(
         &mut self,
         number: TradeNumber,
@@ -30,16 +33,21 @@ impl BlockHasher {
         trade_id: &TradeId,
         terms: &TradeTerms,
     ) {
-        let mut fields = [0; 34];
-        fields[..8].copy_from_slice(&number.0.to_le_bytes());
-        fields[8..16].copy_from_slice(&terms.quantity.to_le_bytes());
-        fields[16..24].copy_from_slice(&terms.amount.to_le_bytes());
-        fields[24..28].copy_from_slice(&terms.instrument.0.to_le_bytes());
-        fields[28..30].copy_from_slice(&terms.counterparty.0.to_le_bytes());
-        fields[30..32].copy_from_slice(&trade_date.0.to_le_bytes());
-        fields[32..].copy_from_slice(&[terms.side as u8, trade_id.as_bytes().len() as u8]);
-        self.block.extend_from_slice(&fields);
-        self.block.extend_from_slice(trade_id.as_bytes());
+        const FIELD_BYTES: usize = 34;
+        let (start, id_length) = (self.block.len(), trade_id.as_bytes().len());
+        // The hashers of hundreds of members do not fit the cache, and take their trades in turn.
+        [128, 192].into_iter().for_each(|offset| prefetch_line(&self.block, start + offset));
+        self.block.extend_from_slice(&[0; FIELD_BYTES + MAX_TRADE_ID_BYTES]);
+        let record = &mut self.block[start..][..FIELD_BYTES + MAX_TRADE_ID_BYTES];
+        record[..8].copy_from_slice(&number.0.to_le_bytes());
+        record[8..16].copy_from_slice(&terms.quantity.to_le_bytes());
+        record[16..24].copy_from_slice(&terms.amount.to_le_bytes());
+        record[24..28].copy_from_slice(&terms.instrument.0.to_le_bytes());
+        record[28..30].copy_from_slice(&terms.counterparty.0.to_le_bytes());
+        record[30..32].copy_from_slice(&trade_date.0.to_le_bytes());
+        record[32..FIELD_BYTES].copy_from_slice(&[terms.side as u8, id_length as u8]);
+        record[FIELD_BYTES..].copy_from_slice(trade_id.as_padded_bytes());
+        self.block.truncate(start + FIELD_BYTES + id_length);
         self.compress_blocks();
     }
 

@@ -148,6 +148,12 @@ impl TradeId {
         &self.bytes[..usize::from(self.length)]
     }
 
+    /// Returns the characters, and then zeros.
+    #[inline]
+    pub(crate) fn as_padded_bytes(&self) -> &[u8; MAX_TRADE_ID_BYTES] {
+        &self.bytes
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(self.as_bytes()).expect("a trade id is ASCII")
     }
@@ -224,13 +230,33 @@ pub const PERMANENT_DATE: TradeDate = TradeDate(u16::MAX);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeRecord {
     pub number: TradeNumber,
-    /// See [`TradeKey::hash_terms`].
+    /// See [`TradeKey::summarize_terms`], and for rules 2 and 3 [`TradeKey::hash_terms`].
     pub terms_hash: u64,
     pub buyer: MemberId,
     pub seller: MemberId,
 }
 
 impl TradeKey {
+    /// Returns what a record keeps of the terms from rules 4 on. If the quantity and the amount have
+    /// at most 40 bits together, it is those numbers and the instrument, which costs no hash.
+    /// Otherwise it is 63 bits of [`Self::hash_terms`] under a set top bit.
+    #[inline]
+    pub fn summarize_terms(self, terms: &TradeTerms) -> u64 {
+        const INSTRUMENT_BITS: u32 = 18;
+        const WIDTH_BITS: u32 = 5;
+        const SIZE_BITS: u32 = 63 - INSTRUMENT_BITS - WIDTH_BITS;
+        let quantity_bits = u64::BITS - terms.quantity.leading_zeros();
+        let is_exact = terms.instrument.0 >> INSTRUMENT_BITS == 0
+            && quantity_bits >> WIDTH_BITS == 0
+            && terms.amount >> (SIZE_BITS - quantity_bits) == 0;
+        if !is_exact {
+            return self.hash_terms(terms) | 1 << 63;
+        }
+        let sizes = terms.amount << quantity_bits | terms.quantity;
+        (sizes << WIDTH_BITS | u64::from(quantity_bits)) << INSTRUMENT_BITS
+            | u64::from(terms.instrument.0)
+    }
+
     /// Returns 64 bits of the SHA-256 digest of this key, the instrument, the quantity and the
     /// amount. Finding other terms with the hash of a matched trade takes 2^64 attempts.
     #[inline]
@@ -285,6 +311,24 @@ mod tests {
             let key = TradeId::new(&characters[..length]).unwrap().compute_key();
             assert_eq!(key.0.to_le_bytes(), expected[..16]);
         }
+    }
+
+    #[test]
+    fn different_terms_have_different_summaries_on_both_sides_of_the_exact_range() {
+        let sizes: std::collections::BTreeSet<u64> =
+            (0..64).flat_map(|shift| [1 << shift, (1 << shift) + 1, u64::MAX >> shift]).collect();
+        let mut summaries = std::collections::BTreeSet::new();
+        for instrument in [1, 2, (1 << 18) - 1, 1 << 18, (1 << 18) + 1].map(AssetId) {
+            for (&quantity, &amount) in
+                sizes.iter().flat_map(|it| sizes.iter().map(move |to| (it, to)))
+            {
+                let (side, counterparty) = (Side::Buy, MemberId(0));
+                let terms = TradeTerms { side, counterparty, instrument, quantity, amount };
+                assert!(summaries.insert(TradeKey(7).summarize_terms(&terms)), "{terms:?}");
+            }
+        }
+        let exact_count = summaries.range(..1 << 63).count();
+        assert!((10_000..summaries.len() / 2).contains(&exact_count), "{exact_count}");
     }
 
     #[test]

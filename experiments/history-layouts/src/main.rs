@@ -88,16 +88,25 @@ impl Corpus {
         let iter_frames =
             |frames| decode_sequence::<EventFrame>(frames).map(Result::unwrap).peekable();
         let mut cursors: Vec<_> = self.streams.iter().map(|frames| iter_frames(frames)).collect();
-        let mut events = EventBuffer::default();
+        let (mut events, mut ordered) = (EventBuffer::with_implicit_trades(), Vec::new());
         while let Some(log_index) =
             cursors.iter_mut().filter_map(|it| Some(it.peek()?.log_index)).min()
         {
             events.clear();
             for (stream, cursor) in (0..).map(StreamId).zip(&mut cursors) {
+                let mut index_in_entry = 0u32;
                 while let Some(frame) = cursor.next_if(|frame| frame.log_index == log_index) {
-                    events.push_encoded(stream, frame.event);
+                    match frame.event {
+                        // `TradeReceived` and `CommandRecorded`.
+                        [0, ..] => continue,
+                        [1, record @ ..] => index_in_entry = decode_next(&mut &*record).unwrap(),
+                        _ => {}
+                    }
+                    ordered.push((index_in_entry, stream, frame.event));
                 }
             }
+            ordered.sort_by_key(|(index_in_entry, ..)| *index_in_entry);
+            ordered.drain(..).for_each(|(_, stream, event)| events.push_encoded(stream, event));
             visit(log_index, &events);
         }
     }

@@ -123,8 +123,13 @@ impl EntryIndex {
         }
     }
 
+    #[inline]
+    pub fn get_trade_key(&self, lookup_index: u32) -> TradeKey {
+        self.lookups[lookup_index as usize].1
+    }
+
     pub fn get_key(&self, lookup: PermanentLookup) -> TradeKey {
-        self.lookups[lookup.lookup_index as usize].1
+        self.get_trade_key(lookup.lookup_index)
     }
 
     pub fn find_first_use(&self, lookup: PermanentLookup) -> Option<TradeRecord> {

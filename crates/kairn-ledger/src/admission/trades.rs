@@ -257,9 +257,11 @@ impl Submission<'_> {
         let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
         // The hash follows the rules that were active when the trade was accepted.
         let previous_batch = BatchId(number.batch_id().0 - 1);
+        let get_key = || self.index.get_trade_key(row.lookup_index);
         let terms_hash = match self.directory.get_rules_version(previous_batch) {
-            FIRST_RULES_VERSION => row.trade_id.compute_key().hash_terms_by_first_rules(&row.terms),
-            _ => row.terms_hash,
+            RULES_4.. => row.terms_hash,
+            FIRST_RULES_VERSION => get_key().hash_terms_by_first_rules(&row.terms),
+            _ => get_key().hash_terms(&row.terms),
         };
         TradeRecord { number, terms_hash, buyer, seller }
     }

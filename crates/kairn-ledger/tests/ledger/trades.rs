@@ -97,6 +97,30 @@ fn trades_from_before_an_activation_of_rules_2_stay_duplicates() {
 }
 
 #[test]
+fn small_and_large_terms_are_compared_on_both_sides_of_the_activation_of_rules_4() {
+    let mut network = Network::with_rules(3, 2, 1);
+    network.activate_rules_4(BatchId(2));
+    let mut trades = Vec::new();
+    for batch in 1..=4 {
+        for amount in [10, 1 << 50] {
+            let (trade_id, terms) =
+                (format!("T{batch}-{amount}"), build_purchase(BOB, BOND, 1, amount));
+            let acks = list_acks(network.send(ALICE, build_group(TODAY, &[(&trade_id, terms)])));
+            let Accepted(number) = acks[0] else { panic!("{acks:?}") };
+            trades.push((trade_id, terms, number));
+        }
+        for (trade_id, terms, number) in &trades {
+            let other_terms = TradeTerms { amount: terms.amount + 1, ..*terms };
+            let repeats = build_group(TODAY, &[(trade_id, *terms), (trade_id, other_terms)]);
+            let expected = [Duplicate(*number), Rejected(ConflictingTerms)];
+            assert_eq!(list_acks(network.send(ALICE, repeats)), expected);
+        }
+        network.run_batch();
+    }
+    assert_eq!(network.ledger.admission().get_active_rules(), 4);
+}
+
+#[test]
 fn agreement_limit_covers_every_unsettled_trade() {
     let mut network = Network::new(2, 1);
     let set_limit = |network: &mut Network, limit| {
