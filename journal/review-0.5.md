@@ -118,3 +118,62 @@ the leader's flow control (635cd98), the gateway's routing, or the source of bla
 | `spread_out_run_passes_only_with_every_summary_and_record` (8e1b2c3) | Also removes `data.served`. | As strict: only the setup changed. |
 | The same test, as proposed next | `load merge` gets `--allow-rolls`. | **Weaker** if the merge refused rolls before. It should allow only the crashed member's. |
 | `stopping_each_follower_in_turn_barely_delays_acknowledgements`, as proposed | The p99 omits the drain. | **Narrower**: the limit of 50 ms stays, but nothing asserts that the faults end within the 13.9 s that count. |
+
+# Review of the backlog, format 2, flow control and routing
+
+A third review, by a model that wrote none of the code, covered c281109. It read the carried backlog in netting, the ledger, the books and the auditor;
+the packed index, the trade tables and the validation of copied chunks; the start from a signed checkpoint; flow control; and the gateway, the relay and the client's
+submission. It did not read readmission, the outbox, or the auditor's checks of statements.
+
+## Findings
+
+No input was found that loses data or makes replicas diverge. Each finding has a test that failed before its fix.
+
+| finding | before the fix | test |
+|---|---|---|
+| A gateway that sent heartbeats, but granted no HTTP/2 window, blocked a member's commands for ever. Only a command that the connection had taken counted as unanswered. | a timeout after 20 s | `member_leaves_a_gateway_that_sends_heartbeats_and_reads_no_command` |
+| A gateway that sent two bundles with one id made every follower fail to rebuild the entry. That delayed all members, for two small messages. | 424 ms for another member's trade | `two_bundles_with_one_id_delay_no_other_command` |
+| The leader decoded a bundle's endorsements as one list, whatever its number of commands. | 192 MiB for 1 MiB of input | `bundle_of_absent_endorsements_allocates_no_more_than_its_length` |
+| A member accepted a gateway's `SubmitResponse` of up to 1 GiB, which can decode to 32 times that. | accepted | `member_ends_the_call_of_a_gateway_whose_response_is_oversized` |
+| The books listed a member's agreement with itself, which the ledger ignores. | the two lists differed | `restarted_books_equal_running_books_across_the_activation` |
+
+The first was found by accident: the mock gateway for the fourth ignored its requests.
+
+## What the code assumes of its libraries
+
+| assumption | source | verdict |
+|---|---|---|
+| A commit notice can be dropped from an append stream. | openraft 0.10.2, `inflight_append_queue.rs` | Holds. A reply is credited with the earliest sending time at its log id, so no read is confirmed by a message that was never sent. |
+| The connection pulls a request when it has room. | hyper 1.13.1, `PipeToSendStream` | Holds, and it pulls none while the peer grants no window. That was the first finding. |
+| A message limit bounds memory. | tonic 0.14.11, `codec/decode.rs` | Only of the encoded message, whose announced length it reserves. That was the fourth. |
+
+## Random tests
+
+| input | seeds in the suite | seeds in one longer run |
+|---|--:|--:|
+| Bundles, statuses and feed commands, sent to running replicas; a member's requests; the decoders of entries and link updates | 300 | 20,000 |
+| Events of rules 4 and checkpoints, 300 mutations a seed, with a bound on allocation | 4 | 200 |
+| Books that restart, across the activation, with mutated commands | 12 | 1,000 |
+| The ledger's random entries; its random backlogs | 100; 20 | 3,000; 1,500 |
+
+Cursors get boundary values and malformed text. Every byte of a packed run's summary gets nine values under a corrected checksum.
+
+Random backlogs are too small to reach the bulk retry, the flood rule or the limit on visits. In a copy of the source, those thresholds were lowered to 12, 3 and 6,
+with 2 probes. The ledger's model and its restored twin then passed 300 seeds of both tests, and the auditor 1,000 histories.
+
+## Changed tests
+
+| test | change | verdict |
+|---|---|---|
+| `keys.rs` | Waits for a linearizable read in place of `status`, and passes `--allow-lost-majority`. | As strict: only the setup changed. |
+| `runs.rs` | `load merge --allow-rolls`. | As strict as 0.4.0, whose merge allowed rolls. All 1,600 trades must still settle. |
+| `trust.rs`, the two tests of keys | Run under rules 3 and 4. | Stricter. |
+| `trust.rs`, the restore that loses a counterparty's trade | The test got a snapshot, and without one the restart must now fail. | **Weaker**, as the product was. |
+| `test_settlement.py` | Passes `mode="trusted"`. | As strict. It follows the changelog's upgrade step. |
+| bdd4c6f, the tests of slices | Moved to `retry_slices.rs`, and pinned to rules 3. | As strict: nothing else differs. |
+| bdd4c6f, the books' random test | Any two reasons for an own shortage counted as equal, and rules 3 were no longer run. | **Weaker; restored.** Rules 3 are exact again, and rules 4 may not confuse cash with securities. |
+| bdd4c6f, the ledger's quota test and model | A quota of 12 in place of 3; exclusion is recomputed. | As strict, since a pair gets a quarter; stricter. |
+| 1bdaf56 | More forgeries; a lost `Withdraw` must be detected; another member's statement fails on its names. | Stricter, except that the last no longer reaches the Merkle proof. The books' tests cover that. |
+| 424233c | Restores the limit of 60 ms and the hedging tests. | As strict as 0.4.0, except that `leaves_replicas_less_often_while_all_stay_silent` is gone. |
+| The promise check's `FrozenPositions` | Covered only new trades. | **Weaker; restored** as far as events show: the carried count and cash, and that each retry is carried. |
+| `checker_detects_disks_that_lose_synced_writes` | See the second review. | **Weaker.** |
