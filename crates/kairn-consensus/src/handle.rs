@@ -3,31 +3,25 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kairn_api::Connector;
 use kairn_coordinator::{
     clock::MajorityTime,
     flow::{NetworkProgress, ProgressReport, StageIndexes},
 };
-use kairn_platform::Environment;
 use kairn_protocol::{LogIndex, ReplicaId};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio_util::sync::DropGuard;
 use tonic::service::Routes;
 
 use crate::{
-    config::ConsensusConfig,
     error::{ConsensusError, FatalError},
-    failover,
-    lifecycle::Lifecycle,
-    membership,
+    failover, membership,
     node::{Node, Proposal},
-    output::{Output, SnapshotPoint},
+    output::SnapshotPoint,
     proposals,
     reads::ReadScope,
     service::Service,
     status::{Progress, Status},
     status_publisher,
-    transport::Peers,
     wire::{MAX_MESSAGE_BYTES, proto::raft_server::RaftServer},
 };
 
@@ -35,26 +29,13 @@ use crate::{
 #[derive(Clone)]
 pub struct Consensus {
     pub(crate) node: Arc<Node>,
-    _stop_guard: Arc<DropGuard>,
+    pub(crate) _stop_guard: Arc<DropGuard>,
 }
 
 impl Consensus {
-    /// Opens the log and starts Rejoin in the background. The committed entries after `restored`,
-    /// the owner's last published or installed snapshot, arrive on `output`.
-    ///
-    /// If the log is corrupt or starts after `restored`, the replica rejoins as after a lost disk.
-    pub async fn start(
-        config: ConsensusConfig,
-        environment: Environment,
-        connector: Arc<dyn Connector>,
-        peers: Arc<dyn Peers>,
-        restored: Option<SnapshotPoint>,
-        output: mpsc::Sender<Output>,
-    ) -> Result<Self, FatalError> {
-        let lifecycle = Lifecycle::default();
-        let stop_guard = Arc::new(lifecycle.stop_token.clone().drop_guard());
-        let node = Node::start(config, environment, connector, peers, restored, output, lifecycle);
-        Ok(Self { node: node.await?, _stop_guard: stop_guard })
+    /// Lets the log pack the trades of large entries, in segments that release 0.4.0 cannot read.
+    pub fn enable_format_2(&self) {
+        self.node.log.enable_format_2();
     }
 
     /// Adds the gRPC service that the other replicas call. It must be served during Rejoin too.

@@ -16,6 +16,7 @@ use crate::{
     detector::FailureDetector,
     error::FatalError,
     failover,
+    handle::Consensus,
     incarnation::Incarnation,
     lifecycle::Lifecycle,
     log::LogStore,
@@ -32,7 +33,11 @@ use crate::{
 /// More proposals than the leader's windows hold, and more reads than its callers have open.
 const MAX_QUEUED_REQUESTS: usize = 1 << 16;
 
-impl Node {
+impl Consensus {
+    /// Opens the log and starts Rejoin in the background. The committed entries after `restored`,
+    /// the owner's last published or installed snapshot, arrive on `output`.
+    ///
+    /// If the log is corrupt or starts after `restored`, the replica rejoins as after a lost disk.
     pub async fn start(
         config: ConsensusConfig,
         environment: Environment,
@@ -40,8 +45,9 @@ impl Node {
         peers: Arc<dyn Peers>,
         restored: Option<SnapshotPoint>,
         output: mpsc::Sender<Output>,
-        lifecycle: Lifecycle,
-    ) -> Result<Arc<Self>, FatalError> {
+    ) -> Result<Self, FatalError> {
+        let lifecycle = Lifecycle::default();
+        let stop_guard = Arc::new(lifecycle.stop_token.clone().drop_guard());
         let raft_config = Arc::new(config.build_raft_config()?);
         let restored_log_id = restored.as_ref().map(|snapshot| snapshot.point.log_id);
         let log = LogStore::open(&environment, &config, restored_log_id, &lifecycle).await?;
@@ -56,7 +62,7 @@ impl Node {
         let (proposals, proposal_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (reads, read_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let status = watch::Sender::new(Status { term: log.get_vote().term, ..Status::default() });
-        let node = Arc::new(Self {
+        let node = Arc::new(Node {
             incarnation: Incarnation::new(environment.generate_u64()),
             clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
             lifecycle,
@@ -82,9 +88,11 @@ impl Node {
         tokio::spawn(node.lifecycle.track(node.clone().run()));
         node.spawn(proposals::submit_proposals(node.clone(), proposal_queue));
         node.spawn(reads::answer_reads(node.clone(), read_queue));
-        Ok(node)
+        Ok(Self { node, _stop_guard: stop_guard })
     }
+}
 
+impl Node {
     async fn run(self: Arc<Self>) {
         if let Some(Err(error)) = self.lifecycle.run(self.rejoin_and_serve()).await {
             self.lifecycle.fail(error);

@@ -23,7 +23,6 @@ use crate::{
     config::ConsensusConfig,
     entry::{Entry, get_next_index},
     error::FatalError,
-    handle::Consensus,
     lifecycle::Lifecycle,
 };
 
@@ -52,14 +51,11 @@ pub(crate) struct LogStore {
     pub sync_delay: watch::Sender<std::time::Duration>,
 }
 
-impl Consensus {
-    /// Lets the log pack the trades of large entries, in segments that release 0.4.0 cannot read.
-    pub fn enable_format_2(&self) {
-        self.node.log.log.enable_format_2(Entry::locate_payload);
-    }
-}
-
 impl LogStore {
+    pub fn enable_format_2(&self) {
+        self.log.enable_format_2(Entry::locate_payload);
+    }
+
     pub async fn open(
         environment: &Environment,
         config: &ConsensusConfig,
