@@ -1,13 +1,14 @@
-//! Commands, and the signed envelope in which they enter the log.
+//! The commands that change the ledger.
 
-use bytes::Bytes;
+mod signed;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::signed::{PayloadParts, RequestKey, SignedCommand};
 use crate::{
-    AssetId, AuditorId, BatchId, DecodeError, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo,
-    Instruction, IssuerId, MemberId, NetworkId, NodeId, Parameters, Principal, PublicKey, RULES_4,
-    ReplicaId, ReplicaInfo, SecretKey, Signature, TradeGroup, TradeNumber, decode, decode_next,
-    encode, encode_into,
+    AssetId, AuditorId, BatchId, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo, Instruction,
+    IssuerId, MemberId, NodeId, Parameters, PublicKey, RULES_4, ReplicaId, ReplicaInfo, TradeGroup,
+    TradeNumber,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -224,140 +225,4 @@ pub struct MemberAdmission {
     pub bic: String,
     pub key: PublicKey,
     pub recovery_key: PublicKey,
-}
-
-/// The digests of a back office's idempotency key, and of the request that first used it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestKey {
-    pub key: Digest,
-    pub request: Digest,
-}
-
-impl RequestKey {
-    pub fn new(key: &[u8], request: &impl Serialize) -> Self {
-        let key = Digest::hash_parts("kairn idempotency key", &[key]);
-        Self { key, request: Digest::hash_value("kairn request", request) }
-    }
-}
-
-/// An encoded [`Command`] with its signature. Each `(signer, sequence)` applies at most once.
-///
-/// Sequences start at 1, and need not be consecutive or arrive in order; see
-/// [`crate::limits::SEQUENCE_WINDOW`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedCommand {
-    pub signer: Principal,
-    pub sequence: u64,
-    /// A [`Command`], optionally followed by a [`RequestKey`]. A trade group may instead be
-    /// followed by the flag of [`Self::encode_trade_payload`].
-    pub payload: Bytes,
-    pub signature: Signature,
-}
-
-const HOLD_CONFLICTS_FLAG: u8 = 1;
-
-/// A decoded [`SignedCommand::payload`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PayloadParts {
-    pub command: Command,
-    pub request_key: Option<RequestKey>,
-    /// See [`SignedCommand::encode_trade_payload`].
-    pub holds_conflicts: bool,
-}
-
-impl PayloadParts {
-    /// Returns the request key, unless rules 4 ignore it. Trade ids make a group idempotent, and a
-    /// claim that consumes its sequence has begun its epoch, so no key may reject it.
-    pub fn get_effective_key(&self) -> Option<RequestKey> {
-        let is_exempt =
-            matches!(self.command, Command::SubmitTrades(_) | Command::ClaimEpoch { .. });
-        self.request_key.filter(|it| it.key != Digest::ZERO && !is_exempt)
-    }
-}
-
-impl SignedCommand {
-    pub fn sign(
-        network_id: NetworkId,
-        signer: Principal,
-        sequence: u64,
-        command: &Command,
-        key: &SecretKey,
-    ) -> Self {
-        let payload = Self::encode_payload(command, None);
-        Self::sign_payload(network_id, signer, sequence, payload, key)
-    }
-
-    pub fn encode_payload(command: &Command, request_key: Option<RequestKey>) -> Bytes {
-        let mut payload = encode(command);
-        request_key.inspect(|request_key| encode_into(request_key, &mut payload));
-        payload.into()
-    }
-
-    /// With `holds_conflicts`, which needs rules 4, a row that conflicts with an unsettled trade
-    /// that its counterparty submitted holds that trade, and a padded trade id is rejected.
-    pub fn encode_trade_payload(group: TradeGroup, holds_conflicts: bool) -> Bytes {
-        let mut payload = encode(&Command::SubmitTrades(group));
-        payload.extend(holds_conflicts.then_some(HOLD_CONFLICTS_FLAG));
-        payload.into()
-    }
-
-    pub fn sign_payload(
-        network_id: NetworkId,
-        signer: Principal,
-        sequence: u64,
-        payload: Bytes,
-        key: &SecretKey,
-    ) -> Self {
-        let unsigned = Self { signer, sequence, payload, signature: Signature([0; 64]) };
-        Self { signature: key.sign(&unsigned.compute_digest(network_id)), ..unsigned }
-    }
-
-    /// Returns the digest that `signature` signs.
-    pub fn compute_digest(&self, network_id: NetworkId) -> Digest {
-        let header = encode(&(network_id, self.signer, self.sequence));
-        Digest::hash_parts("kairn command", &[&header, &self.payload])
-    }
-
-    pub fn decode_command(&self) -> Result<Command, DecodeError> {
-        Ok(self.decode_payload()?.0)
-    }
-
-    pub fn decode_payload(&self) -> Result<(Command, Option<RequestKey>), DecodeError> {
-        self.decode_parts().map(|parts| (parts.command, parts.request_key))
-    }
-
-    pub fn decode_parts(&self) -> Result<PayloadParts, DecodeError> {
-        let mut remainder = &self.payload[..];
-        let command = decode_next(&mut remainder)?;
-        let holds_conflicts =
-            matches!(command, Command::SubmitTrades(_)) && remainder == [HOLD_CONFLICTS_FLAG];
-        let has_key = !holds_conflicts && !remainder.is_empty();
-        let request_key = has_key.then(|| decode(remainder)).transpose()?;
-        Ok(PayloadParts { command, request_key, holds_conflicts })
-    }
-
-    /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.
-    pub fn is_trade_group(&self) -> bool {
-        // The decoder also accepts a variant index that is padded to several bytes.
-        decode_next::<u32>(&mut &self.payload[..]) == Ok(0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::TradeDate;
-
-    #[test]
-    fn recognises_a_trade_group_whose_variant_index_is_padded() {
-        let command = Command::SubmitTrades(TradeGroup::pack(TradeDate(1), std::iter::empty()));
-        let signed = SignedCommand {
-            signer: Principal::Member(MemberId(0)),
-            sequence: 1,
-            payload: [&[0x80], &encode(&command)[..]].concat().into(),
-            signature: Signature([0; 64]),
-        };
-        assert_eq!(signed.decode_command(), Ok(command));
-        assert!(signed.is_trade_group());
-    }
 }

@@ -1,56 +1,20 @@
 //! The JSON bodies of the API. Members are BICs, and assets are ISINs or the currency code.
 
-use std::{fmt, marker::PhantomData, num::ParseIntError, str::FromStr};
+mod events;
+mod integers;
+mod statement;
+
+use std::fmt;
 
 use kairn_protocol::Problem;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Parses a JSON string without copying it.
-struct IntegerVisitor<T>(PhantomData<T>);
-
-impl<T: FromStr<Err = ParseIntError>> de::Visitor<'_> for IntegerVisitor<T> {
-    type Value = T;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a string")
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-        text.parse().map_err(E::custom)
-    }
-}
-
-macro_rules! define_integer_string {
-    ($name:ident($integer:ty), $pattern:literal) => {
-        /// A decimal integer in a string, since a JSON number loses precision above 2^53.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
-        #[schema(value_type = String, pattern = $pattern)]
-        pub struct $name(pub $integer);
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(formatter)
-            }
-        }
-
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.serialize_str(itoa::Buffer::new().format(self.0))
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str(IntegerVisitor(PhantomData)).map(Self)
-            }
-        }
-    };
-}
-
-define_integer_string!(U64(u64), "^[0-9]+$");
-define_integer_string!(U128(u128), "^[0-9]+$");
-define_integer_string!(I128(i128), "^-?[0-9]+$");
+pub use self::{
+    events::{EventPage, EventView, RolledTrades},
+    integers::{I128, U64, U128},
+    statement::{BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, PendingLine},
+};
 
 /// Declares enums whose JSON and `Display` forms are both the variant's name in snake case.
 macro_rules! define_keywords {
@@ -469,144 +433,6 @@ pub struct MovementView {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RolledTrades {
-    pub reason: String,
-    pub trade_numbers: Vec<U64>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum EventView {
-    /// The network accepted a trade of this member, from either party.
-    TradeAccepted {
-        trade: TradeView,
-        is_own_submission: bool,
-    },
-    TradeRejected {
-        trade_id: String,
-        trade_date: String,
-        reason: String,
-    },
-    Deposited {
-        asset: String,
-        amount: U64,
-    },
-    Withdrawn {
-        asset: String,
-        amount: U64,
-    },
-    Instructed {
-        trade_number: U64,
-        instruction: InstructionKind,
-        is_own: bool,
-    },
-    SuspensionChanged {
-        is_suspended: bool,
-    },
-    /// The trades now wait for a second submission, or no longer do.
-    MatchChanged {
-        trade_numbers: Vec<U64>,
-        is_matched: bool,
-    },
-    /// This member submitted other terms for the counterparty's trade. Its `instructed` hold follows.
-    ConflictHeld {
-        trade_number: U64,
-    },
-    PauseChanged {
-        is_paused: bool,
-    },
-    /// The network was restored from a backup whose last settled batch is `settled_batch`.
-    Restored {
-        history_epoch: U64,
-        settled_batch: u64,
-    },
-    FundingCalled {
-        batch_id: u64,
-        close_time_ms: u64,
-        /// The rolled trades that rejoin with this batch. From rules 4 they are then carried.
-        retried: Vec<U64>,
-        /// The trades that are no longer carried, although they have not settled.
-        withdrawn: Vec<U64>,
-        /// The number of carried trades. `positions` omits them; `/v1/funding-calls` includes them.
-        carried_count: u64,
-        /// The net cash of the carried trades. It is negative if the member pays.
-        carried_cash: I128,
-        positions: Vec<PositionView>,
-    },
-    /// A verified statement. The trades that the batch acknowledged and those in `retried` settled,
-    /// unless `rolled` lists them.
-    Settled {
-        batch_id: u64,
-        settlement_digest: String,
-        transfers: Vec<MovementView>,
-        retried: Vec<U64>,
-        rolled: Vec<RolledTrades>,
-        cancelled: Vec<U64>,
-        shortfalls: Vec<AssetTotal>,
-    },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct EventPage {
-    pub events: Vec<EventView>,
-    /// The value of `after` for the next request. It is valid on every node of the member.
-    /// Store it as text: it can have 39 digits.
-    pub next_cursor: U128,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct BalanceLine {
-    pub asset: String,
-    pub asset_id: u32,
-    pub opening: U64,
-    pub closing: U64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct CounterpartyLine {
-    pub bic: String,
-    pub member_id: u16,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct PendingLine {
-    pub trade: TradeView,
-    pub roll_reason: String,
-}
-
-/// A member's account over the batches that closed on one UTC date.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct DailyStatement {
-    pub format_version: u32,
-    pub network_id: String,
-    pub bic: String,
-    pub member_id: u16,
-    pub date: String,
-    pub first_batch: u64,
-    pub last_batch: u64,
-    pub balances: Vec<BalanceLine>,
-    pub counterparties: Vec<CounterpartyLine>,
-    pub movements: Vec<MovementView>,
-    /// The trades that these batches settled or cancelled.
-    #[serde(default)]
-    pub trades: Vec<FinalTradeLine>,
-    /// False if `trades` omits those of batches that release 0.4.0 stored.
-    #[serde(default)]
-    pub has_all_trades: bool,
-    /// The trades still unsettled after `last_batch`; null if the date has later batches.
-    pub pending: Option<Vec<PendingLine>>,
-    /// The header of the proof, in hexadecimal, for `kairn verify`.
-    pub proof: String,
-    /// The certificates, statements and trades of the batches, likewise. This field must follow `proof`.
-    #[serde(default)]
-    pub proof_batches: Vec<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TradeReference {
     pub trade_id: String,
@@ -638,13 +464,4 @@ pub struct InstructionReport {
 pub struct InstructionFailure {
     pub trade: TradeReference,
     pub reason: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct FinalTradeLine {
-    pub trade: TradeView,
-    /// `settled` or `cancelled`.
-    pub status: TradeState,
-    pub final_batch: u64,
 }

@@ -2,6 +2,8 @@
 //!
 //! Only format 2 has [trade tables](super::table). A chunk without one is written in format 1.
 
+mod writer;
+
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
@@ -17,22 +19,14 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    page::HistoryPage,
-    span::Span,
-    table::{TableReader, pack_trades, write_residual},
-};
-use crate::{
-    Format, Result, StorageError,
-    files::{ImmutableFile, TemporaryFile},
-};
+pub(super) use self::writer::ChunkWriter;
+use super::{page::HistoryPage, table::TableReader};
+use crate::{Format, Result, StorageError, files::ImmutableFile};
 
 const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
 const INDEX_FORMAT: Format = Format { magic: *b"KAIRNHIX", version: 2 };
 /// No LZ4 block expands by more.
 const MAX_COMPRESSION_RATIO: u64 = 255;
-/// The uncompressed size at which a block of frames ends. A read decompresses whole blocks.
-const BLOCK_BYTES: usize = 256 << 10;
 const HASHED_PAGE_BYTES: usize = 16 << 20;
 
 pub(super) fn get_chunk_path(directory: &Path, batch_id: BatchId) -> PathBuf {
@@ -321,114 +315,5 @@ impl Chunk {
 
     fn build_block_error(&self, block: &Block) -> StorageError {
         self.file.build_corruption_error(format!("the block at offset {} is invalid", block.offset))
-    }
-}
-
-fn append_block(
-    file: &mut TemporaryFile,
-    compressed: &[u8],
-    length: usize,
-    last_index: LogIndex,
-) -> Result<Block> {
-    let block = Block {
-        offset: file.get_length(),
-        compressed_length: compressed.len() as u64,
-        length: length as u64,
-        last_index,
-        checksum: xxh3_64(compressed),
-    };
-    file.append(compressed).map(|()| block)
-}
-
-/// The chunk of the batch that settles next.
-pub(super) struct ChunkWriter {
-    file: TemporaryFile,
-    header: ChunkHeader,
-    blocks: Arc<RwLock<BlockIndex>>,
-    compression_buffer: Vec<u8>,
-}
-
-impl ChunkWriter {
-    pub(super) fn create(
-        environment: &Environment,
-        directory: &Path,
-        after_index: LogIndex,
-    ) -> Result<Self> {
-        let header =
-            ChunkHeader { after_index, through_index: after_index, ..ChunkHeader::default() };
-        let mut file = TemporaryFile::create(environment, directory)?;
-        file.append(&header.encode())?;
-        Ok(Self { file, header, blocks: Arc::default(), compression_buffer: Vec::new() })
-    }
-
-    /// `spans` are consecutive, and continue the chunk.
-    pub(super) fn append_spans(&mut self, spans: &[Arc<Span>], allows_table: bool) -> Result<()> {
-        let (after_index, through_index) =
-            (spans[0].after_index, spans[spans.len() - 1].through_index);
-        assert_eq!(after_index, self.header.through_index, "a chunk's spans are consecutive");
-        let stream_count = spans.iter().map(|span| span.count_streams()).max().unwrap_or(0);
-        let streams = (0..stream_count as u32).map(StreamId);
-        if allows_table && let Some((directory, tiles)) = pack_trades(spans) {
-            let directory = self.compress_block(&directory, through_index)?;
-            let tiles = append_block(&mut self.file, &tiles, tiles.len(), through_index)?;
-            self.blocks.write().tables.push(Table { after_index, directory, tiles });
-            let mut residual = Vec::new();
-            for stream in streams {
-                if write_residual(spans, stream, &mut residual) {
-                    self.append_stream_block(stream, &residual, through_index)?;
-                }
-            }
-        } else {
-            streams.into_iter().try_for_each(|stream| self.append_frames(spans, stream))?;
-        }
-        self.header.through_index = through_index;
-        Ok(())
-    }
-
-    /// Writes the frames of `stream` as blocks of format 1.
-    fn append_frames(&mut self, spans: &[Arc<Span>], stream: StreamId) -> Result<()> {
-        let mut page = HistoryPage::begin_after(spans[0].after_index);
-        for span in spans {
-            while !span.extend_page(stream, &mut page, BLOCK_BYTES) {
-                self.append_stream_block(stream, &page.frames, page.through_index)?;
-                page.frames.clear();
-            }
-        }
-        if !page.frames.is_empty() {
-            self.append_stream_block(stream, &page.frames, page.through_index)?;
-        }
-        Ok(())
-    }
-
-    fn append_stream_block(
-        &mut self,
-        stream: StreamId,
-        bytes: &[u8],
-        last_index: LogIndex,
-    ) -> Result<()> {
-        let block = self.compress_block(bytes, last_index)?;
-        self.blocks.write().streams.entry(stream).or_default().push(block);
-        Ok(())
-    }
-
-    fn compress_block(&mut self, bytes: &[u8], last_index: LogIndex) -> Result<Block> {
-        let buffer = &mut self.compression_buffer;
-        buffer.resize(buffer.len().max(lz4_flex::block::get_maximum_output_size(bytes.len())), 0);
-        let length = lz4_flex::block::compress_into(bytes, buffer);
-        let compressed = &buffer[..length.expect("the buffer has the maximum size")];
-        append_block(&mut self.file, compressed, bytes.len(), last_index)
-    }
-
-    /// Returns a reader of the spans appended so far.
-    pub(super) fn open_reader(&mut self) -> Result<Chunk> {
-        let file = self.file.flush()?.clone();
-        Ok(Chunk { file, header: self.header, blocks: self.blocks.clone() })
-    }
-
-    pub(super) fn publish(mut self, directory: &Path, batch_id: BatchId) -> Result<ImmutableFile> {
-        let header = ChunkHeader { batch_id, index_offset: self.file.get_length(), ..self.header };
-        self.file.append(&self.blocks.read().encode())?;
-        self.file.overwrite_header(&header.encode())?;
-        self.file.publish(get_chunk_path(directory, batch_id))
     }
 }

@@ -1,0 +1,92 @@
+//! The JSON form of the event stream.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{AssetTotal, I128, InstructionKind, MovementView, PositionView, TradeView, U64, U128};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RolledTrades {
+    pub reason: String,
+    pub trade_numbers: Vec<U64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum EventView {
+    /// The network accepted a trade of this member, from either party.
+    TradeAccepted {
+        trade: TradeView,
+        is_own_submission: bool,
+    },
+    TradeRejected {
+        trade_id: String,
+        trade_date: String,
+        reason: String,
+    },
+    Deposited {
+        asset: String,
+        amount: U64,
+    },
+    Withdrawn {
+        asset: String,
+        amount: U64,
+    },
+    Instructed {
+        trade_number: U64,
+        instruction: InstructionKind,
+        is_own: bool,
+    },
+    SuspensionChanged {
+        is_suspended: bool,
+    },
+    /// The trades now wait for a second submission, or no longer do.
+    MatchChanged {
+        trade_numbers: Vec<U64>,
+        is_matched: bool,
+    },
+    /// This member submitted other terms for the counterparty's trade. Its `instructed` hold follows.
+    ConflictHeld {
+        trade_number: U64,
+    },
+    PauseChanged {
+        is_paused: bool,
+    },
+    /// The network was restored from a backup whose last settled batch is `settled_batch`.
+    Restored {
+        history_epoch: U64,
+        settled_batch: u64,
+    },
+    FundingCalled {
+        batch_id: u64,
+        close_time_ms: u64,
+        /// The rolled trades that rejoin with this batch. From rules 4 they are then carried.
+        retried: Vec<U64>,
+        /// The trades that are no longer carried, although they have not settled.
+        withdrawn: Vec<U64>,
+        /// The number of carried trades. `positions` omits them; `/v1/funding-calls` includes them.
+        carried_count: u64,
+        /// The net cash of the carried trades. It is negative if the member pays.
+        carried_cash: I128,
+        positions: Vec<PositionView>,
+    },
+    /// A verified statement. The trades that the batch acknowledged and those in `retried` settled,
+    /// unless `rolled` lists them.
+    Settled {
+        batch_id: u64,
+        settlement_digest: String,
+        transfers: Vec<MovementView>,
+        retried: Vec<U64>,
+        rolled: Vec<RolledTrades>,
+        cancelled: Vec<U64>,
+        shortfalls: Vec<AssetTotal>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EventPage {
+    pub events: Vec<EventView>,
+    /// The value of `after` for the next request. It is valid on every node of the member.
+    /// Store it as text: it can have 39 digits.
+    pub next_cursor: U128,
+}
