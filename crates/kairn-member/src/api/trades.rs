@@ -1,6 +1,6 @@
 //! Looks up one trade, and lists the pending ones.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,6 +26,8 @@ const DEFAULT_PAGE_TRADES: usize = 1000;
 const MAX_ORDINARY_PAGE_TRADES: usize = 50_000;
 /// The most dates that one look-up queries at a time.
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// How long a look-up waits for the books to verify the batch that ended its trade.
+const BOOKING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct FoundTrade {
     pub number: TradeNumber,
@@ -149,23 +151,20 @@ pub(super) async fn get_trade(
     let node = state.get_ready_node()?;
     let found = find_trade(&state, &node, &trade_id, trade_date.as_deref()).await?;
     state.probe_network(&node).await;
+    if let TradeStatus::Settled(batch_id) | TradeStatus::Cancelled(batch_id) = found.status {
+        // Another client may know the outcome already, so `pending` would be a stale answer.
+        let booked = tokio::time::timeout(BOOKING_TIMEOUT, node.wait_for_batch(batch_id)).await;
+        booked.map_err(|_| {
+            ApiError::unavailable(format!("the node has not yet verified batch {batch_id}"))
+        })??;
+    }
     let number = found.number;
-    let read = move |books: &Books| {
-        (
-            books.settled_batch(),
-            books.find_pending(number).map(|pending| add_instructions(books, pending)),
-        )
-    };
-    let (settled_batch, pending) = node.read_books(read).await;
-    let (status, final_batch) = match found.status {
-        _ if pending.is_some() => (TradeState::Pending, None),
-        TradeStatus::Settled(batch_id) if batch_id <= settled_batch => {
-            (TradeState::Settled, Some(batch_id.0))
-        }
-        TradeStatus::Cancelled(batch_id) if batch_id <= settled_batch => {
-            (TradeState::Cancelled, Some(batch_id.0))
-        }
-        _ => (TradeState::Pending, None),
+    let read =
+        move |books: &Books| books.find_pending(number).map(|it| add_instructions(books, it));
+    let (status, final_batch, pending) = match found.status {
+        TradeStatus::Settled(batch_id) => (TradeState::Settled, Some(batch_id.0), None),
+        TradeStatus::Cancelled(batch_id) => (TradeState::Cancelled, Some(batch_id.0), None),
+        TradeStatus::Pending => (TradeState::Pending, None, node.read_books(read).await),
     };
     let booked = match &pending {
         Some(instructed) => Some(instructed.pending.trade),
