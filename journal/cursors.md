@@ -20,8 +20,23 @@ The node reads the list of epochs after it has read the page. A check before a l
 
 ## The fork point after a lost majority
 
-The [promise check](promise-check.md) found a back office that kept abandoned events. The surviving log ended with a deposed leader's entries, and the epoch began after them,
-so their indexes passed for shared history. The epoch now begins after the last entry known to be committed: the leader's snapshot, or the end of its restored backup.
+The surviving log can end with a deposed leader's entries, at indexes where the lost majority committed others. The replicas cannot tell those from entries that were acknowledged.
 
-That is safe but early. Back offices read surviving events again, and member nodes rebuild more often. The check's rule that no page from before the last backup is abandoned
-now fails after a lost majority. Storing the commit index would move the point closer to the loss; it was not built.
+| fork | result |
+|---|---|
+| At the end of the log | Built first, and wrong. The [promise check](promise-check.md) found a back office whose abandoned cursor passed for shared: it booked a withdrawal twice. |
+| After the latest snapshot of any replica, or the end of a restored backup | Built second. Safe, but up to 60 batches early: back offices reversed pages that had survived, which failed the promise check. |
+| Cut the log at the commit index | Not built. It drops trades that were acknowledged, and whose commit the survivors had not yet heard of. |
+| Put the entry's term into the cursor | Not built. It decides each cursor exactly, but the ledger would keep every term, and 128 bits do not hold an epoch, a term and an index. A term of the lost majority is unknown, so its cursor would still need a fork point to resume from. |
+| openraft's `save_committed` | Not built. It adds a write to each commit, on the path of an acknowledgement. |
+| **After the last entry that a surviving replica stored as applied** | Chosen. One thread writes 52 bytes at most every 50 ms, and syncs once per batch. |
+
+What remains conservative is an entry that was committed, but that no survivor had applied 50 ms before it stopped, or had synced before a power loss. A client that has read it reads it again.
+
+The stored point has the entry's whole log id, and counts only if the leader's log has that entry. An index alone would let a replica that missed an earlier restore vouch for a foreign history.
+
+The new leader's first entry commits the tail before `BeginEpoch` is in the log. A snapshot, a backup or a commit point from that interval would make the tail pass for shared after one more
+crash. So a replica whose vote is of a later epoch than its ledger stores neither, and does not serve. The leader waits up to 5 s for each voter's point; the earlier 500 ms could move the fork on a busy machine.
+
+`kairn-replica/tests/cluster/history_epochs.rs` builds such a tail, with a `Settle` that asks for a snapshot. With the second design its first test got a fork at index 1 in place of 24,
+and its second a certified snapshot of the tail. The auditor now keeps the index of each `Settle`, 8 bytes a batch, and requires the exact `last_settled`.

@@ -7,6 +7,9 @@ A restored network settled a trade before its parties could repeat its cancellat
 Reopening that batch would let members hold its trades. But replicas may have signed its result, so one batch would get two certificates. Nothing is gained either: after
 `CloseFunding`, the abandoned history rejected every hold and cancellation of those trades too. A pause therefore stops `Freeze` and `CloseFunding`, and lets `Settle` apply.
 
+That argument needs a committed `CloseFunding`. After a lost majority it can be a deposed leader's, while the lost replicas accepted a hold. The survivors cannot tell the two cases apart, and
+ignoring a committed one would undo a settlement that members hold a certificate for. [docs/guarantees.md](../docs/guarantees.md#after-a-loss-of-data) states the case.
+
 ## A clock that is ahead
 
 After 143 batches on a wrong clock, today was below the retention floor, and its trade ids were dropped. Lowering the floor would have accepted them twice.

@@ -36,3 +36,17 @@ stores no trades. That includes the benchmarks' simulated members, so their figu
 The proof holds everything from which the statement follows. The node replays it to write each section. The verifier hashes each stated
 section as it reads it, replays the proof with the same code, and compares the digests. So one pass suffices, also after a tool has sorted the keys.
 Each trade is in the file twice, as a line and in the proof.
+
+## A date with several series of batches
+
+When a majority's clocks leave a date and return to it, batches of other dates lie between its own. The node refused such a date, and listed the series to request. The
+[promise check](promise-check.md) counted that as a failure: a daily job gets no statement on the day on which it most needs one.
+
+| option | why not |
+|---|---|
+| Include the batches in between | They would be in two statements, and the wrong date's real statement would later span weeks. |
+| Move misdated batches to the date to which the clock returned | A clock that was behind looks like one that is corrected, so a year of statements could fold into one. |
+| One document per series, in a list | A program that reads the usual fields would miss a series without an error. |
+| **One document, with the net change of each gap as a movement** | Chosen, and the only one built. Each batch is in one statement, and opening plus movements is still closing. |
+
+The first proof of a gap held only its last batch. A test that removes each item of the proof in turn showed that the gap could then swallow the date's own batches before it. It now holds both ends.

@@ -20,8 +20,8 @@ pub enum Entry {
     /// Applies every transfer of the certified batch.
     Settle(Box<SettleEntry>),
     /// Begins the history epoch `id` and pauses settlement, under any rules, if `id` is above
-    /// the current epoch's. `first_index` follows the last surviving entry that is known to have
-    /// been committed, and `last_settled` had settled by that entry. A value above the ledger's
+    /// the current epoch's. `first_index` follows the last entry that a surviving replica had
+    /// applied, and `last_settled` had settled by that entry. A value above the ledger's
     /// current one stands for the current one.
     BeginEpoch {
         id: HistoryEpochId,
