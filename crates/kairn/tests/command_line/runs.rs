@@ -226,7 +226,7 @@ fn forge_trade_amounts(directory: &Path) {
 }
 
 /// Starts three replicas of a network for separate machines, and returns its members' directories.
-fn start_spread_out_network(workspace: &mut Workspace, options: &str) -> Vec<String> {
+fn start_distributed_network(workspace: &mut Workspace, options: &str) -> Vec<String> {
     let hosts: Vec<_> = (0..3).map(|_| allocate_address()).collect();
     workspace.write_file("hosts", &hosts.join("\n"));
     workspace.get_text(&format!("init --hosts hosts {SMALL_WORKLOAD} {options}"));
@@ -243,7 +243,11 @@ fn start_spread_out_network(workspace: &mut Workspace, options: &str) -> Vec<Str
 }
 
 /// Runs all members, and with `loses_member` kills the process of member 1 after batch 1.
-fn run_spread_out_members(workspace: &Workspace, mut directories: Vec<String>, loses_member: bool) {
+fn run_distributed_members(
+    workspace: &Workspace,
+    mut directories: Vec<String>,
+    loses_member: bool,
+) {
     let arguments = format!("load members {} --output summaries/a", directories.remove(1));
     let mut process = workspace.create_command(&arguments).spawn().unwrap();
     let others = format!("load members {} --output summaries/b", directories.join(" "));
@@ -261,11 +265,11 @@ fn run_spread_out_members(workspace: &Workspace, mut directories: Vec<String>, l
 }
 
 #[test]
-fn spread_out_run_drains_the_mixed_workload_with_three_batches_in_flight() {
+fn distributed_run_drains_the_mixed_workload_with_three_batches_in_flight() {
     let mut workspace = Workspace::new();
     let directories =
-        start_spread_out_network(&mut workspace, "--batches 10 --workload mixed --delay-settle");
-    run_spread_out_members(&workspace, directories, false);
+        start_distributed_network(&mut workspace, "--batches 10 --workload mixed --delay-settle");
+    run_distributed_members(&workspace, directories, false);
     let report = workspace.get_json("load merge summaries --output results");
     assert_eq!([&report["pending"], &report["max_batches_in_flight"]], [0, 3]);
     let verdict = workspace.get_json("load verify summaries");
@@ -282,9 +286,9 @@ fn spread_out_run_drains_the_mixed_workload_with_three_batches_in_flight() {
 }
 
 #[test]
-fn spread_out_run_survives_a_member_that_never_starts_and_a_lost_replica() {
+fn distributed_run_survives_a_member_that_never_starts_and_a_lost_replica() {
     let mut workspace = Workspace::new();
-    let mut directories = start_spread_out_network(&mut workspace, "--batches 4");
+    let mut directories = start_distributed_network(&mut workspace, "--batches 4");
     fs::create_dir(workspace.get_path("network/members")).unwrap();
     let (from, to) = (directories.remove(1), "network/members/KAABDEFF");
     fs::rename(workspace.get_path(&from), workspace.get_path(to)).unwrap();
@@ -306,10 +310,10 @@ fn spread_out_run_survives_a_member_that_never_starts_and_a_lost_replica() {
 }
 
 #[test]
-fn spread_out_run_survives_a_lost_machine_but_not_a_failed_process() {
+fn distributed_run_survives_a_lost_machine_but_not_a_failed_process() {
     let mut workspace = Workspace::new();
-    let directories = start_spread_out_network(&mut workspace, "--batches 4");
-    run_spread_out_members(&workspace, directories.clone(), true);
+    let directories = start_distributed_network(&mut workspace, "--batches 4");
+    run_distributed_members(&workspace, directories.clone(), true);
     let (merge, verify) = ("load merge summaries --output results", "load verify summaries");
     workspace.expect_error(merge, 1, "member 1 has 0 summaries");
     workspace.expect_error(verify, 1, "Liveness");
@@ -329,9 +333,9 @@ fn spread_out_run_survives_a_lost_machine_but_not_a_failed_process() {
 }
 
 #[test]
-fn spread_out_run_passes_only_with_every_summary_and_record() {
+fn distributed_run_passes_only_with_every_summary_and_record() {
     let mut workspace = Workspace::new();
-    let directories = start_spread_out_network(&mut workspace, "--batches 4");
+    let directories = start_distributed_network(&mut workspace, "--batches 4");
     let commands = [
         "load provision".to_owned(),
         "load probe --output summaries --seconds 6".to_owned(),
