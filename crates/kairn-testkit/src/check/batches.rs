@@ -13,51 +13,77 @@ use super::{
 
 /// Sixteen rounds and the closing round.
 const MAX_EXCLUSION_ROUNDS: u64 = 17;
+/// From rules 4, a `Freeze` that is at most this early keeps the schedule.
+const MIN_EARLY_TOLERANCE_MS: i64 = 60_000;
 
 impl Checker<'_> {
-    pub(super) fn check_batches(&self, records: &[Record], verdict: &mut Verdict) {
+    pub(super) fn check_batches(&self, verdict: &mut Verdict) {
         let iter_views = |index: usize| self.histories.iter().map(move |it| &it.batches[index]);
         let list_summaries = |index| iter_views(index).map(|view| &view.summary).collect();
         merge::check_reports(self.genesis, &self.reports, list_summaries, verdict);
         verdict.merge_all(self.reports.par_iter().enumerate().map(|(index, report)| {
             let (mut verdict, views) = (Verdict::default(), Vec::from_iter(iter_views(index)));
             verdict.subject = format!("batch {}", index + 1);
+            let is_carried_earlier = index > 0
+                && views.iter().all(|view| view.has_unsettled_predecessor)
+                && iter_views(index - 1).any(|view| view.summary.carried.is_some());
+            let omitted = views.iter().position(|view| view.omits_backlog && !is_carried_earlier);
+            check!(
+                verdict,
+                Liveness,
+                omitted.is_none(),
+                "no batch carries the backlog of member {omitted:?}"
+            );
             check_sums(&views, &mut verdict);
             check_counts(report, &views, &mut verdict);
             check_exclusion(report, &views, &mut verdict);
             verdict
         }));
         verdict.add_count("batches", self.reports.len() as u64);
-        // The schedule restarts if a majority's time goes back.
-        let is_step_back =
-            |it: &Record| matches!(it.exchange, Exchange::ClockFault { offset_ms: ..=0, .. });
-        if !(has_majority_clock_fault(records) && records.iter().any(is_step_back)) {
-            self.check_schedule(verdict);
-        }
+        self.check_schedule(verdict);
     }
 
     /// A run sets its batch interval and its schedule before the first batch.
     fn check_schedule(&self, verdict: &mut Verdict) {
-        let (mut interval_ms, mut next_close_ms) = (self.genesis.parameters.batch_interval_ms, 0);
+        let (mut parameters, mut next_close_ms) = (self.genesis.parameters.clone(), 0);
         for (_, command) in iter_applied_commands(&self.network_events) {
             match command {
-                Command::SetParameters(parameters) => interval_ms = parameters.batch_interval_ms,
-                Command::SetSchedule { first_close_ms } => next_close_ms = first_close_ms,
+                Command::SetParameters(next) => parameters = next,
+                Command::SetSchedule { first_close_ms } => next_close_ms = first_close_ms as i64,
                 _ => {}
             }
         }
-        for report in &self.reports {
-            let BatchResult { batch_id, close_time_ms, .. } = report.certificate.result;
-            let delay_ms = close_time_ms.checked_sub(next_close_ms);
+        let interval_ms = parameters.batch_interval_ms as i64;
+        for ((batch_id, time_ms), report) in self.iter_freezes().zip(&self.reports) {
+            let BatchResult { close_time_ms, rules_version, .. } = report.certificate.result;
+            let (delay_ms, has_rules_4) =
+                (time_ms as i64 - next_close_ms, rules_version >= RULES_4);
+            let tolerance_ms = match has_rules_4 {
+                true => interval_ms.max(MIN_EARLY_TOLERANCE_MS),
+                false => parameters.max_clock_step_ms as i64,
+            };
+            // The schedule returns if a majority's time has gone back.
+            let has_returned = delay_ms < -tolerance_ms;
+            let expected = if has_returned && has_rules_4 { time_ms } else { next_close_ms as u64 };
             check!(
                 verdict,
                 OrderedFinality,
-                delay_ms.is_some_and(|delay_ms| delay_ms.is_multiple_of(interval_ms)),
-                "batch {batch_id} closes at {close_time_ms} ms, expected {next_close_ms} ms plus a multiple of {interval_ms} ms"
+                close_time_ms == expected,
+                "batch {batch_id} closes at {close_time_ms} ms, expected {expected} ms"
             );
-            verdict.add_count("closes_skipped", delay_ms.unwrap_or(0) / interval_ms);
-            next_close_ms = close_time_ms + interval_ms;
+            let skipped_count =
+                if has_returned { delay_ms } else { delay_ms.max(0) }.div_euclid(interval_ms);
+            verdict.add_count("closes_skipped", skipped_count.max(0) as u64);
+            next_close_ms += (skipped_count + 1) * interval_ms;
         }
+    }
+
+    /// Returns each frozen batch, with the time of its `Freeze`.
+    pub(super) fn iter_freezes(&self) -> impl Iterator<Item = (BatchId, u64)> {
+        self.network_events.iter().filter_map(|(_, event)| match *event {
+            Event::BatchFrozen { batch_id, time_ms } => Some((batch_id, time_ms)),
+            _ => None,
+        })
     }
 }
 

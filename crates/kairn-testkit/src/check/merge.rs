@@ -114,7 +114,7 @@ fn check_member(summary: &MemberSummary, verdict: &mut Verdict) {
 
 /// Checks one member's view of one batch by itself.
 fn check_net(batch: &BatchSummary, verdict: &mut Verdict) {
-    let carried_net = if batch.is_carrying { batch.earlier_net } else { AssetDigest::default() };
+    let carried_net = batch.carried.map_or(AssetDigest::default(), |_| batch.earlier_net);
     let is_net = batch.positions + carried_net == batch.settled_net + batch.rolled_net;
     check!(verdict, FrozenPositions, is_net, "the positions are not the net of the trades");
     let is_net = batch.transfers_net == batch.settled_net;
@@ -160,6 +160,19 @@ fn check_views(report: &BatchReport, views: &[&BatchSummary], verdict: &mut Verd
     let positions = views.iter().fold(AssetDigest::default(), |sum, view| sum + view.positions);
     let is_zero = positions == AssetDigest::default();
     check!(verdict, FrozenPositions, is_zero, "the positions do not sum to zero");
+    let carried = views.iter().filter_map(|view| view.carried);
+    let sums = carried.fold((0, 0u64), |(cash, checksum), it| {
+        (cash + it.cash, checksum.wrapping_add(u64::from_le_bytes(it.checksum)))
+    });
+    check!(verdict, FrozenPositions, sums == (0, 0), "the carried positions do not sum to zero");
+    let count: u64 = views.iter().map(|view| view.earlier_count).sum();
+    let expected = 2 * report.counts.retried_count;
+    check!(
+        verdict,
+        ExactlyOnce,
+        count == expected,
+        "the calls have {count} earlier trades, expected {expected}"
+    );
     let batch_salt = compute_batch_salt(views.iter().map(|view| view.statement_salt));
     let call_digests = Vec::from_iter(views.iter().map(|view| view.call_digest));
     let digest = compute_positions_digest(batch_salt, &call_digests);

@@ -93,7 +93,8 @@ impl<'a> Checker<'a> {
             _ => None,
         });
         let reports = reports.take(batch_count.unwrap_or(0)).collect();
-        let trades = index_builder.build_index(verdict);
+        let first_rules_4_batch = histories.iter().map(|it| it.first_rules_4_batch).max().flatten();
+        let trades = index_builder.build_index(first_rules_4_batch, verdict);
         Ok(Self {
             genesis,
             network_events,
@@ -155,7 +156,7 @@ impl<'a> Checker<'a> {
         }
         let is_complete = self.get_result(final_batch).is_some();
         check!(verdict, Liveness, is_complete, "the record ends before the run's last batch");
-        self.check_batches(records, verdict);
+        self.check_batches(verdict);
         self.check_accepted_trades(has_drained, verdict);
         self.check_commands(records, verdict);
         self.check_nodes(records, final_batch, verdict);

@@ -20,10 +20,10 @@ impl Checker<'_> {
         final_batch: BatchId,
         verdict: &mut Verdict,
     ) {
-        // The first time of each delivery, by its name, member and batch.
+        // The first time and record index of each delivery, by its name, member and batch.
         let mut deliveries = HashMap::new();
         let mut books = HashMap::<MemberId, Vec<_>>::new();
-        for record in records {
+        for (index, record) in records.iter().enumerate() {
             let delivery = match record.exchange {
                 Exchange::Called { member, batch_id, checksum } => {
                     // The streams may end before the batch settles.
@@ -66,10 +66,8 @@ impl Checker<'_> {
                 }
                 _ => continue,
             };
-            deliveries
-                .entry(delivery)
-                .and_modify(|time_us| *time_us = record.end_us.min(*time_us))
-                .or_insert(record.end_us);
+            let first = deliveries.entry(delivery).or_insert((record.end_us, index));
+            *first = (record.end_us, index).min(*first);
         }
         for (member, history) in (0..).map(MemberId).zip(&self.histories) {
             verdict.subject = format!("member {member}");
@@ -79,14 +77,14 @@ impl Checker<'_> {
             let Some(&(last_settled, holdings)) = books.first() else { continue };
             let is_same = history.has_state(last_settled, holdings, 0);
             check!(verdict, Balances, is_same, "the books differ from the movements");
-            let get_time_us = |id| deliveries.get(&(STATEMENT_LATENCY, member, BatchId(id)));
-            let times_us = Vec::from_iter((1..=last_settled.0).map(get_time_us));
-            let is_complete = times_us.is_sorted() && !times_us.contains(&None);
+            let get_booking = |id| deliveries.get(&(STATEMENT_LATENCY, member, BatchId(id)));
+            let bookings = Vec::from_iter((1..=last_settled.0).map(get_booking));
+            let is_complete = bookings.is_sorted() && !bookings.contains(&None);
             check!(verdict, OrderedFinality, is_complete, "a batch was booked early or never");
         }
         verdict.subject.clear();
         let has_wrong_clocks = has_majority_clock_fault(records);
-        for ((name, _, batch_id), time_us) in deliveries {
+        for ((name, _, batch_id), (time_us, _)) in deliveries {
             let Some(result) = self.get_result(batch_id) else { continue };
             verdict.add_latency(name, (time_us / 1000).saturating_sub(result.close_time_ms), 1);
             let lead_ms = result.close_time_ms.saturating_sub(time_us / 1000);

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 
 use kairn_protocol::*;
 
-use super::{Checker, Verdict, check, trade_index::AcceptedTrade};
-use crate::record::{Exchange, Record, compute_checksum};
+use super::{Checker, Verdict, check, has_majority_clock_fault, trade_index::AcceptedTrade};
+use crate::record::{Exchange, MAX_SKEW_MS, Record, compute_checksum};
 
 /// The highest value that the recorder had seen by each time.
 struct HighWaterMarks(Vec<(u64, u64)>);
@@ -133,16 +133,17 @@ impl Checker<'_> {
         period_us: RangeInclusive<u64>,
         verdict: &mut Verdict,
     ) {
+        // The ledger's time may follow a skew of any clocks, and a larger offset of a majority.
+        let max_lead_ms = if has_majority_clock_fault(records) { i64::MAX } else { MAX_SKEW_MS };
         let clock_leads = records.iter().map(|record| match record.exchange {
-            Exchange::ClockFault { offset_ms, .. } => offset_ms.max(0) as u64,
+            Exchange::ClockFault { offset_ms, .. } if offset_ms <= max_lead_ms => {
+                offset_ms.max(0) as u64
+            }
             _ => 0,
         });
         let start_ms = period_us.start() / 1000 + clock_leads.max().unwrap_or(0);
         // The replica may still apply what had committed, or replay its log, but no later batch.
-        let frozen_before = self.network_events.iter().filter_map(|(_, event)| match *event {
-            Event::BatchFrozen { batch_id, time_ms } if time_ms < start_ms => Some(batch_id),
-            _ => None,
-        });
+        let frozen_before = self.iter_freezes().filter(|it| it.1 < start_ms).map(|it| it.0);
         let (last_frozen, mut probe_count) = (frozen_before.max().unwrap_or_default(), 0);
         for Record { start_us, end_us, exchange } in records {
             let is_allowed = match exchange {

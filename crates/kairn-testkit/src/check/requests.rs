@@ -228,9 +228,9 @@ impl<'a> Requests<'a> {
             early_commands.filter(|it| matches!(it.0, Command::ReportFundingEnabled { .. })).last();
         self.switch_surpluses[0] += i64::from(matches!(
             early_switch,
-            Some((Command::ReportFundingEnabled { is_enabled: false }, _))
+            Some((Command::ReportFundingEnabled { is_enabled: false }, ..))
         ));
-        for (command, outcome) in &history.commands {
+        for (command, outcome, has_key) in &history.commands {
             match command {
                 // A node sends these by itself.
                 Command::ReportReady
@@ -242,11 +242,7 @@ impl<'a> Requests<'a> {
                 | Command::Release { .. }
                 | Command::RequireMatch { .. }
                 | Command::SetAgreements(_)
-                    if self.holds_trades =>
-                {
-                    let surplus = self.surpluses.get(&encode(&(command, outcome))).map(|it| it.0);
-                    self.count_command(command, outcome, -i64::from(surplus > Some(0)));
-                }
+                    if self.holds_trades && !has_key => {}
                 Command::AuthoriseBatch(_) | Command::ReportFundingEnabled { .. } if is_lost => {}
                 Command::AuthoriseBatch(granted) => {
                     let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));

@@ -58,9 +58,11 @@ pub struct BatchSummary {
     /// The net of the batch's settled trades, and of its rolled ones.
     pub settled_net: AssetDigest,
     pub rolled_net: AssetDigest,
-    /// The net of the earlier trades among those, and whether they were carried.
+    /// The net of the earlier trades among those.
     pub earlier_net: AssetDigest,
-    pub is_carrying: bool,
+    /// The funding call's number of earlier trades, and their totals if it carried them.
+    pub earlier_count: u64,
+    pub carried: Option<CarriedTotals>,
     /// The positions of the funding call, which omit carried trades.
     pub positions: AssetDigest,
     pub transfers_net: AssetDigest,
@@ -132,7 +134,9 @@ impl BatchSummary {
         statement: &Statement,
         certificate: &Certificate,
     ) {
-        self.is_carrying = call.carried.is_some();
+        self.carried = call.carried.as_ref().map(|carried| carried.totals);
+        self.earlier_count =
+            self.carried.map_or_else(|| call.retried.iter().count() as u64, |it| it.trade_count);
         self.positions = call.positions.iter().map(|item| (item.asset, item.net)).collect();
         for &StatementTransfer { asset, counterparty, amount } in &statement.transfers {
             self.transfers_net.add_amount(asset, amount.into());

@@ -4,10 +4,7 @@ use anyhow::Result;
 use kairn_protocol::DAY_MS;
 
 use super::Fault;
-use crate::{Cluster, Exchange, Host, clock::sleep_ms};
-
-/// An offset up to this one does not count as a wrong clock, and may stay for the rest of a run.
-const MAX_SKEW_MS: i64 = 5_000;
+use crate::{Cluster, Exchange, Host, clock::sleep_ms, record::MAX_SKEW_MS};
 
 impl Cluster<'_> {
     pub fn set_clock_offset(&self, host: Host, offset_ms: i64) -> Result<()> {

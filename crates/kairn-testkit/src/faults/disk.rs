@@ -9,6 +9,7 @@ use super::{
     context::{format_replicas, list_replica_links},
 };
 use crate::{
+    Cluster,
     clock::sleep_ms,
     driver::*,
     files::{copy_files, list_files},
@@ -16,17 +17,17 @@ use crate::{
 
 /// Returns the replica's disk, and its data and archive directories.
 fn list_directories(
-    fault: &Fault,
+    cluster: &Cluster,
     replica: ReplicaId,
 ) -> Result<(Endpoint, Vec<std::path::PathBuf>)> {
-    let config = fault.driver.load_replica_config(replica)?;
+    let config = cluster.driver.load_replica_config(replica)?;
     let directories = [config.data_directory].into_iter().chain(config.archive_directory);
-    Ok((fault.driver.create_endpoint(Host::Replica(replica))?, directories.collect()))
+    Ok((cluster.driver.create_endpoint(Host::Replica(replica))?, directories.collect()))
 }
 
 pub(super) fn erase_disk(fault: &Fault, replica: ReplicaId) -> Result<()> {
     let (disk, directories) = list_directories(fault, replica)?;
-    if fault.kind != FaultKind::OldDisk && fault.random.draw_bool(0.5) {
+    if fault.random.draw_bool(0.5) {
         // A new machine also lacks this file, as does a replica that has not served yet.
         let marker = disk.data_directory.with_added_extension("served");
         let _ = disk.environment.file_system.remove_file(&marker);
@@ -34,27 +35,30 @@ pub(super) fn erase_disk(fault: &Fault, replica: ReplicaId) -> Result<()> {
     Ok(directories.iter().try_for_each(|it| disk.environment.file_system.remove_directory(it))?)
 }
 
-async fn save_copy(fault: &Fault<'_>, replica: ReplicaId) -> Result<()> {
-    let (disk, directories) = list_directories(fault, replica)?;
-    for directory in directories {
-        copy_files(&disk, directory.clone(), &disk, directory.with_extension("old")).await?;
-    }
-    Ok(())
-}
-
-/// Replaces the replica's data with its saved copy, or with nothing if there is none.
-async fn restore_copy(fault: &Fault<'_>, replica: ReplicaId) -> Result<()> {
-    erase_disk(fault, replica)?;
-    let (disk, directories) = list_directories(fault, replica)?;
-    for directory in directories {
-        let (file_system, copy) = (&disk.environment.file_system, directory.with_extension("old"));
-        // Only a real file system renames a directory.
-        if file_system.rename_file(&copy, &directory).is_err() {
-            copy_files(&disk, copy.clone(), &disk, directory).await?;
-            file_system.remove_directory(&copy)?;
+impl Cluster<'_> {
+    pub async fn save_disk_copy(&self, replica: ReplicaId) -> Result<()> {
+        let (disk, directories) = list_directories(self, replica)?;
+        for directory in directories {
+            copy_files(&disk, directory.clone(), &disk, directory.with_extension("old")).await?;
         }
+        Ok(())
     }
-    Ok(())
+
+    /// Replaces the data of the stopped `replica` with its saved copy.
+    pub async fn restore_disk_copy(&self, replica: ReplicaId) -> Result<()> {
+        let (disk, directories) = list_directories(self, replica)?;
+        for directory in directories {
+            let (file_system, copy) =
+                (&disk.environment.file_system, directory.with_extension("old"));
+            file_system.remove_directory(&directory)?;
+            // Only a real file system renames a directory.
+            if file_system.rename_file(&copy, &directory).is_err() {
+                copy_files(&disk, copy.clone(), &disk, directory).await?;
+                file_system.remove_directory(&copy)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Half of the overlapping faults are the case that Rejoin exists for: a minority is cut off while
@@ -68,10 +72,10 @@ pub async fn replace_disk(fault: &Fault<'_>) -> Result<String> {
     if fault.kind == FaultKind::OldDisk {
         let start = tokio::time::Instant::now();
         if fault.is_overlapping {
-            save_copy(fault, replica).await?;
+            fault.save_disk_copy(replica).await?;
         } else {
             // The kill only makes the copy of a real disk consistent.
-            fault.restart_replicas(&own, Stop::Kill, save_copy(fault, replica)).await??;
+            fault.restart_replicas(&own, Stop::Kill, fault.save_disk_copy(replica)).await??;
             fault.monitor.wait_until_healthy().await?;
             fault.wait_for_outage().await;
             fault.record_start(&own);
@@ -85,7 +89,10 @@ pub async fn replace_disk(fault: &Fault<'_>) -> Result<String> {
     };
     let replace = fault.restart_replicas(&own, Stop::PowerLoss, async {
         wait_if_overlapping().await;
-        restore_copy(fault, replica).await
+        match fault.kind {
+            FaultKind::OldDisk => fault.restore_disk_copy(replica).await,
+            _ => erase_disk(fault, replica),
+        }
     });
     if fault.is_overlapping && fault.random.draw_bool(0.5) {
         let mut stale = fault.shuffle_replicas(true).await?;

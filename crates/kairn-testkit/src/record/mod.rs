@@ -15,6 +15,9 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::clock::RunClock;
 
+/// An offset up to this one does not count as a wrong clock, and may stay for the rest of a run.
+pub(crate) const MAX_SKEW_MS: i64 = 5_000;
+
 /// One exchange, with the Unix times of its start and end. Each recording process has one
 /// monotonic clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,8 +159,8 @@ impl Recorder {
         self.record_exchange(self.get_time_us(), exchange);
     }
 
-    /// Removes and returns the records of a [`Sink::Memory`].
-    pub(crate) fn take_records(&self) -> Vec<Record> {
+    /// Removes and returns the records, if they are kept in memory.
+    pub fn take_records(&self) -> Vec<Record> {
         let Sink::Memory(records) = &self.sink else { return Vec::new() };
         std::mem::take(&mut records.lock())
     }

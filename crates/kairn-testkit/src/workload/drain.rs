@@ -26,6 +26,30 @@ const MAX_ACTION_BATCHES: u64 = 6;
 /// wait for its match.
 const MAX_REPEATED_TRADES: usize = 1024;
 
+/// Finds the last batch of the load from the network's counts, which every machine reads alike.
+struct LoadEnd {
+    batch: u64,
+    /// A poll that finds this many new trades shows that members are behind their schedule.
+    min_late_count: u64,
+    accepted_count: Option<u64>,
+}
+
+impl LoadEnd {
+    fn new(workload: &Workload) -> Self {
+        let min_late_count = workload.spec.count_trades_through(1).div_ceil(10);
+        Self { batch: workload.spec.batch_count, min_late_count, accepted_count: None }
+    }
+
+    /// Returns the number of batches that have settled since the load.
+    fn count_later_batches(&mut self, status: &ReplicaStatus) -> u64 {
+        let (count, settled_batch) = (status.accepted_trade_count, status.pipeline.last_settled.0);
+        if self.accepted_count.replace(count).is_some_and(|it| count >= it + self.min_late_count) {
+            self.batch = self.batch.max(settled_batch);
+        }
+        settled_batch.saturating_sub(self.batch)
+    }
+}
+
 impl Workload {
     /// Credits every balance that opened low, or from which its member may have withdrawn.
     async fn refill_balances(
@@ -57,14 +81,17 @@ impl Workload {
         authorities: &Authorities,
         auditor: &Client,
     ) -> Result<()> {
+        let mut load_end = LoadEnd::new(self);
         for member in plan.scenario.iter_member_ids() {
             loop {
-                let AccountView { holdings, last_settled, .. } =
-                    auditor.get_account(member).await?;
+                let holdings = auditor.get_account(member).await?.holdings;
                 let has_cap = holdings
                     .iter()
                     .any(|it| it.asset == AssetId::CASH && it.standing_cap > AMPLE_AMOUNT / 2);
-                if has_cap || last_settled.0 >= self.spec.batch_count + MAX_ACTION_BATCHES {
+                if has_cap
+                    || load_end.count_later_batches(&auditor.get_status().await?)
+                        >= MAX_ACTION_BATCHES
+                {
                     break;
                 }
                 sleep_ms(self.spec.batch_interval_ms / 2).await;
@@ -102,12 +129,13 @@ impl Actions<'_> {
             }
             self.workload.refill_balances(&self.group.plan, &sent, authorities).await?;
         }
+        let mut load_end = LoadEnd::new(self.workload);
         loop {
             let counts =
                 try_join_all(members.iter().map(|it| self.drain_member(it, &sent))).await?;
             let is_drained = match self.authorities {
                 Some(_) => counts.iter().all(|count| *count == 0),
-                None => self.has_remote_drain_ended().await?,
+                None => self.has_remote_drain_ended(&mut load_end).await?,
             };
             if is_drained {
                 return Ok(());
@@ -116,12 +144,13 @@ impl Actions<'_> {
     }
 
     /// Members on other machines may send trades until the issuers refill the balances.
-    async fn has_remote_drain_ended(&self) -> Result<bool> {
+    async fn has_remote_drain_ended(&self, load_end: &mut LoadEnd) -> Result<bool> {
         let member = &self.group.members[0];
         let is_refilled = member.is_refilled();
         let status = member.call_node(async |node| Ok(node.client().get_status().await?)).await?;
         Ok(is_refilled && status.settled_trade_count == status.accepted_trade_count
-            || status.pipeline.last_settled >= self.group.plan.compute_last_batch())
+            || load_end.count_later_batches(&status)
+                >= self.group.plan.scenario.settings.drain_batches)
     }
 
     /// Matches and releases the member's pending trades, and returns their number.

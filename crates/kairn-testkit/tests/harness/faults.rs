@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use kairn_api::Connector;
 use kairn_protocol::*;
 use kairn_testkit::{simulation::*, *};
@@ -180,17 +181,43 @@ fn random_faults_violate_no_guarantee() {
     }
 }
 
-/// The control: a restore that the record does not mention has lost acknowledged trades.
+/// The control: every disk loses its last 60 ms, although those writes were synced.
 #[test]
 fn checker_detects_disks_that_lose_synced_writes() {
-    let RunResult { mut records, evidence, .. } =
-        check_faults(6, 8, async |it, _| it.inject_in_turn(&[FaultKind::Restore]).await);
-    let index = records.iter().position(|record| record.exchange == Exchange::Restored).unwrap();
-    let restore = records.remove(index);
-    records
-        .retain(|it| it.end_us > restore.end_us || !matches!(it.exchange, Exchange::Page { .. }));
-    let verdict = check_records(&evidence.genesis, evidence.member_count, &records, 0).unwrap();
-    assert!(verdict.list_violated().contains(&Guarantee::TradeDurability), "{verdict}");
+    let (settings, mut verdict) = (build_settings(6, 6), None);
+    let result = simulate(&settings, async |cluster| {
+        let (monitor, replicas) = (&cluster.monitor, cluster.monitor.list_replicas());
+        sleep(Duration::from_secs(3)).await;
+        try_join_all(replicas.iter().map(|it| cluster.save_disk_copy(*it))).await?;
+        sleep(Duration::from_millis(60)).await;
+        let restore_copies =
+            async { try_join_all(replicas.iter().map(|it| cluster.restore_disk_copy(*it))).await };
+        cluster.restart_replicas(&replicas, Stop::PowerLoss, restore_copies).await??;
+        let mut records = cluster.recorder.take_records();
+        // A check reports only its first violation, which must be a lost acceptance.
+        records.retain(|record| match &record.exchange {
+            Exchange::Trades { answer: Ok(acks), .. } => {
+                acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_)))
+            }
+            _ => false,
+        });
+        let through_index = monitor.client.get_identity().await?.log_index;
+        monitor.wait_until_healthy().await?;
+        for stream in (0..=settings.workload.member_count as u32).map(StreamId) {
+            let add_page = |frames| {
+                let exchange = Exchange::Page { stream, through_index, frames };
+                records.push(Record { start_us: 0, end_us: 0, exchange });
+            };
+            monitor.read_stream(replicas[0], stream, through_index, add_page).await?;
+        }
+        let genesis = &monitor.endpoint.network.genesis;
+        verdict = Some(check_records(genesis, settings.workload.member_count, &records, 0)?);
+        anyhow::bail!("the members cannot continue")
+    });
+    let violations = verdict.unwrap_or_else(|| panic!("{:?}", result.err())).list_violations();
+    let is_loss =
+        |it: &String| it.starts_with("TradeDurability") && it.contains("got Some(Accepted");
+    assert!(violations.iter().any(is_loss), "{violations:#?}");
 }
 
 #[test]

@@ -95,7 +95,9 @@ impl Replay {
         check!(self.verdict, CommandsOnce, is_new, "sequence {sequence} is repeated or fenced");
         (self.last_sequence, self.last_position.1) = (sequence, recorded.index_in_entry);
         self.required_matches.clear();
-        let PayloadParts { command, holds_conflicts, .. } = recorded.command.decode_parts()?;
+        let parts = recorded.command.decode_parts()?;
+        let has_key = parts.get_effective_key().is_some();
+        let PayloadParts { command, holds_conflicts, .. } = parts;
         self.check_order(&command, &outcome);
         match (&command, &outcome) {
             (Command::SubmitTrades(group), Outcome::Applied(Receipt::Trades(acks))) => {
@@ -108,14 +110,15 @@ impl Replay {
             (command, Outcome::Applied(receipt)) => self.apply_effect(command, receipt),
             _ => {}
         }
-        self.history.commands.push((command, outcome));
+        self.history.commands.push((command, outcome, has_key));
         Ok(())
     }
 
     /// Checks that the last command was superseded if, and only if, a later one had applied.
     pub(super) fn check_order(&mut self, command: &Command, outcome: &Outcome) {
         let is_applied = matches!(outcome, Outcome::Applied(_));
-        if !self.has_rules_4 || !is_applied && *outcome != Outcome::Rejected(Rejection::Superseded)
+        if !self.has_rules_4()
+            || !is_applied && *outcome != Outcome::Rejected(Rejection::Superseded)
         {
             return;
         }
@@ -224,7 +227,7 @@ impl Replay {
                 self.account.update_holding(asset, |holding| holding.standing_cap = 0);
             }
             // Every batch authorisation of a workload is automatic.
-            Command::ReportFundingEnabled { is_enabled } if self.has_rules_4 => {
+            Command::ReportFundingEnabled { is_enabled } if self.has_rules_4() => {
                 self.is_funding_stopped = !is_enabled;
                 for batch in self.open_batches.values_mut().filter(|_| !is_enabled) {
                     batch.authorisation = None;

@@ -37,6 +37,10 @@ pub struct MemberBatch {
     pub statement_checksum: u128,
     /// The member's purchases of this and earlier batches that are unsettled after this batch.
     pub backlog_count: i64,
+    /// Whether the funding call carried nothing, although a rolled trade could settle.
+    pub omits_backlog: bool,
+    /// Whether the batch froze before the previous one had settled.
+    pub has_unsettled_predecessor: bool,
     /// Whether a net debit exceeded its cover, without the trades that had to roll.
     pub is_short: bool,
     /// The counterparties of the trades that rolled for lack of cover.
@@ -48,8 +52,8 @@ pub struct MemberBatch {
 pub struct MemberHistory {
     /// The trades that the member submitted and the network accepted.
     pub accepted: Vec<AcceptedTrade>,
-    /// The commands other than trade groups.
-    pub commands: Vec<(Command, Outcome)>,
+    /// The commands other than trade groups, and whether each has a key of the back office.
+    pub commands: Vec<(Command, Outcome, bool)>,
     pub command_checksums: FxHashSet<u128>,
     pub deposits: Vec<AssetAmount>,
     /// The cash that the batches of each date debited under their batch caps.
@@ -61,6 +65,8 @@ pub struct MemberHistory {
     /// The last batch in which each of the member's trades rolled, if it did.
     pub last_rolls: FxHashMap<TradeNumber, BatchId>,
 
+    /// The batch whose `Freeze` made rules 4 active, or batch 0 if the genesis has them.
+    pub first_rules_4_batch: Option<BatchId>,
     /// From batch 1.
     pub batches: Vec<MemberBatch>,
     /// From each log index on: the last settled batch, and the account's fingerprint.
@@ -98,14 +104,13 @@ struct PendingTrade {
 struct OpenBatch {
     call: FundingCall,
     trades: Vec<Trade>,
-    summary: BatchSummary,
+    batch: MemberBatch,
     authorisation: Option<BatchAuthorisation>,
 }
 
 #[derive(Default)]
 struct Replay {
     member: MemberId,
-    has_rules_4: bool,
     account: Account,
     sequences: FxHashSet<u64>,
     /// Of the last `Fence` or `ClaimEpoch`.
@@ -138,8 +143,8 @@ pub fn replay_stream(
     pages: Vec<Bytes>,
     suspensions: &[Suspension],
 ) -> anyhow::Result<(MemberHistory, Verdict)> {
-    let has_rules_4 = genesis.rules_version >= RULES_4;
-    let mut replay = Replay { member, has_rules_4, ..Replay::default() };
+    let mut replay = Replay { member, ..Replay::default() };
+    replay.history.first_rules_4_batch = (genesis.rules_version >= RULES_4).then_some(BatchId(0));
     replay.verdict.subject = format!("member {member}");
     let mut suspensions = suspensions.iter().peekable();
     // Debits are reserved when funding closes, but the stream only names them at settlement. So
@@ -213,7 +218,9 @@ impl Replay {
                     }
                 }
             }
-            Event::RulesActivated { .. } => self.has_rules_4 = true,
+            Event::RulesActivated { .. } => {
+                self.history.first_rules_4_batch = Some(self.last_frozen.next())
+            }
             Event::FundingCalled(call) => self.freeze_batch(*call),
             Event::FundingClosed { batch_id } => {
                 let certified = statements.remove(&batch_id).expect("the event waited for it");
@@ -225,6 +232,10 @@ impl Replay {
             _ => {}
         }
         Ok(())
+    }
+
+    fn has_rules_4(&self) -> bool {
+        self.history.first_rules_4_batch.is_some()
     }
 
     fn get_last_settled(&self) -> BatchId {

@@ -51,7 +51,7 @@ impl Replay {
                 self.pending.remove(&number).filter(|it| it.rolled_batch.is_some() == is_cancelled);
             check!(self.verdict, ExactlyOnce, pending.is_some(), "trade {number} is not pending");
             let Some(pending) = pending else { continue };
-            let is_unlisted = batch.summary.is_carrying
+            let is_unlisted = batch.summary.carried.is_some()
                 && !is_cancelled
                 && number.batch_id() < batch_id
                 && !retried.contains(&number);

@@ -1,6 +1,7 @@
 //! Applies the three phases of a batch: the freeze, the close of funding and the settlement.
 
 use kairn_protocol::*;
+use rustc_hash::FxHashSet;
 
 use super::{MemberBatch, OpenBatch, Replay, account::*};
 use crate::{check::check, record::compute_checksum};
@@ -29,6 +30,14 @@ impl Replay {
         check!(self.verdict, OrderedFinality, is_in_order, "it froze out of order");
         self.last_frozen = batch_id;
         let (mut numbers, summary) = std::mem::take(&mut self.collected);
+        let batch = MemberBatch {
+            summary,
+            omits_backlog: self.has_rules_4()
+                && call.carried.is_none()
+                && self.iter_eligible_trades().next().is_some(),
+            has_unsettled_predecessor: batch_id != settled.next(),
+            ..MemberBatch::default()
+        };
         let mut earlier: Vec<_> = call.retried.iter().collect();
         if let Some(carried) = &call.carried {
             earlier = self.list_carried_trades(&earlier, carried);
@@ -40,22 +49,26 @@ impl Replay {
             numbers.push(number);
         }
         let trades = numbers.iter().filter_map(|it| Some(self.pending.get(it)?.trade)).collect();
-        self.open_batches
-            .insert(batch_id, OpenBatch { call, trades, summary, authorisation: None });
+        self.open_batches.insert(batch_id, OpenBatch { call, trades, batch, authorisation: None });
     }
 
-    /// Returns the carried trades, which must be all that rolled out of a settled batch and may settle.
-    /// A closed batch under rules 3 keeps the trades that it retried until it settles.
+    /// Returns the trades that rolled out of a settled batch and may settle. Under rules 3, a closed
+    /// batch keeps the trades that it retried until it settles.
+    fn iter_eligible_trades(&self) -> impl Iterator<Item = Trade> {
+        let eligible = self.pending.values().filter(|it| {
+            it.rolled_batch.is_some_and(|batch_id| batch_id <= self.get_last_settled())
+                && self.get_required_reason(it).is_none()
+        });
+        eligible.map(|pending| pending.trade)
+    }
+
+    /// Returns the carried trades, which must be all eligible ones.
     fn list_carried_trades(
         &mut self,
         joined: &[TradeNumber],
         carried: &CarriedTrades,
     ) -> Vec<TradeNumber> {
-        let eligible = self.pending.values().filter(|it| {
-            it.rolled_batch.is_some_and(|batch_id| batch_id <= self.get_last_settled())
-                && self.get_required_reason(it).is_none()
-        });
-        let trades: Vec<_> = eligible.map(|pending| pending.trade).collect();
+        let trades = Vec::from_iter(self.iter_eligible_trades());
         let mut numbers: Vec<_> = trades.iter().map(|trade| trade.number).collect();
         numbers.sort_unstable();
         let is_carried = |number: &TradeNumber| numbers.binary_search(number).is_ok();
@@ -107,11 +120,13 @@ impl Replay {
             call_checksum: compute_checksum(&open.call),
             statement_checksum: compute_checksum(certified),
             is_short: self.is_short(&open.trades, &caps),
-            summary: open.summary,
-            ..MemberBatch::default()
+            ..open.batch
         };
         let call_digest = open.call.compute_digest(self.member);
+        let earlier = open.trades.iter().map(|it| it.number).filter(|it| it.batch_id() < batch_id);
+        let earlier = FxHashSet::from_iter(earlier);
         let is_same = statement.call_digest == call_digest
+            && statement.retried.iter().all(|number| earlier.contains(&number))
             && (open.call.carried.is_some() || statement.retried == open.call.retried);
         check!(self.verdict, FrozenPositions, is_same, "the statement is for another call");
         batch.summary.add_statement(self.member, &open.call, &statement, &certified.certificate);
