@@ -154,6 +154,9 @@ impl Validate for ReplicaConfig {
     fn validate(&self) -> Result<(), String> {
         validate_address(&self.listen_address)?;
         self.console.as_ref().map_or(Ok(()), |console| console.validate("console"))?;
+        if self.fault_injection.is_some() && !cfg!(feature = "fault-injection") {
+            return Err("fault_injection is set, but this build has no test harness".to_owned());
+        }
         let tuning = &self.tuning;
         let ranges = [
             ("id", self.id, 1..=u64::MAX),

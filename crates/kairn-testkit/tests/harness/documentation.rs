@@ -16,7 +16,8 @@ fn read_sources(directory: &Path) -> String {
 fn every_cited_test_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let document = fs::read_to_string(root.join("docs/guarantees.md")).unwrap();
-    let citations: Vec<_> = document.split('`').filter_map(|code| code.split_once("::")).collect();
+    let citations = document.split('`').filter_map(|code| code.split_once("::"));
+    let citations = Vec::from_iter(citations.filter(|(_, test_name)| *test_name != "NAME"));
     assert!(!citations.is_empty());
     for (crate_suffix, test_name) in citations {
         let crate_name = if crate_suffix == "kairn" {
