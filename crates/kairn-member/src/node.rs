@@ -202,17 +202,17 @@ impl MemberNode {
     /// Queues `trades` behind all earlier ones. It waits only while [`crate::MAX_QUEUED_TRADES`] are
     /// queued.
     pub async fn submit_trades(&self, trades: Vec<NewTrade>) -> Result<Submission, MemberError> {
-        self.submit_trades_with_flag(trades, None).await
+        self.submit_trades_with_flag(&trades, None).await
     }
 
     /// Like [`Self::submit_trades`]. `holds_conflicts` overrides [`NodeOptions::holds_conflicts`].
     pub async fn submit_trades_with_flag(
         &self,
-        trades: Vec<NewTrade>,
+        trades: &[NewTrade],
         holds_conflicts: Option<bool>,
     ) -> Result<Submission, MemberError> {
         let holds_conflicts = holds_conflicts.unwrap_or(self.0.holds_conflicts);
-        self.0.context.outbox.submit_trades(&trades, holds_conflicts).await
+        self.0.context.outbox.submit_trades(trades, holds_conflicts).await
     }
 
     /// Returns how many trades have no answer, and why they wait.

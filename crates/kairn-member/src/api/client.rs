@@ -155,15 +155,16 @@ impl ApiClient {
         self.submit_trades_with_flag(trades, None).await
     }
 
-    /// Like [`Self::submit_trades`]. `holds_conflicts` overrides the node's setting.
-    pub async fn submit_trades_with_flag(
+    /// Like [`Self::submit_trades`]. `holds_conflicts` overrides the node's setting. Each of
+    /// `trades` has the JSON form of a [`TradeRequest`].
+    pub async fn submit_trades_with_flag<T: Serialize>(
         &self,
-        trades: &[TradeRequest],
+        trades: &[T],
         holds_conflicts: Option<bool>,
     ) -> Result<Vec<TradeResult>, ApiClientError> {
         #[derive(Serialize)]
-        struct Body<'a> {
-            trades: &'a [TradeRequest],
+        struct Body<'a, T> {
+            trades: &'a [T],
         }
         let mut requests = (trades.chunks(TRADES_PER_REQUEST)).map(|trades| {
             self.create_request(Method::POST, &["trades"])
@@ -183,6 +184,10 @@ impl ApiClient {
             for response in responses.drain(..responses.len().saturating_sub(kept_count)) {
                 results.extend(response.await?.results);
             }
+        }
+        if results.len() != trades.len() {
+            let cause = format!("got {} results for {} trades", results.len(), trades.len());
+            return Err(ApiClientError::Transport(cause));
         }
         Ok(results)
     }

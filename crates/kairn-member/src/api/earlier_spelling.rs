@@ -9,9 +9,7 @@ use futures::{StreamExt, stream};
 use kairn_protocol::{TradeId, parse_trade_date};
 use tokio::time::Instant;
 
-use super::{
-    ApiState, error::ApiError, names::Names, submission::resolve_terms, types::TradeRequest,
-};
+use super::{names::Names, submission::resolve_terms, trade_decoder::BorrowedTrade};
 use crate::{MemberNode, NewTrade};
 
 const MAX_CONCURRENT_QUERIES: usize = 32;
@@ -27,25 +25,18 @@ impl SpellingLookup {
         Self { remaining_time: LOOKUP_TIMEOUT }
     }
 
-    /// Returns the index and the trade of each of the rejected `requests` that the network has under
-    /// that spelling. Submitting it gives `duplicate` or a conflict. A row that was not looked up in
+    /// Returns those of `candidates`, each with the index of its row, that the network has under
+    /// that spelling. Submitting one gives `duplicate` or a conflict. A row that was not looked up in
     /// time keeps its reason, which tells the caller to look it up.
     pub async fn find_repeats(
         &mut self,
-        state: &ApiState,
         node: &MemberNode,
-        requests: Vec<(usize, TradeRequest)>,
-    ) -> Result<Vec<(usize, NewTrade)>, ApiError> {
-        if requests.is_empty() || self.remaining_time.is_zero() {
-            return Ok(Vec::new());
+        candidates: Vec<(usize, NewTrade)>,
+    ) -> Vec<(usize, NewTrade)> {
+        if candidates.is_empty() || self.remaining_time.is_zero() {
+            return Vec::new();
         }
-        let resolve = |names: &Names, requests: &Vec<(usize, TradeRequest)>| -> Vec<_> {
-            requests
-                .iter()
-                .filter_map(|(index, it)| Some((*index, resolve_as_written(names, it)?)))
-                .collect()
-        };
-        let (candidates, start) = (state.convert(node, requests, resolve).await?, Instant::now());
+        let start = Instant::now();
         let queries = stream::iter(candidates).map(|(index, trade)| async move {
             let view = node.client().get_trade(trade.trade_date, trade.trade_id).await;
             view.ok()?.map(|_| (index, trade))
@@ -54,11 +45,11 @@ impl SpellingLookup {
         let repeats: Vec<_> =
             answers.take_until(tokio::time::sleep(self.remaining_time)).collect().await;
         self.remaining_time = self.remaining_time.saturating_sub(start.elapsed());
-        Ok(repeats.into_iter().flatten().collect())
+        repeats.into_iter().flatten().collect()
     }
 }
 
-fn resolve_as_written(names: &Names, request: &TradeRequest) -> Option<NewTrade> {
+pub(super) fn resolve_as_written(names: &Names, request: &BorrowedTrade) -> Option<NewTrade> {
     Some(NewTrade {
         trade_date: parse_trade_date(request.trade_date.split(['T', 't', ' ', '[']).next()?)
             .ok()?,

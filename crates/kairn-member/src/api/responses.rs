@@ -19,6 +19,8 @@ use crate::MemberNode;
 
 /// The number of array items that a streamed response encodes at a time.
 pub(super) const CHUNK_ITEMS: usize = 1000;
+/// The most chunks of one request or response that threads decode or encode at a time.
+pub(super) const MAX_CONCURRENT_JOBS: usize = 4;
 
 /// Limits the responses that are being built or sent at one time.
 #[derive(Clone)]
@@ -71,18 +73,18 @@ pub(super) async fn limit_responses(
     limit.run_handler(next.run(request)).await
 }
 
-/// Streams `document`, whose first field is an empty array, with the items of the non-empty `chunks`
-/// in that array.
-pub(super) fn stream_json<T: Serialize>(
+/// Streams `document`, whose first field is an empty array, with the items of `chunks` in that
+/// array. Each chunk is a non-empty JSON array.
+pub(super) fn stream_json(
     document: &impl Serialize,
-    chunks: impl Stream<Item = Result<Vec<T>, ApiError>> + Send + 'static,
+    chunks: impl Stream<Item = Result<Vec<u8>, ApiError>> + Send + 'static,
 ) -> Response {
     let mut prefix = encode_json(document);
     let array_end = prefix.iter().position(|byte| *byte == b']').expect("document has an array");
     let suffix = prefix.split_off(array_end);
     let items = chunks.enumerate().map(|(chunk_index, chunk)| {
-        let mut text = encode_json(&chunk?);
-        text.pop();
+        let mut text = chunk?;
+        assert!(text.len() > 2 && text.pop() == Some(b']'), "chunk {chunk_index} has no items");
         text[0] = if chunk_index == 0 { b' ' } else { b',' };
         Ok::<_, ApiError>(text)
     });
@@ -98,13 +100,14 @@ pub(super) async fn stream_named_items<I: Send + Sync + 'static, T: Serialize + 
     items: Vec<I>,
     describe_item: fn(&Names, &I) -> T,
 ) -> Result<Response, ApiError> {
-    let describe_chunk = move |names: &Names, chunk: &Vec<I>| -> Vec<T> {
-        chunk.iter().map(|item| describe_item(names, item)).collect()
+    let encode_chunk = move |names: &Names, chunk: &Vec<I>| {
+        encode_json(&Vec::from_iter(chunk.iter().map(|item| describe_item(names, item))))
     };
-    let mut chunks = Box::pin(stream::iter(items).chunks(CHUNK_ITEMS).then(move |chunk| {
+    let jobs = stream::iter(items).chunks(CHUNK_ITEMS).map(move |chunk| {
         let (state, node) = (state.clone(), node.clone());
-        async move { state.convert(&node, chunk, describe_chunk).await }
-    }));
+        async move { state.convert(&node, chunk, encode_chunk).await }
+    });
+    let mut chunks = Box::pin(jobs.buffered(MAX_CONCURRENT_JOBS));
     // If the directory is unavailable, the first chunk fails while the status can still say so.
     let first_chunk = stream::iter(chunks.try_next().await?.map(Ok));
     Ok(stream_json(&document, first_chunk.chain(chunks)))

@@ -1,13 +1,13 @@
 //! Submits trades.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
     extract::State,
     response::Response,
 };
-use futures::{FutureExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
     Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date, parse_trade_id,
 };
@@ -19,22 +19,22 @@ use tokio::{
 use utoipa::IntoParams;
 
 use super::{
-    ApiState,
-    earlier_spelling::SpellingLookup,
+    ApiState, MAX_REQUEST_TRADES,
+    earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
     names::Names,
-    responses::{CHUNK_ITEMS, stream_json},
+    responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     state::NETWORK_TIMEOUT,
-    trade_decoder::{TradeDecoder, check_submission_size},
-    types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeRequest, TradeResult, U64},
+    trade_decoder::{BodySplitter, BorrowedTrade, DecodeError, Fragment, check_submission_size},
+    types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeResult, U64},
 };
 use crate::{MemberError, MemberNode, NewTrade, Submission, SubmissionProgress};
 
-/// The bytes of the body that are decoded at a time.
-const DECODE_CHUNK_BYTES: usize = 256 << 10;
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
 const UNBUDGETED_BYTES: usize = 256 << 10;
+/// The JSON text of a valid trade is at least this long.
+const MIN_TRADE_BYTES: usize = 120;
 /// How long a request waits for room in a full outbox.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
 /// The most bytes of an invalid trade id that its result repeats.
@@ -62,65 +62,73 @@ pub(super) async fn submit_trades(
     body: Body,
 ) -> Result<Response, ApiError> {
     let node = state.get_node()?;
-    let (mut rows, mut trades) = read_submission(&state, &node, body).await?;
-    if !trades.is_sorted_by_key(|trade| trade.trade_date) {
-        let sort = move || {
-            rows.sort_by_date(&mut trades);
-            (rows, trades)
-        };
-        (rows, trades) = node.context().disk.environment.run_blocking(sort).await;
+    let environment = node.context().disk.environment.clone();
+    let mut rows = read_submission(&state, &node, body).await?;
+    if !rows.trades.is_sorted_by_key(|trade| trade.trade_date) {
+        rows = environment.run_blocking(move || rows.sort_by_date()).await;
     }
     let timeout = parameters
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
     let deadline = Instant::now() + timeout;
-    let queued = node.submit_trades_with_flag(trades, parameters.holds_conflicts);
+    let queued = node.submit_trades_with_flag(&rows.trades, parameters.holds_conflicts);
     let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
         let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));
         return Err(ApiError::outbox_full(message));
     };
     // The header is sent now, and tells the caller that its next request cannot overtake this one.
     let chunks = wait_for_answers(node, submission?, deadline).map(|answers| {
+        assert_eq!(answers.progress.acks.len(), rows.trades.len(), "each trade has one ack slot");
         let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
-        stream::iter(chunk_starts.map(move |start| Ok(rows.describe_chunk(start, &answers))))
+        let shared = Arc::new((rows, answers));
+        let jobs = stream::iter(chunk_starts).map(move |start| {
+            let (shared, environment) = (shared.clone(), environment.clone());
+            let encode = move || Ok(encode_json(&shared.0.describe_chunk(start, &shared.1)));
+            async move { environment.run_blocking(encode).await }
+        });
+        jobs.buffered(MAX_CONCURRENT_JOBS)
     });
     Ok(stream_json(&SubmitResponse { results: Vec::new() }, chunks.flatten_stream()))
 }
 
-/// Returns every row of the request, and the valid trades among them.
+fn split_body(body: Body) -> impl Stream<Item = Result<Fragment, ApiError>> {
+    let start = Some((body.into_data_stream(), BodySplitter::default()));
+    stream::try_unfold(start, |state| async {
+        let Some((mut body, mut splitter)) = state else { return Ok(None) };
+        while let Some(bytes) = body.try_next().await.map_err(ApiError::from_body_error)? {
+            if let Some(fragment) = splitter.push_bytes(&bytes)? {
+                return Ok(Some((fragment, Some((body, splitter)))));
+            }
+        }
+        Ok(Some((splitter.finish(), None)))
+    })
+}
+
 async fn read_submission(
     state: &ApiState,
     node: &MemberNode,
     body: Body,
-) -> Result<(Rows, Vec<NewTrade>), ApiError> {
-    check_submission_size(body.size_hint().lower())?;
-    let (mut body, mut decoder) = (body.into_data_stream(), TradeDecoder::default());
-    let (mut rows, mut trades, mut lookup) = (Rows::default(), Vec::new(), SpellingLookup::new());
-    loop {
-        let is_last = match body.try_next().await.map_err(ApiError::from_body_error)? {
-            Some(bytes) if decoder.push_bytes(&bytes)? < DECODE_CHUNK_BYTES => continue,
-            bytes => bytes.is_none(),
-        };
-        let decode = move || decoder.decode_trades(is_last).map(|requests| (decoder, requests));
-        let requests;
-        (decoder, requests) = node.context().disk.environment.run_blocking(decode).await?;
-        let requests = Arc::new(requests);
-        let resolve = |names: &Names, requests: &Vec<_>| resolve_trades(names, requests);
-        let mut resolved = state.convert(node, requests.clone(), resolve).await?;
-        let rejected = (0..requests.len()).filter(|index| resolved[*index].is_err());
-        let rejected = rejected.map(|index| (index, requests[index].clone())).collect();
-        for (index, trade) in lookup.find_repeats(state, node, rejected).await? {
-            resolved[index] = Ok(trade);
+) -> Result<Rows, ApiError> {
+    let body_bytes = body.size_hint().lower();
+    check_submission_size(body_bytes, 0)?;
+    let jobs = split_body(body).map_ok(|fragment| state.convert(node, fragment, resolve_trades));
+    let mut fragments = pin!(jobs.try_buffered(MAX_CONCURRENT_JOBS));
+    let (mut rows, mut lookup) = (Rows::default(), SpellingLookup::new());
+    while let Some(fragment) = fragments.try_next().await? {
+        let ResolvedFragment { mut trades, misspelled } =
+            fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
+        check_submission_size(0, rows.rows.len() + trades.len())?;
+        for (index, trade) in lookup.find_repeats(node, misspelled).await {
+            trades[index] = Ok(trade);
         }
-        for (request, trade) in requests.iter().zip(resolved) {
-            rows.push_row(&request.trade_id, trade.as_ref().map(|_| trades.len()));
-            trades.extend(trade);
+        if rows.trades.is_empty() && trades.iter().any(Result::is_ok) {
+            // Growing by doubling would copy every trade. Unused capacity is never touched.
+            rows.trades.reserve((body_bytes as usize / MIN_TRADE_BYTES).min(MAX_REQUEST_TRADES));
         }
+        trades.into_iter().for_each(|trade| rows.push_row(trade));
         rows.reserve_memory(&state.submission_budget)?;
-        if is_last {
-            return Ok((rows, trades));
-        }
     }
+    Ok(rows)
 }
 
 fn describe_delay(node: &MemberNode) -> String {
@@ -150,40 +158,42 @@ struct Answers {
     queue_reason: Option<String>,
 }
 
-/// One trade of a request. The ranges are in [`Rows::text`].
-struct Row {
-    trade_id: Range<usize>,
-    /// The index among the valid trades, or the reason for which the node rejected it.
-    trade_index: Result<usize, Range<usize>>,
+/// A trade that the node rejects by itself.
+struct InvalidRow {
+    trade_id: String,
+    reason: String,
 }
 
-/// What the response needs of the request.
+/// What the outbox and the response need of the request.
 #[derive(Default)]
 struct Rows {
-    rows: Vec<Row>,
-    text: String,
+    /// One per trade of the request. A valid one has its index in `trades`.
+    rows: Vec<Result<usize, Box<InvalidRow>>>,
+    trades: Vec<NewTrade>,
+    used_bytes: usize,
     /// One permit per byte of the shared budget.
     permits: Vec<OwnedSemaphorePermit>,
     reserved_bytes: usize,
 }
 
 impl Rows {
-    fn push_row(&mut self, trade_id: &str, trade_index: Result<usize, &String>) {
-        let mut push_text = |text: &str| {
-            self.text.push_str(text);
-            self.text.len() - text.len()..self.text.len()
-        };
-        let trade_id = push_text(&shorten_text(trade_id, MAX_ECHOED_ID_BYTES));
-        let trade_index = trade_index.map_err(|reason| push_text(reason));
-        self.rows.push(Row { trade_id, trade_index });
+    fn push_row(&mut self, trade: Result<NewTrade, Box<InvalidRow>>) {
+        let row = trade.map(|trade| {
+            self.trades.push(trade);
+            self.trades.len() - 1
+        });
+        self.used_bytes += size_of_val(&row)
+            + match &row {
+                Ok(_) => size_of::<(NewTrade, Option<TradeAck>)>(),
+                Err(row) => size_of::<InvalidRow>() + row.trade_id.len() + row.reason.capacity(),
+            };
+        self.rows.push(row);
     }
 
     /// Takes the memory of the rows so far from `budget`. It does not wait, because requests that
     /// each hold a part of the budget would deadlock.
     fn reserve_memory(&mut self, budget: &Arc<Semaphore>) -> Result<(), ApiError> {
-        let row_bytes = size_of::<(Row, NewTrade, Option<TradeAck>)>();
-        let used_bytes = self.rows.len() * row_bytes + self.text.len();
-        let missing_bytes = used_bytes.saturating_sub(UNBUDGETED_BYTES + self.reserved_bytes);
+        let missing_bytes = self.used_bytes.saturating_sub(UNBUDGETED_BYTES + self.reserved_bytes);
         let permit = budget.clone().try_acquire_many_owned(missing_bytes as u32).map_err(|_| {
             ApiError::unavailable("too many large submissions are in progress; no trade was taken")
         })?;
@@ -193,26 +203,33 @@ impl Rows {
     }
 
     /// Sorts `trades` stably, because a signed group has one date.
-    fn sort_by_date(&mut self, trades: &mut [NewTrade]) {
-        let mut indexes: Vec<_> = self.rows.iter_mut().flat_map(|it| &mut it.trade_index).collect();
-        indexes.sort_by_key(|index| trades[**index].trade_date);
+    fn sort_by_date(mut self) -> Self {
+        let mut indexes: Vec<_> = self.rows.iter_mut().flatten().collect();
+        indexes.sort_by_key(|index| self.trades[**index].trade_date);
         indexes.into_iter().enumerate().for_each(|(sorted_index, index)| *index = sorted_index);
-        trades.sort_by_key(|trade| trade.trade_date);
+        self.trades.sort_by_key(|trade| trade.trade_date);
+        self
     }
 
     fn describe_chunk(&self, start: usize, answers: &Answers) -> Vec<TradeResult> {
-        let describe_row = |row: &Row| {
+        let describe_row = |row: &Result<usize, Box<InvalidRow>>| {
             let mut result = TradeResult {
-                trade_id: self.text[row.trade_id.clone()].to_owned(),
+                trade_id: String::new(),
                 status: SubmissionStatus::Rejected,
                 batch_id: None,
                 trade_number: None,
                 reason: None,
                 is_counterparty_trade_held: false,
             };
-            match row.trade_index.clone() {
-                Ok(trade_index) => fill_result(&mut result, answers, trade_index),
-                Err(reason) => result.reason = Some(self.text[reason].to_owned()),
+            match row {
+                Ok(trade_index) => {
+                    result.trade_id = self.trades[*trade_index].trade_id.as_str().to_owned();
+                    fill_result(&mut result, answers, *trade_index);
+                }
+                Err(row) => {
+                    (result.trade_id, result.reason) =
+                        (row.trade_id.clone(), Some(row.reason.clone()));
+                }
             }
             result
         };
@@ -245,19 +262,34 @@ fn fill_result(result: &mut TradeResult, answers: &Answers, trade_index: usize) 
     }
 }
 
-fn resolve_trades(names: &Names, requests: &[TradeRequest]) -> Vec<Result<NewTrade, String>> {
-    let runs = requests.chunk_by(|left, right| left.trade_date == right.trade_date);
-    let trades = runs.flat_map(|run| {
+struct ResolvedFragment {
+    trades: Vec<Result<NewTrade, Box<InvalidRow>>>,
+    /// The invalid `trades` that release 0.4.0 would have accepted, by index.
+    misspelled: Vec<(usize, NewTrade)>,
+}
+
+fn resolve_trades(names: &Names, fragment: &Fragment) -> Result<ResolvedFragment, DecodeError> {
+    let requests = fragment.decode_trades()?;
+    let (mut trades, mut misspelled) = (Vec::with_capacity(requests.len()), Vec::new());
+    for run in requests.chunk_by(|left, right| left.trade_date == right.trade_date) {
         let trade_date =
             parse_trade_date(&run[0].trade_date).map_err(|error| format!("trade_date {error}"));
-        run.iter().map(move |request| resolve_trade(names, request, trade_date.clone()?))
-    });
-    trades.collect()
+        for request in run {
+            let trade = trade_date.clone().and_then(|date| resolve_trade(names, request, date));
+            let index = trades.len();
+            trades.push(trade.map_err(|reason| {
+                misspelled.extend(resolve_as_written(names, request).map(|trade| (index, trade)));
+                let trade_id = shorten_text(&request.trade_id, MAX_ECHOED_ID_BYTES).into_owned();
+                Box::new(InvalidRow { trade_id, reason })
+            }));
+        }
+    }
+    Ok(ResolvedFragment { trades, misspelled })
 }
 
 fn resolve_trade(
     names: &Names,
-    request: &TradeRequest,
+    request: &BorrowedTrade,
     trade_date: TradeDate,
 ) -> Result<NewTrade, String> {
     let trade_id =
@@ -268,7 +300,7 @@ fn resolve_trade(
 
 pub(super) fn resolve_terms(
     names: &Names,
-    request: &TradeRequest,
+    request: &BorrowedTrade,
 ) -> Result<TradeTerms, TradeRejection> {
     let find_member = |bic| names.find_member(bic).ok_or(TradeRejection::UnknownMember);
     let (side, counterparty) = match (find_member(&request.buyer)?, find_member(&request.seller)?) {
@@ -284,18 +316,26 @@ pub(super) fn resolve_terms(
 
 #[cfg(test)]
 mod tests {
+    use kairn_protocol::{AssetId, MemberId};
+
     use super::*;
 
     fn reserve_rows(row_count: usize, budget: &Arc<Semaphore>) -> Option<Rows> {
         let mut rows = Rows::default();
-        (0..row_count).for_each(|index| rows.push_row(&"T".repeat(52), Ok(index)));
+        let (counterparty, instrument) = (MemberId(1), AssetId(1));
+        let trade = NewTrade {
+            trade_date: TradeDate(0),
+            trade_id: parse_trade_id(&"T".repeat(52)).unwrap(),
+            terms: TradeTerms { side: Side::Buy, counterparty, instrument, quantity: 1, amount: 1 },
+        };
+        (0..row_count).for_each(|_| rows.push_row(Ok(trade)));
         rows.reserve_memory(budget).ok().map(|()| rows)
     }
 
     #[test]
     fn full_budget_refuses_only_large_submissions() {
         assert!(reserve_rows(1000, &Arc::new(Semaphore::new(0))).is_some());
-        let budget = Arc::new(Semaphore::new(3 << 20));
+        let budget = Arc::new(Semaphore::new(3 << 19));
         let first = reserve_rows(10_000, &budget).unwrap();
         assert!(reserve_rows(10_000, &budget).is_none());
         drop(first);

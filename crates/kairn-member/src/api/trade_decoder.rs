@@ -1,38 +1,68 @@
-//! Decodes the body of a submission as it arrives, so that the node never holds its text.
+//! Splits the body of a submission, as it arrives, into small documents of the same form. Threads
+//! decode those independently, and the node never holds the text of the whole body.
 
-use serde::de::DeserializeOwned;
+use std::borrow::Cow;
 
-use super::{error::ApiError, types::TradeRequest};
+use serde::Deserialize;
+use serde_path_to_error::Segment;
+
+use super::{error::ApiError, types::U64};
 
 /// The most trades in one request, and in one page of pending trades.
 pub const MAX_REQUEST_TRADES: usize = 1_000_000;
 const MAX_SUBMISSION_BYTES: u64 = 384 << 20;
-/// The longest JSON text of one trade. A valid one needs under 300 bytes without whitespace.
+/// The most text in the fields of one trade. A valid one has under 100 bytes.
 const MAX_TRADE_BYTES: usize = 4096;
+/// Under a millisecond of decoding.
+const FRAGMENT_BYTES: usize = 256 << 10;
+const FRAGMENT_PREFIX: &[u8] = br#"{"trades":["#;
+const FRAGMENT_SUFFIX: &[u8] = b"]}";
 
-/// What comes next in `{"trades": [trade, trade]}`.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Expected {
-    #[default]
-    ObjectStart,
-    Key,
-    Colon,
-    ArrayStart,
-    FirstTrade,
-    Trade,
-    Separator,
-    ObjectEnd,
-    End,
+/// A [`super::types::TradeRequest`] that borrows from its JSON text.
+#[derive(Deserialize)]
+#[cfg_attr(test, derive(serde::Serialize))]
+#[serde(deny_unknown_fields, expecting = "a trade")]
+pub(super) struct BorrowedTrade<'a> {
+    #[serde(borrow)]
+    pub trade_id: Cow<'a, str>,
+    #[serde(borrow)]
+    pub trade_date: Cow<'a, str>,
+    #[serde(borrow)]
+    pub buyer: Cow<'a, str>,
+    #[serde(borrow)]
+    pub seller: Cow<'a, str>,
+    #[serde(borrow)]
+    pub isin: Cow<'a, str>,
+    pub quantity: U64,
+    pub amount: U64,
 }
 
-#[derive(Default)]
-pub(super) struct TradeDecoder {
-    expected: Expected,
-    /// The input that is not decoded yet.
-    buffer: Vec<u8>,
-    /// The offset of `buffer` in the body.
-    buffer_offset: usize,
-    trade_count: usize,
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = r#"the form {"trades": [...]}"#)]
+struct BorrowedRequest<'a> {
+    #[serde(borrow)]
+    trades: Vec<BorrowedTrade<'a>>,
+}
+
+pub(super) enum DecodeError {
+    TooLarge,
+    /// `path` starts at the fragment's root.
+    Invalid {
+        path: Vec<Segment>,
+        cause: String,
+    },
+}
+
+impl DecodeError {
+    /// `trade_offset` is the number of trades in the earlier fragments.
+    pub fn into_api_error(self, trade_offset: usize) -> ApiError {
+        let Self::Invalid { path, cause } = self else { return create_size_error() };
+        let segments = path.iter().map(|segment| match segment {
+            Segment::Seq { index } => format!("[{}]", trade_offset + index),
+            segment => format!(".{segment}"),
+        });
+        ApiError::invalid(format!("body{}: {cause}", segments.collect::<String>()))
+    }
 }
 
 fn create_size_error() -> ApiError {
@@ -43,90 +73,88 @@ fn create_size_error() -> ApiError {
     ))
 }
 
-pub(super) fn check_submission_size(byte_count: u64) -> Result<(), ApiError> {
-    if byte_count > MAX_SUBMISSION_BYTES { Err(create_size_error()) } else { Ok(()) }
+pub(super) fn check_submission_size(byte_count: u64, trade_count: usize) -> Result<(), ApiError> {
+    let is_allowed = byte_count <= MAX_SUBMISSION_BYTES && trade_count <= MAX_REQUEST_TRADES;
+    if is_allowed { Ok(()) } else { Err(create_size_error()) }
 }
 
-impl TradeDecoder {
-    /// Adds input, and returns the number of bytes that wait for [`Self::decode_trades`].
-    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<usize, ApiError> {
+/// Consecutive trades of a body, as a JSON document. The body is valid if all its fragments are.
+pub(super) struct Fragment(Vec<u8>);
+
+impl Fragment {
+    pub fn decode_trades(&self) -> Result<Vec<BorrowedTrade<'_>>, DecodeError> {
+        // Validating UTF-8 once is faster than validating each string.
+        let request = str::from_utf8(&self.0).ok().and_then(|it| serde_json::from_str(it).ok());
+        let BorrowedRequest { trades } = request.ok_or_else(|| self.locate_error())?;
+        let is_too_large = trades.iter().any(|trade| {
+            let BorrowedTrade { trade_id, trade_date, buyer, seller, isin, .. } = trade;
+            let lengths = [trade_id, trade_date, buyer, seller, isin].map(|field| field.len());
+            lengths.iter().sum::<usize>() > MAX_TRADE_BYTES
+        });
+        if is_too_large { Err(DecodeError::TooLarge) } else { Ok(trades) }
+    }
+
+    /// Tracking the path doubles the time, so only an invalid fragment is decoded that way.
+    fn locate_error(&self) -> DecodeError {
+        let mut deserializer = serde_json::Deserializer::from_slice(&self.0);
+        let result = serde_path_to_error::deserialize::<_, BorrowedRequest>(&mut deserializer);
+        let Err(error) = result else {
+            return DecodeError::Invalid { path: Vec::new(), cause: "trailing characters".into() };
+        };
+        // The line and the column are those of the fragment, which the caller does not know.
+        let message = error.inner().to_string();
+        let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
+        DecodeError::Invalid { path: error.path().iter().cloned().collect(), cause: cause.into() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BodySplitter {
+    /// The start of the next fragment.
+    buffer: Vec<u8>,
+    byte_count: u64,
+}
+
+impl BodySplitter {
+    /// Adds input, and returns a fragment if enough of it is buffered.
+    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<Option<Fragment>, ApiError> {
+        self.byte_count += bytes.len() as u64;
+        check_submission_size(self.byte_count, 0)?;
         self.buffer.extend_from_slice(bytes);
-        check_submission_size((self.buffer_offset + self.buffer.len()) as u64)?;
-        Ok(self.buffer.len())
+        if self.buffer.len() < FRAGMENT_BYTES {
+            return Ok(None);
+        }
+        self.split_fragment().map(Some).ok_or_else(create_size_error)
     }
 
-    /// Returns the trades that are complete in the input so far. With `is_last`, the document must
-    /// be complete too.
-    pub fn decode_trades(&mut self, is_last: bool) -> Result<Vec<TradeRequest>, ApiError> {
-        use Expected::*;
-        let (mut trades, mut index) = (Vec::new(), 0);
-        while let Some(&byte) = self.buffer.get(index) {
-            let input = &self.buffer[index..];
-            let (expected, length) = match (self.expected, byte) {
-                (expected, b' ' | b'\t' | b'\n' | b'\r') => (expected, 1),
-                (ObjectStart, b'{') => (Key, 1),
-                (Key, b'"') => {
-                    match decode_value::<String>(input, || "the first key".to_owned())? {
-                        Some((key, length)) if key == "trades" => (Colon, length),
-                        Some(_) => return Err(self.create_syntax_error(index)),
-                        None => break,
-                    }
-                }
-                (Colon, b':') => (ArrayStart, 1),
-                (ArrayStart, b'[') => (FirstTrade, 1),
-                (FirstTrade | Separator, b']') => (ObjectEnd, 1),
-                (FirstTrade | Trade, _) if self.trade_count == MAX_REQUEST_TRADES => {
-                    return Err(create_size_error());
-                }
-                (FirstTrade | Trade, _) => {
-                    let format_path = || format!("trades[{}]", self.trade_count);
-                    let Some((trade, length)) = decode_value(input, format_path)? else { break };
-                    trades.push(trade);
-                    self.trade_count += 1;
-                    (Separator, length)
-                }
-                (Separator, b',') => (Trade, 1),
-                (ObjectEnd, b'}') => (End, 1),
-                _ => return Err(self.create_syntax_error(index)),
-            };
-            (self.expected, index) = (expected, index + length);
-        }
-        if is_last && self.expected != End {
-            return Err(self.create_syntax_error(self.buffer.len()));
-        }
-        self.buffer.drain(..index);
-        self.buffer_offset += index;
-        Ok(trades)
+    /// Returns the last fragment.
+    pub fn finish(self) -> Fragment {
+        Fragment(self.buffer)
     }
 
-    fn create_syntax_error(&self, index: usize) -> ApiError {
-        ApiError::invalid(format!(
-            r#"the body must have the form {{"trades": [...]}}, but differs or ends at byte {}"#,
-            self.buffer_offset + index
-        ))
+    /// Removes the trades before the last separator, if there is one.
+    fn split_fragment(&mut self) -> Option<Fragment> {
+        let text = &self.buffer;
+        let comma_index = (0..text.len()).rfind(|index| is_trade_separator(text, *index))?;
+        let mut remainder = Vec::with_capacity(text.len() + FRAGMENT_BYTES / 4);
+        remainder.extend_from_slice(FRAGMENT_PREFIX);
+        remainder.extend_from_slice(&text[comma_index + 1..]);
+        let mut text = std::mem::replace(&mut self.buffer, remainder);
+        text.truncate(comma_index);
+        text.extend_from_slice(FRAGMENT_SUFFIX);
+        Some(Fragment(text))
     }
 }
 
-/// Returns the value at the start of `input` and its length, or `None` if it is incomplete.
-fn decode_value<T: DeserializeOwned>(
-    input: &[u8],
-    format_path: impl Fn() -> String,
-) -> Result<Option<(T, usize)>, ApiError> {
-    let input = &input[..input.len().min(MAX_TRADE_BYTES)];
-    let mut values = serde_json::Deserializer::from_slice(input).into_iter();
-    match values.next().transpose() {
-        Ok(value) => Ok(value.map(|value| (value, values.byte_offset()))),
-        Err(error) if error.is_eof() && input.len() < MAX_TRADE_BYTES => Ok(None),
-        Err(error) if error.is_eof() => Err(create_size_error()),
-        Err(error) => {
-            // Tracking the field doubles the time, so only a value with an error is read that way.
-            let mut deserializer = serde_json::Deserializer::from_slice(input);
-            let tracked = serde_path_to_error::deserialize::<_, T>(&mut deserializer).err();
-            let fields = tracked.iter().flat_map(|error| error.path());
-            let path = fields.fold(format_path(), |path, field| format!("{path}.{field}"));
-            Err(ApiError::invalid(format!("{path}: {error} of that value")))
-        }
-    }
+/// Returns whether `text[index]` is the comma in `},{"k`, with any whitespace between the tokens.
+///
+/// In valid JSON that cannot be inside a string: the quote is not escaped, so it would end the
+/// string, and neither a letter nor a backslash can follow a string. A trade contains no object.
+fn is_trade_separator(text: &[u8], index: usize) -> bool {
+    text[index] == b','
+        && text[..index].trim_ascii_end().ends_with(b"}")
+        && (text[index + 1..].trim_ascii_start().strip_prefix(b"{"))
+            .is_some_and(|rest| matches!(rest.trim_ascii_start(), [b'"', b'a'..=b'z' | b'\\', ..]))
 }
 
 #[cfg(test)]
@@ -137,39 +165,70 @@ mod tests {
     use super::*;
     use crate::api::types::SubmitRequest;
 
-    fn decode_in_chunks(body: &[u8], chunk_size: usize) -> Result<Value, ApiError> {
-        let (mut decoder, mut trades) = (TradeDecoder::default(), Vec::new());
+    /// Splits off a fragment after each chunk, where that is possible.
+    fn decode_in_chunks(body: &[u8], chunk_size: usize) -> Result<Vec<Value>, ApiError> {
+        let (mut splitter, mut fragments) = (BodySplitter::default(), Vec::new());
         for chunk in body.chunks(chunk_size) {
-            decoder.push_bytes(chunk)?;
-            trades.extend(decoder.decode_trades(false)?);
+            fragments.extend(splitter.push_bytes(chunk)?.or_else(|| splitter.split_fragment()));
         }
-        trades.extend(decoder.decode_trades(true)?);
-        Ok(json!(trades))
+        let mut trades = Vec::new();
+        for fragment in fragments.into_iter().chain([splitter.finish()]) {
+            let decoded = fragment.decode_trades().map_err(|it| it.into_api_error(trades.len()))?;
+            trades.extend(decoded.iter().map(|trade| json!(trade)));
+        }
+        Ok(trades)
+    }
+
+    fn create_trade(trade_id: &str) -> Value {
+        json!({
+            "trade_id": trade_id, "trade_date": "2027-01-08", "buyer": "A", "seller": "B",
+            "isin": "I", "quantity": "1", "amount": "20",
+        })
     }
 
     #[test]
     fn agrees_with_serde_on_mutated_bodies_in_any_chunk_size() {
-        let trade = json!({
-            "trade_id": "a\"}],é\u{1}", "trade_date": "2027-01-08", "buyer": "A", "seller": "B",
-            "isin": "I", "quantity": "1", "amount": "20",
-        });
+        let trades = ["a\"}],é\u{1}", "},{", "},{\"a", "}, { ", "\\"].map(create_trade);
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut valid_count = 0;
-        for _ in 0..5000 {
-            let request = json!({ "trades": vec![&trade; random.random_range(0..3)] });
-            let mut body = serde_json::to_vec_pretty(&request).unwrap();
+        for _ in 0..10_000 {
+            let request = json!({ "trades": trades[random.random_range(0..=trades.len())..] });
+            let encode =
+                if random.random() { serde_json::to_vec } else { serde_json::to_vec_pretty };
+            let mut body = encode(&request).unwrap();
             let index = random.random_range(0..body.len());
-            let alphabet = b"{}[],:\" 1\\";
+            let alphabet = b"{}[],:\" 1\\\x0c\xff";
             match random.random_range(0..3) {
                 0 => body.insert(index + 1, alphabet[random.random_range(0..alphabet.len())]),
                 1 => drop(body.remove(index)),
                 _ => body.truncate(index),
             }
             let expected = serde_json::from_slice::<SubmitRequest>(&body).ok();
-            let actual = decode_in_chunks(&body, random.random_range(1..300)).ok();
+            let actual = decode_in_chunks(&body, random.random_range(1..300)).ok().map(Value::from);
             valid_count += usize::from(actual.is_some());
             assert_eq!(actual, expected.map(|it| json!(it.trades)), "{}", body.escape_ascii());
         }
-        assert!(valid_count > 500, "{valid_count}");
+        assert!(valid_count > 1000, "{valid_count}");
+    }
+
+    #[test]
+    fn error_in_a_later_fragment_names_the_index_in_the_body() {
+        let mut trades = vec![create_trade("T"); 10_000];
+        trades[9000]["amount"] = json!(20);
+        let body = json!({ "trades": trades }).to_string();
+        let message = decode_in_chunks(body.as_bytes(), 300_000).unwrap_err().to_string();
+        assert_eq!(
+            message,
+            "body.trades[9000].amount: invalid type: integer `20`, expected a string"
+        );
+    }
+
+    #[test]
+    fn oversized_trade_is_refused() {
+        for id_length in [MAX_TRADE_BYTES, FRAGMENT_BYTES] {
+            let body = json!({ "trades": [create_trade(&"T".repeat(id_length))] }).to_string();
+            let message = decode_in_chunks(body.as_bytes(), 1 << 16).unwrap_err().to_string();
+            assert_eq!(message, create_size_error().to_string());
+        }
     }
 }

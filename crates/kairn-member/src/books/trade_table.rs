@@ -66,6 +66,7 @@ struct Row {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     rows: Vec<Row>,
+    #[serde(with = "serde_bytes")]
     trade_ids: Vec<u8>,
 }
 

@@ -8,14 +8,14 @@ mod price;
 mod totals;
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
-    hash::Hash,
+    hash::{BuildHasher, Hash},
     io::Cursor,
     path::Path,
-    sync::Arc,
 };
 
 use anyhow::bail;
+use bytes::Bytes;
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
 use kairn_protocol::{is_valid_bic, is_valid_isin};
 use kairn_table::{InputError, Row, Table};
 
@@ -69,7 +69,7 @@ enum ParsedRow<T> {
 /// The contents of a file, which is read only once because it may be a pipe.
 pub struct InputFile {
     name: String,
-    bytes: Arc<[u8]>,
+    bytes: Bytes,
 }
 
 impl InputFile {
@@ -80,7 +80,7 @@ impl InputFile {
     }
 
     pub fn open_table<T: Record>(&self) -> Result<Table, InputError> {
-        let source = Cursor::new(Arc::clone(&self.bytes));
+        let source = Cursor::new(self.bytes.clone());
         let table =
             Table::from_reader(&self.name, source, T::REQUIRED_COLUMNS, T::OPTIONAL_COLUMNS)?;
         // Sorting a spreadsheet can move rows above its header, where they would be skipped.
@@ -121,6 +121,11 @@ impl InputFile {
 
         let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
         for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
+            if rows.is_empty() {
+                // Growing by doubling would copy every row, and touch twice the memory.
+                let block_count = self.bytes.len() / block.end_byte_offset.max(1) as usize + 1;
+                rows.reserve(block.values.len() * (block_count + block_count / 8));
+            }
             for (line, parsed) in block.values {
                 match parsed {
                     Ok(ParsedRow::Record(record)) => {
@@ -138,18 +143,9 @@ impl InputFile {
         }
         report_errors(errors.into_iter())?;
 
-        let (name, mut first_lines) = (&self.name, HashMap::with_capacity(rows.len()));
-        report_errors(rows.iter().zip(&lines).filter_map(move |(row, line)| {
-            let cause = match first_lines.entry(row.get_key()?) {
-                Entry::Occupied(first) => {
-                    format!("repeats the {} of line {}", T::KEY_NAME, first.get())
-                }
-                Entry::Vacant(entry) => {
-                    entry.insert(*line);
-                    return None;
-                }
-            };
-            Some(InputError::new(name, Some(*line), cause))
+        report_errors(find_repeated_keys(&rows).map(|(index, first_index)| {
+            let cause = format!("repeats the {} of line {}", T::KEY_NAME, lines[first_index]);
+            InputError::new(&self.name, Some(lines[index]), cause)
         }))?;
 
         let totals = Totals::compute(rows.iter().map(T::get_terms));
@@ -158,6 +154,24 @@ impl InputFile {
         }))?;
         Ok(Records { rows, lines, totals })
     }
+}
+
+/// Returns the index of each row whose key an earlier row has, and the index of the first such row.
+fn find_repeated_keys<T: Record>(rows: &[T]) -> impl Iterator<Item = (usize, usize)> {
+    let hasher = DefaultHashBuilder::default();
+    let mut first_indexes = HashTable::<usize>::with_capacity(rows.len());
+    rows.iter().enumerate().filter_map(move |(index, row)| {
+        let key = Some(row.get_key()?);
+        let has_key = |other: &usize| rows[*other].get_key() == key;
+        let compute_hash = |other: &usize| hasher.hash_one(rows[*other].get_key());
+        match first_indexes.entry(hasher.hash_one(&key), has_key, compute_hash) {
+            Entry::Occupied(first) => Some((index, *first.get())),
+            Entry::Vacant(entry) => {
+                entry.insert(index);
+                None
+            }
+        }
+    })
 }
 
 /// Fails with the first of `errors`, one per line, unless there is none.

@@ -3,13 +3,14 @@
 use std::{hash::Hash, path::PathBuf};
 
 use anyhow::{Context, ensure};
+use compact_str::{CompactString, ToCompactString};
 use kairn_member::api::{
     ApiClient,
-    types::{SubmissionStatus, TradeRequest, TradeResult, U64},
+    types::{SubmissionStatus, TradeResult, U64},
 };
-use kairn_protocol::{TradeDate, find_by_bic, parse_trade_date, parse_trade_id};
+use kairn_protocol::{TradeDate, TradeId, find_by_bic, parse_trade_date, parse_trade_id};
 use kairn_table::{InputError, Row};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use super::instructions::send_repeatable_request;
 use crate::{
@@ -62,10 +63,10 @@ pub async fn submit_trades(
         None => "the same file".to_owned(),
     });
     let (file, node) = (InputFile::load(&args.file)?, client.get_status().await?);
-    let parse_row = move |row: Row| parse_trade(row, &node.bic, args.trade_date);
-    let Records { rows, lines, totals } =
+    let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
+    let parse_row = move |row: Row| parse_trade(row, &node.bic, default_date.as_ref());
+    let Records { rows: trades, lines, totals } =
         file.read_records(&args.file_args, &node.currency, parse_row)?;
-    let trades: Vec<_> = rows.into_iter().map(|row| row.request).collect();
     let request = client.submit_trades_with_flag(&trades, args.no_conflict_hold.then_some(false));
     let results = send_repeatable_request(client, request, unknown.clone()).await;
     let results = results.context("not every row was answered; submit the file again")?;
@@ -89,11 +90,27 @@ pub async fn submit_trades(
     Ok(())
 }
 
+/// It has the JSON form of a `TradeRequest`, and no field of a valid row allocates.
+#[derive(Serialize)]
 struct TradeRow {
-    request: TradeRequest,
+    #[serde(serialize_with = "serialize_trade_id")]
+    trade_id: TradeId,
+    #[serde(rename = "trade_date")]
+    date_text: CompactString,
+    buyer: CompactString,
+    seller: CompactString,
+    isin: CompactString,
+    quantity: U64,
+    amount: U64,
+    #[serde(skip)]
     trade_date: TradeDate,
     /// `None` if the member is no party, for which the node rejects the row.
+    #[serde(skip)]
     direction: Option<Direction>,
+}
+
+fn serialize_trade_id<S: Serializer>(trade_id: &TradeId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(trade_id.as_str())
 }
 
 impl Record for TradeRow {
@@ -103,11 +120,11 @@ impl Record for TradeRow {
     const KEY_NAME: &str = "trade_id and trade_date";
 
     fn get_key(&self) -> Option<impl Eq + Hash> {
-        Some((self.trade_date, &self.request.trade_id))
+        Some((self.trade_date, self.trade_id.as_bytes()))
     }
 
     fn get_terms(&self) -> Terms<'_> {
-        let TradeRequest { buyer, seller, isin, quantity, amount, .. } = &self.request;
+        let Self { buyer, seller, isin, quantity, amount, .. } = self;
         let counterparty = if self.direction == Some(Direction::Buy) { seller } else { buyer };
         Terms {
             direction: self.direction,
@@ -124,29 +141,30 @@ impl Record for TradeRow {
 fn parse_trade(
     row: Row,
     own_bic: &str,
-    default_date: Option<TradeDate>,
+    default_date: Option<&(TradeDate, CompactString)>,
 ) -> Result<TradeRow, InputError> {
-    let trade_date = match row.get_text(6)? {
-        "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?,
-        _ => row.parse_field(6, parse_trade_date)?,
+    let (trade_date, date_text) = match row.get_text(6)? {
+        "" => default_date.ok_or_else(|| row.build_error(MISSING_DATE_MESSAGE))?.clone(),
+        text => (row.parse_field(6, parse_trade_date)?, text.into()),
     };
     // Unlike the other fields, the id is not trimmed: that could merge two ids.
-    let trade_id = String::from_utf8_lossy(row.get_bytes(0)).into_owned();
-    parse_trade_id(&trade_id).map_err(|error| row.build_error(format!("trade_id {error}")))?;
+    let trade_id = parse_trade_id(&String::from_utf8_lossy(row.get_bytes(0)))
+        .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     let (buyer, seller) = (row.get_text(1)?, row.get_text(2)?);
     let direction = find_by_bic(own_bic, |bic| {
         (bic == buyer).then_some(Direction::Buy).or((bic == seller).then_some(Direction::Sell))
     });
-    let request = TradeRequest {
+    Ok(TradeRow {
         trade_id,
-        trade_date: trade_date.to_string(),
-        buyer: buyer.to_owned(),
-        seller: seller.to_owned(),
-        isin: row.get_text(3)?.to_owned(),
+        date_text,
+        buyer: buyer.into(),
+        seller: seller.into(),
+        isin: row.get_text(3)?.into(),
         quantity: U64(row.parse_amount(4)?),
         amount: U64(row.parse_amount(5)?),
-    };
-    Ok(TradeRow { request, trade_date, direction })
+        trade_date,
+        direction,
+    })
 }
 
 /// Lists every row of a short file, and of a long one only the rows that need attention.
@@ -163,7 +181,11 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
             result.reason.clone().unwrap_or_default(),
         ]
     });
-    let table = format_table([">line", "trade", "status", ">batch", "reason"], rows);
+    let mut rows = rows.peekable();
+    let table = match rows.peek() {
+        Some(_) => format_table([">line", "trade", "status", ">batch", "reason"], rows) + "\n",
+        None => String::new(),
+    };
     let note = if rejected + unknown > MAX_LISTED_ROWS { " (--json lists every row)" } else { "" };
     let counts = format!("{accepted} accepted, {duplicate} duplicate, {rejected} rejected");
     let hold_note = match held {
@@ -173,5 +195,5 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
              use `kairn release` to accept those terms, or `kairn cancel`"
         ),
     };
-    format!("{table}\n{totals}\n{counts}, {unknown} unknown{note}{hold_note}")
+    format!("{table}{totals}\n{counts}, {unknown} unknown{note}{hold_note}")
 }
