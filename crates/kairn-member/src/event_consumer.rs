@@ -59,6 +59,11 @@ pub(crate) async fn consume_events(
             previous_batch <= settled_batch,
             "the books went back from batch {previous_batch} to {settled_batch}"
         );
+        assert!(
+            progress.checkpoint_cursor <= cursor,
+            "the checkpoint at log index {} is ahead of the books at {cursor}",
+            progress.checkpoint_cursor
+        );
         if has_epoch_changed {
             context.role.check_requested.notify_one();
         }
@@ -135,10 +140,6 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let result = books
             .apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update)
             .and_then(|()| check_statements_complete(&books, &identity));
-        // An embedded node has no API that could serve the trades, and its observer has seen them.
-        if observer.is_some() {
-            update.statements.iter_mut().for_each(|record| record.trades = None);
-        }
         let mut current_index = previous.current_index;
         if result.is_err() {
             books.rewind();

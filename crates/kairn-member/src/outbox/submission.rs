@@ -104,8 +104,10 @@ pub(super) fn complete_parts(parts: Vec<SubmissionPart>, result: Result<&TradeAc
         next_row = part.first_row + part.indexes.len();
         let mut progress = progress.lock();
         progress.answered_count += part.indexes.len();
-        let slots = progress.acks[part.indexes.clone()].iter_mut();
-        slots.zip(part_acks).for_each(|(slot, ack)| *slot = Some(ack));
+        for (slot, ack) in progress.acks[part.indexes.clone()].iter_mut().zip(part_acks) {
+            let earlier_ack = slot.replace(ack);
+            assert!(earlier_ack.is_none(), "a trade got {ack:?} after {earlier_ack:?}");
+        }
         if let Err(rejection) = result {
             progress.rejection = Some(rejection.clone());
         }
