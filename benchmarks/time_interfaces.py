@@ -10,6 +10,7 @@ import argparse
 import itertools
 import json
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -19,6 +20,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
+
+from playwright.sync_api import sync_playwright
 
 import kairn
 
@@ -34,6 +37,9 @@ class Session:
         self.trade_count = trade_count
         self.today = datetime.now(UTC).date()
         self.seconds: dict[str, list[float]] = {}
+        self.cluster_pid = 0
+        self.bics: list[str] = []
+        self.console_url = ""
 
     @contextmanager
     def measure(self, step: str) -> Iterator[None]:
@@ -58,6 +64,23 @@ class Session:
             raise RuntimeError(f"got {actual_count} trades, expected {self.trade_count}")
 
 
+@contextmanager
+def start_network(executable: Path, trade_count: int, init_options: list[str]) -> Iterator[Session]:
+    with tempfile.TemporaryDirectory() as directory:
+        session = Session(executable.resolve(), Path(directory), trade_count)
+        session.run_kairn("init", *init_options)
+        command = [str(session.executable), "cluster", "up", "--json"]
+        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout
+                network = json.loads(process.stdout.readline())
+                session.cluster_pid, session.console_url = process.pid, network["console_urls"][0]
+                session.bics = [member["bic"] for member in network["members"]]
+                yield session
+            finally:
+                process.send_signal(signal.SIGINT)
+
+
 def wait_until(predicate: Callable[[], bool]) -> None:
     deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
     while not predicate():
@@ -72,9 +95,12 @@ def wait_until_rolled(client: kairn.MemberClient) -> None:
     wait_until(lambda: client.get_status().settled_batch >= batch_id)
 
 
+def format_csv(rows: list[Row]) -> str:
+    return "\n".join([",".join(rows[0]), *(",".join(row.values()) for row in rows)])
+
+
 def submit_by_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
-    lines = [",".join(rows[0]), *(",".join(row.values()) for row in rows)]
-    (session.directory / "trades.csv").write_text("\n".join(lines))
+    (session.directory / "trades.csv").write_text(format_csv(rows))
     member = f"--as={rows[0]['buyer']}"
     with session.measure("cli submit"):
         output = session.run_kairn("submit", "trades.csv", member)
@@ -107,20 +133,62 @@ def read_by_command_line(session: Session, client: kairn.MemberClient, rows: lis
         with session.measure(f"cli {instruction}"):
             output = session.run_kairn(instruction, selection, "--json", member)
         session.check_count(json.loads(output)["applied_count"])
-    for command in ["operator backlog", "supply", "movements", "status"]:
+    for command in ["operator backlog", "status"]:
         with session.measure(f"cli {command}"):
             session.run_kairn(*command.split())
 
 
-def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
-    """Return a function that requests a route, with further options of curl."""
+def read_endpoint(session: Session, bic: str) -> tuple[str, str]:
+    """Return the URL and the token of a member's node."""
     path = session.get_config_path(bic)
     api = tomllib.loads(path.read_text())["api"]
-    token = (path.parent / api["token_file"]).read_text().strip()
+    return f"http://{api['listen_address']}", (path.parent / api["token_file"]).read_text().strip()
+
+
+def time_pages(session: Session, bic: str) -> None:
+    """Time each page from its request until it shows the backlog, if Chromium is installed."""
+    if not (executable := shutil.which("chromium")):
+        return
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable).new_page()
+        for name, url, table in [
+            ("member", "{}/#token={}".format(*read_endpoint(session, bic)), "#pending"),
+            ("console", session.console_url, "#member-backlog"),
+        ]:
+            with session.measure(f"page {name}"):
+                page.goto(url)
+                page.wait_for_selector(f"{table} tbody tr")
+
+
+def time_issuer(session: Session) -> None:
+    rows = [
+        {"member": session.bics[0], "asset": "EUR", "amount": "1", "reference": f"PAY-{index}"}
+        for index in range(session.trade_count)
+    ]
+    (session.directory / "deposits.csv").write_text(format_csv(rows))
+    network = session.directory / "network"
+    issuer = kairn.IssuerClient(network, network / "central-bank" / "key.pem", session.executable)
+    cursor = issuer.get_supply().cursor
+    with session.measure("cli deposit"):
+        session.run_kairn("deposit", "--file=deposits.csv")
+    with session.measure("cli supply"):
+        session.run_kairn("supply")
+    with session.measure("cli movements"):
+        output = session.run_kairn("movements", f"--after={cursor}")
+    session.check_count(output.count(b" deposit "))
+    with session.measure("python supply"):
+        issuer.get_supply()
+    with session.measure("python movements"):
+        session.check_count(sum(len(page.movements) for page in issuer.iterate_movements(cursor)))
+
+
+def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
+    """Return a function that requests a route, with further options of curl."""
+    base_url, token = read_endpoint(session, bic)
     (session.directory / "headers").write_text(f"Authorization: Bearer {token}")
 
     def run_curl(route: str, *options: str) -> bytes:
-        url = f"http://{api['listen_address']}/v1/{route}"
+        url = f"{base_url}/v1/{route}"
         return session.run_program("curl", "-sSf", "--noproxy", "*", "-H@headers", url, *options)
 
     return run_curl
@@ -130,7 +198,8 @@ def submit_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]
     run_curl = prepare_curl(session, rows[0]["buyer"])
     (session.directory / "trades.json").write_text(json.dumps({"trades": rows}))
     with session.measure("http submit"):
-        output = run_curl("trades", "--json", "@trades.json")
+        # Unlike --json, --upload-file streams the file.
+        output = run_curl("trades", "-XPOST", "-HContent-Type: application/json", "-Ttrades.json")
     session.check_count(output.count(b'"accepted"'))
 
 
@@ -260,6 +329,8 @@ def time_interfaces(session: Session, bics: list[str]) -> None:
             submit_rows(session, client, rows)
             wait_until_rolled(client)
             read_rows(session, client, rows)
+            if index == 0:
+                time_pages(session, buyer)
             client.set_funding_enabled(True)
             wait_until(lambda: client.get_status().pending_count == 0)
         if index == 0:
@@ -267,6 +338,7 @@ def time_interfaces(session: Session, bics: list[str]) -> None:
                 session.run_kairn("audit")
             with session.measure("cli audit trade"):
                 session.run_kairn("audit", "trade", rows[-1]["trade_id"])
+    time_issuer(session)
 
 
 def main() -> None:
@@ -276,23 +348,15 @@ def main() -> None:
     parser.add_argument("--submit-runs", type=int, help="only submit, this many times each")
     parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        session = Session(arguments.executable.resolve(), Path(directory), arguments.trades)
-        options = ["--members=6", "--instruments=10000", f"--first-port={arguments.first_port}"]
-        session.run_kairn("init", *options)
-        command = [str(session.executable), "cluster", "up", "--json"]
-        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
-            try:
-                assert process.stdout
-                network = json.loads(process.stdout.readline())
-                bics = [member["bic"] for member in network["members"]]
-                if arguments.submit_runs:
-                    time_submissions(session, bics, arguments.submit_runs)
-                else:
-                    time_interfaces(session, bics)
-            finally:
-                process.send_signal(signal.SIGINT)
-                print(json.dumps(session.seconds), flush=True)
+    options = ["--members=6", "--instruments=10000", f"--first-port={arguments.first_port}"]
+    with start_network(arguments.executable, arguments.trades, options) as session:
+        try:
+            if arguments.submit_runs:
+                time_submissions(session, session.bics, arguments.submit_runs)
+            else:
+                time_interfaces(session, session.bics)
+        finally:
+            print(json.dumps(session.seconds), flush=True)
 
 
 if __name__ == "__main__":
