@@ -58,9 +58,9 @@ class Network(LocalNetwork):
             "POST" if body else "GET", url + path, json=body, **options
         ).raise_for_status()
 
-    def submit_trade(self, amount=5, timeout_ms=30_000):
+    def submit_trade(self, amount=5, timeout_ms=30_000, trade_id=TRADE_ID):
         trade = {
-            "trade_id": TRADE_ID,
+            "trade_id": trade_id,
             "trade_date": str(datetime.now(UTC).date()),
             "buyer": BUYER,
             "seller": SELLER,
@@ -120,6 +120,10 @@ def test_lost_majority_shows_with_the_queued_trades(network, page, tmp_path):
     network.open_page(page, MEMBER)
     expect(page.locator("#queued")).to_contain_text(TRADE_ID)
     page.screenshot(path=tmp_path / "member.png")
+    for command in ["pending", "balances"]:
+        arguments = [KAIRN, command, "--config", network.get_config_path(MEMBER)]
+        result = subprocess.run(arguments, capture_output=True, text=True, check=True)
+        assert re.match(r"OUTAGE since .*no majority.*queued \(1 now", result.stderr)
     for node in REPLICAS[1:]:
         network.signal_node(node, signal.SIGCONT)
     expect(page.locator("#problems")).to_be_empty()
@@ -212,6 +216,25 @@ def test_console_says_when_a_default_has_ended(network, page):
     for bic in [BUYER, SELLER]:
         network.run_command("cancel", TRADE_ID, "--as", bic)
     expect(page.locator("#cascade")).to_contain_text("Ended")
+
+
+def test_outage_lasts_until_a_trade_settles(network, page):
+    network.start_nodes()
+    network.run_command("funding", "stop", "--as", BUYER)
+
+    def wait_for_batches(batch_count):
+        with kairn.MemberClient(*network.read_endpoint(MEMBER)) as client:
+            batch_id = client.get_status().settled_batch + batch_count
+            attempts = kairn.transport.iterate_attempts(60)
+            assert any(client.get_status().settled_batch >= batch_id for _ in attempts)
+
+    for index in range(3):
+        network.submit_trade(trade_id=f"T{index}")
+        wait_for_batches(4)
+    expect_network_outage(network, page, "Nothing settles: the last .* settled no trade")
+    expect_outage_metric(network, "nothing_settles")
+    network.run_command("funding", "resume", "--as", BUYER)
+    expect(page.locator("#problems")).to_be_empty()
 
 
 def test_pages_and_python_client_work_over_tls(network, page, tmp_path):

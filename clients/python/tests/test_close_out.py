@@ -48,6 +48,13 @@ def test_both_parties_cancel_all_their_trades(cluster, buyer, seller, create_tra
     assert json.loads(cluster.run_command("audit", "--json"))["cancelled"] == TRADE_COUNT
 
 
+def test_next_read_shows_a_bulk_instruction(buyer, create_trade):
+    buyer.submit_trade(create_trade())
+    for instruction in ["hold", "release"] * 3:
+        assert buyer.instruct_counterparty_trades(instruction, SELLER).applied_count == 1
+        assert [trade.is_held for trade in buyer.iterate_pending()] == [instruction == "hold"]
+
+
 def test_each_listed_trade_is_instructed_by_itself(cluster, buyer, create_trade):
     held, twice = create_trade(trade_id="HELD"), create_trade(trade_id="TWICE")
     today = held.trade_date

@@ -45,8 +45,7 @@ pub(super) async fn execute_command(
     let receipt = receipt.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
     })??;
-    // Lets the books catch up, so that the caller's next read shows the effect of its command.
-    drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await);
+    wait_for_own_commands(&node).await;
     if let CommandRequest::Withdraw { asset, .. } = request {
         let projected_shortfall = find_shortfall(&state, &node, asset).await;
         return Ok(Json(CommandResult { projected_shortfall, ..Default::default() }));
@@ -60,6 +59,11 @@ pub(super) async fn execute_command(
         }
         _ => CommandResult::default(),
     }))
+}
+
+/// Lets the books catch up, so that the caller's next read shows the effect of its commands.
+pub(super) async fn wait_for_own_commands(node: &MemberNode) {
+    drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await);
 }
 
 /// Names the asset or the trade of a rejection as `request` does.

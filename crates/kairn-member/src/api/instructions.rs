@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::{
     ApiState,
+    commands::wait_for_own_commands,
     error::{ApiError, ApiResult, JsonBody},
     state::NETWORK_TIMEOUT,
     types::{
@@ -70,6 +71,7 @@ pub(super) async fn instruct_trades(
     };
     let numbers: Vec<_> = selection.iter().flatten().copied().collect();
     let mut results = send_instructions(&node, request.instruction, &numbers).await?.into_iter();
+    wait_for_own_commands(&node).await;
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
     for selected in selection {
         let reference = references.next();

@@ -43,8 +43,12 @@ pub(super) async fn list_problems(
             since_ms: Some(state.last_event_ms.load(Ordering::Relaxed)).filter(|it| *it > 0),
             ..Problem::new_outage(
                 "no_majority",
-                "Nothing settles: no majority of the replicas answers this node. Submitted trades are \
-                 queued, and will be sent; do not enter them again under another id.",
+                format!(
+                    "Nothing settles: no majority of the replicas answers this node. Submitted \
+                     trades are queued ({} now; see `kairn queued`), and will be sent; do not enter \
+                     them again under another id.",
+                    node.get_outbox_status().trade_count
+                ),
             )
         }],
     };

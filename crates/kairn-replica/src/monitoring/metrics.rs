@@ -79,7 +79,11 @@ fn register_status(registry: &mut Registry, node: &Node) {
     let accepted = ConstCounter::new(status.accepted_trade_count);
     registry.register("accepted_trades", "Trades that the network has accepted", accepted);
     let settled = ConstCounter::new(status.settled_trade_count);
-    registry.register("settled_trades", "Trades that the network has settled", settled);
+    registry.register(
+        "settled_trades",
+        "Trades that the network has settled or cancelled",
+        settled,
+    );
     let (pipeline, settlement_index) = (status.pipeline, node.settlement_progress.borrow().index);
     if let Some(skew_ms) = node.consensus.get_clock_skew_ms() {
         let skew = ConstGauge::new(skew_ms as f64 / 1000.0);

@@ -22,8 +22,10 @@ pub(super) const NETWORK_OUTAGE_CODES: [&str; 8] = [
 ];
 /// How far a close may be from its expected time. It exceeds an election and a large batch.
 const MAX_SCHEDULE_ERROR_MS: u64 = 30_000;
-/// This many consecutive batches that have new trades and settle none are an outage.
+/// This many batches that settle none of their trades are a problem.
 const MAX_UNSETTLED_BATCHES: usize = 3;
+/// The number of recent batches that are searched for those.
+const SEARCHED_BATCH_COUNT: usize = 512;
 
 /// Returns the current problems. The replica calls it periodically, which dates them.
 pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
@@ -34,9 +36,10 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
     if *node.is_serving.borrow() {
         let view = *node.pipeline.borrow();
         let has_trades = node.admission_progress.borrow().accepted_trade_count > 0;
-        let batches = node
-            .batches
-            .select_newest(MAX_UNSETTLED_BATCHES, |it| Some(it.report.as_ref()?.counts));
+        let batches = node.batches.select_newest(SEARCHED_BATCH_COUNT, |batch| {
+            let report = batch.report.as_ref()?;
+            Some((report.certificate.result.close_time_ms, report.counts))
+        });
         let retention_days = node.get_directory().parameters().retention_days;
         problems.extend(
             find_schedule_problem(&view, has_trades, time_ms)
@@ -151,13 +154,35 @@ fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) ->
     }
 }
 
-fn find_funding_problem(batches: &[BatchCounts]) -> Option<Problem> {
-    let is_unsettled =
-        |it: &&BatchCounts| it.trade_count > it.retried_count && it.settled_count == 0;
-    (batches.iter().filter(is_unsettled).count() == MAX_UNSETTLED_BATCHES).then(|| {
-        Problem::new_outage("nothing_settles", format!("Nothing settles: every trade of the last {MAX_UNSETTLED_BATCHES} batches rolled, because \
-             it was unfunded, held or unmatched."))
-    })
+/// `batches` has the close time and the counts of each, oldest first.
+///
+/// Trades that only wait are no outage, but once new trades have rolled too, a pause in the
+/// submissions does not end it while a member is excluded.
+fn find_funding_problem(batches: &[(u64, BatchCounts)]) -> Option<Problem> {
+    let has_new_trades = |(_, it): &&(u64, BatchCounts)| it.trade_count > it.retried_count;
+    let end_index =
+        batches.iter().rposition(|(_, it)| it.settled_count > 0 || it.backlog_count == 0);
+    let blocked = &batches[end_index.map_or(0, |index| index + 1)..];
+    let (batch_count, backlog_count) = (blocked.len(), blocked.last()?.1.backlog_count);
+    // One batch may lack the rolled trades, because it froze before the previous one settled.
+    let recent = blocked.last_chunk::<MAX_UNSETTLED_BATCHES>()?;
+    let has_exclusion = recent.iter().any(|(_, counts)| counts.excluded_count > 0);
+    let is_outage = blocked.iter().filter(has_new_trades).count() >= MAX_UNSETTLED_BATCHES
+        && (has_exclusion || recent.iter().any(|batch| has_new_trades(&batch)));
+    let detail = format!(
+        "the last {batch_count} batches settled no trade, and the backlog is {backlog_count}"
+    );
+    let problem = match is_outage {
+        true => Problem::new_outage(
+            "nothing_settles",
+            format!("Nothing settles: {detail}. The trades are unfunded, held or unmatched."),
+        ),
+        false => Problem::new_warning(
+            "backlog_unfunded",
+            format!("A member does not fund: {detail}. `kairn batch` names the excluded members."),
+        ),
+    };
+    (is_outage || has_exclusion).then_some(Problem { since_ms: Some(blocked[0].0), ..problem })
 }
 
 fn find_clock_problem(ledger_time_ms: u64, retention_days: u16, time_ms: u64) -> Option<Problem> {
@@ -202,13 +227,33 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_backlog_is_no_outage() {
-        let rolled = BatchCounts { trade_count: 5, retried_count: 4, ..Default::default() };
-        assert!(find_funding_problem(&[rolled; 3]).is_some());
-        for other in
-            [BatchCounts { retried_count: 5, ..rolled }, BatchCounts { settled_count: 1, ..rolled }]
-        {
-            assert_eq!(find_funding_problem(&[rolled, other, rolled]), None);
+    fn outage_needs_new_trades_and_lasts_while_a_member_is_excluded() {
+        let rolled = BatchCounts {
+            trade_count: 5,
+            retried_count: 4,
+            backlog_count: 5,
+            ..Default::default()
+        };
+        let idle = BatchCounts { retried_count: 5, ..rolled };
+        let unfunded = BatchCounts { excluded_count: 1, ..idle };
+        let settled = BatchCounts { settled_count: 1, ..rolled };
+        let cases: [(&[BatchCounts], _); _] = [
+            (&[rolled; 3], Some((true, 0))),
+            (&[settled, rolled, unfunded, rolled, rolled, unfunded], Some((true, 1))),
+            (&[rolled, idle, rolled, rolled], Some((true, 0))),
+            (&[settled, rolled, idle, unfunded], Some((false, 1))),
+            (&[rolled, rolled, rolled, idle, idle, idle], None),
+            (&[rolled, rolled, rolled, BatchCounts { backlog_count: 0, ..idle }], None),
+            (&[rolled, idle, rolled], None),
+            (&[rolled, settled, rolled], None),
+            (&[rolled, rolled, rolled, settled], None),
+            (&[idle; 3], None),
+        ];
+        for (counts, expected) in cases {
+            let batches: Vec<_> = (0..).zip(counts.iter().copied()).collect();
+            let actual =
+                find_funding_problem(&batches).map(|it| (it.is_outage, it.since_ms.unwrap()));
+            assert_eq!(actual, expected, "{counts:?}");
         }
     }
 

@@ -123,9 +123,14 @@ fn merge_problems(
     let (serving, others): (Vec<_>, Vec<_>) = replicas.iter().partition(|it| it.is_caught_up());
     let ids = format_list(&Vec::from_iter(others.iter().map(|replica| replica.id)));
     if !is_available {
+        let unreachable = others.iter().filter(|replica| replica.status.is_none());
+        let cause = match Vec::from_iter(unreachable.map(|replica| replica.id)) {
+            ids if !ids.is_empty() => format!("No answer from replica {}", format_list(&ids)),
+            _ => format!("Not serving: replica {ids}; each one's /readyz gives the reason"),
+        };
         let message = format!(
-            "Nothing settles, and trades are refused: no majority of the {} replicas is serving. Not \
-             serving: replica {ids}.",
+            "Nothing settles, and trades are refused: no majority of the {} replicas is serving. \
+             {cause}.",
             replicas.len()
         );
         let since_ms = view.map(|view| view.time_ms);

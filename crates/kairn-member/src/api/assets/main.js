@@ -195,7 +195,7 @@ async function showBatches(status) {
     ["Closed (UTC)", (batch) => format.formatTime(batch.close_time_ms)],
     ["Digest", (batch) => format.formatDigest(batch.settlement_digest), "code"],
     ["Transfers", (batch) => format.formatInteger(batch.transfer_count), "number"],
-    ["Rolled", (batch) => format.formatInteger(batch.rolled_count), "number"],
+    ["Newly rolled", (batch) => format.formatInteger(batch.rolled_count), "number"],
     ["Net cash", (batch) => format.formatCash(batch.net_cash, currency), "number"],
   ];
   showTable("batches", columns, batches, "No batch has settled yet.");

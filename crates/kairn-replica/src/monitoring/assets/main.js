@@ -44,7 +44,7 @@ function showSummary(overview, status) {
     ["Last settled share", format.formatPercent(getSettledShare(liveBatch))],
     ["Backlog", format.formatInteger(batch?.backlog_count)],
     ["Trades accepted", format.formatInteger(status.accepted_trade_count)],
-    ["Trades settled", format.formatInteger(status.settled_trade_count)],
+    ["Settled or cancelled", format.formatInteger(status.settled_trade_count)],
     ["Copies of history", describeCopies(overview)],
   ]);
 }

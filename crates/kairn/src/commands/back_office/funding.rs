@@ -47,7 +47,7 @@ pub async fn show_funding(
             result => result?,
         }
     }
-    let node = client.get_status().await?;
+    let mut node = client.get_status().await?;
     // A node that is catching up refuses to list its calls, and its state is still of use.
     let calls = if node.is_ready { client.list_funding_calls().await? } else { Vec::new() };
 
@@ -59,6 +59,10 @@ pub async fn show_funding(
         },
         false => None,
     };
+    if projection.is_some() {
+        // The projection has waited for the books, so the first status may count fewer trades.
+        node = client.get_status().await?;
+    }
     output.print(&json!({ "node": node, "calls": calls, "projection": projection }), || {
         let problems =
             node.problems.iter().map(|it| format_problem(it.is_outage, it.since_ms, &it.message));

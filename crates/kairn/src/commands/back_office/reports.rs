@@ -3,7 +3,7 @@
 use kairn_member::api::{ApiClient, types::PendingTradeView};
 use kairn_protocol::TradeDate;
 
-use crate::output::{Output, format_fields, format_optional, format_table};
+use crate::output::{Output, format_fields, format_optional, format_problem, format_table};
 
 /// The most trades that one request asks for.
 const PAGE_SIZE: usize = 10_000;
@@ -55,9 +55,30 @@ fn describe_pending(view: &PendingTradeView) -> String {
     notes.join("; ")
 }
 
+/// Runs `read`, and prints the node's outages on standard error, because the books are then out of
+/// date or lack the queued trades.
+async fn read_with_outages<T>(
+    client: &ApiClient,
+    output: Output,
+    read: impl Future<Output = T>,
+) -> T {
+    let print_outages = async {
+        // With `--json`, standard error holds only errors. A failed status leaves the error to `read`.
+        if !output.is_json
+            && let Ok(status) = client.get_status().await
+        {
+            for outage in status.problems.iter().filter(|problem| problem.is_outage) {
+                eprint!("{}", format_problem(true, outage.since_ms, &outage.message));
+            }
+        }
+    };
+    tokio::join!(read, print_outages).0
+}
+
 pub async fn show_trade(client: &ApiClient, args: TradeArgs, output: Output) -> anyhow::Result<()> {
     let trade_date = args.trade_date.map(|date| date.to_string());
-    let trade = client.get_trade(&args.trade_id, trade_date.as_deref()).await?;
+    let request = client.get_trade(&args.trade_id, trade_date.as_deref());
+    let trade = read_with_outages(client, output, request).await?;
     let mut fields = vec![
         ("trade", trade.trade_id.clone()),
         ("trade date", trade.trade_date.clone()),
@@ -80,7 +101,8 @@ pub async fn list_pending(
     output: Output,
 ) -> anyhow::Result<()> {
     let limit = args.limit as usize;
-    let mut list = client.list_pending(None, limit.min(PAGE_SIZE)).await?;
+    let request = client.list_pending(None, limit.min(PAGE_SIZE));
+    let mut list = read_with_outages(client, output, request).await?;
     while let Some(next) = list.next.as_ref().filter(|_| list.trades.len() < limit) {
         let page_size = (limit - list.trades.len()).min(PAGE_SIZE);
         let page = client.list_pending(Some(next.0), page_size).await?;
@@ -119,7 +141,7 @@ pub async fn list_pending(
 }
 
 pub async fn show_balances(client: &ApiClient, output: Output) -> anyhow::Result<()> {
-    let balances = client.get_balances().await?;
+    let balances = read_with_outages(client, output, client.get_balances()).await?;
     let rows = balances.holdings.iter().map(|holding| {
         [holding.asset.clone(), holding.balance.to_string(), holding.standing_cap.to_string()]
     });

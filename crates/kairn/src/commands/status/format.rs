@@ -70,7 +70,7 @@ fn format_summary(network: &NetworkStatus) -> String {
             ("collecting", format!("batch {}, {close}", pipeline.collecting_batch())),
             ("last frozen", format!("batch {}", pipeline.last_frozen)),
             ("last settled", format!("batch {}", pipeline.last_settled)),
-            ("trades", format!("{accepted} accepted, {settled} settled")),
+            ("trades", format!("{accepted} accepted, {settled} settled or cancelled")),
         ]);
     }
     fields.extend(network.history_copies.map(|it| ("history", format_copies(network, it))));
