@@ -174,6 +174,6 @@ with 2 probes. The ledger's model and its restored twin then passed 300 seeds of
 | bdd4c6f, the books' random test | Any two reasons for an own shortage counted as equal, and rules 3 were no longer run. | **Weaker; restored.** Rules 3 are exact again, and rules 4 may not confuse cash with securities. |
 | bdd4c6f, the ledger's quota test and model | A quota of 12 in place of 3; exclusion is recomputed. | As strict, since a pair gets a quarter; stricter. |
 | 1bdaf56 | More forgeries; a lost `Withdraw` must be detected; another member's statement fails on its names. | Stricter, except that the last no longer reaches the Merkle proof. The books' tests cover that. |
-| 424233c | Restores the limit of 60 ms and the hedging tests. | As strict as 0.4.0, except that `leaves_replicas_less_often_while_all_stay_silent` is gone. |
+| 424233c | Restores the limit of 60 ms and the hedging tests. | As strict as 0.4.0. |
 | The promise check's `FrozenPositions` | Covered only new trades. | **Weaker; restored** as far as events show: the carried count and cash, and that each retry is carried. |
 | `checker_detects_disks_that_lose_synced_writes` | See the second review. | **Weaker.** |
