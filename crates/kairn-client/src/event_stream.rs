@@ -25,6 +25,8 @@ const MAX_TIMEOUT_FACTOR: u32 = 16;
 const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(500);
 /// The time for which a stream that left a gateway stays with a replica, which covers a batch's funding.
 const FALLBACK_DURATION: Duration = Duration::from_secs(6);
+/// A page is buffered before it is authenticated, so a larger one must come from a replica.
+const MAX_GATEWAY_PAGE_BYTES: usize = 64 << 20;
 
 /// The events after the previous cursor, up to and including the log index `through_index`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct EventStream {
     is_gateway_allowed: bool,
     /// Until when the stream uses no gateway.
     fallback_end: Option<Instant>,
+    /// The cursor after which a gateway had a page above [`MAX_GATEWAY_PAGE_BYTES`].
+    oversized_cursor: Option<LogIndex>,
     /// The replica of the last page.
     pub(crate) last_replica: Option<ReplicaId>,
 }
@@ -79,6 +83,7 @@ impl EventStream {
             excluded: None,
             is_gateway_allowed: false,
             fallback_end: None,
+            oversized_cursor: None,
             last_replica: None,
         }
     }
@@ -140,6 +145,9 @@ impl EventStream {
                             server.record_lag();
                         }
                     }
+                    if status.code() == Code::OutOfRange && server.id.is_gateway() {
+                        self.oversized_cursor = Some(self.cursor);
+                    }
                     if self.client.target.is_some() {
                         return Err(convert_status(&server, &status));
                     }
@@ -151,7 +159,9 @@ impl EventStream {
 
     /// Returns the best gateway that responds to the client's commands, if the stream may use one.
     fn find_gateway(&self) -> Option<Arc<Server>> {
-        let is_allowed = self.is_gateway_allowed && self.fallback_end < Some(Instant::now());
+        let is_allowed = self.is_gateway_allowed
+            && self.fallback_end < Some(Instant::now())
+            && self.oversized_cursor != Some(self.cursor);
         let submitter = self.client.shared.submitter.get().filter(|_| is_allowed)?;
         submitter.find_open_server(|server| server.get_preference().is_usable_gateway())
     }
@@ -193,6 +203,9 @@ impl EventStream {
             }
         };
         let mut client = servers.create_bulk_client(&server);
+        if server.id.is_gateway() {
+            client = client.max_decoding_message_size(MAX_GATEWAY_PAGE_BYTES);
+        }
         let call = async move {
             OptionFuture::from(delay.map(sleep)).await;
             client.subscribe(request).await
