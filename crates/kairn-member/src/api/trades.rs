@@ -161,10 +161,12 @@ pub(super) async fn get_trade(
     let number = found.number;
     let read =
         move |books: &Books| books.find_pending(number).map(|it| add_instructions(books, it));
-    let (status, final_batch, pending) = match found.status {
-        TradeStatus::Settled(batch_id) => (TradeState::Settled, Some(batch_id.0), None),
-        TradeStatus::Cancelled(batch_id) => (TradeState::Cancelled, Some(batch_id.0), None),
-        TradeStatus::Pending => (TradeState::Pending, None, node.read_books(read).await),
+    let pending = node.read_books(read).await;
+    // One replica gave `found.status`. The books are certified, so they overrule it.
+    let (status, final_batch) = match (found.status, &pending) {
+        (TradeStatus::Pending, _) | (_, Some(_)) => (TradeState::Pending, None),
+        (TradeStatus::Settled(batch_id), None) => (TradeState::Settled, Some(batch_id.0)),
+        (TradeStatus::Cancelled(batch_id), None) => (TradeState::Cancelled, Some(batch_id.0)),
     };
     let booked = match &pending {
         Some(instructed) => Some(instructed.pending.trade),

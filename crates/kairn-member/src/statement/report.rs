@@ -18,7 +18,7 @@ pub struct VerificationReport {
     pub last_batch: u64,
     /// The settlement digest of `last_batch`.
     pub settlement_digest: Digest,
-    /// The first and the last of each run of batches that closed on other dates, and are left out.
+    /// The first and the last of each omitted run of batches. Only those two are proven to be of other dates.
     pub gaps: Vec<[u64; 2]>,
     /// The member's BIC. It is `None` before rules 4, whose certificates cover no BIC or ISIN.
     pub certified_bic: Option<String>,
@@ -84,8 +84,8 @@ impl fmt::Display for VerificationReport {
         for [first, last] in &self.gaps {
             writeln!(
                 formatter,
-                "- The content of batches {first} to {last}, which closed on other dates. The \
-                 other_dates movements are the differences between the balances around them."
+                "- The content of batches {first} to {last}, and the dates of all but those two. \
+                 The other_dates movements are the differences between the balances around them."
             )?;
         }
         if !self.is_start_certified {

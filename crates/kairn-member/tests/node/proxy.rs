@@ -1,20 +1,26 @@
-//! Stands between one member and each replica, and delays or falsifies its event streams.
+//! Stands between one member and each replica, and delays or falsifies its streams and answers.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use kairn_api::{
-    Channel, create_settlement_client, create_settlement_server,
+    Channel, Connector, Listener, TlsConnector, create_settlement_client, create_settlement_server,
     proto::{settlement_server::Settlement, *},
     serve,
 };
-use kairn_protocol::{Event, EventFrame, MemberId, ReplicaId, decode_events, encode, encode_into};
+use kairn_member::MemberConfig;
+use kairn_protocol::{
+    Event, EventFrame, MemberId, ReplicaId, decode, decode_events, encode, encode_into,
+};
 use kairn_replica::testing::{derive_key, get_replica_host};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-use crate::fixture::{Fixture, get_bic};
+use crate::{
+    fixture::{Fixture, get_bic},
+    process_fixture::ProcessFixture,
+};
 
 type Answer<T> = Result<Response<T>, Status>;
 
@@ -25,8 +31,11 @@ struct Proxy {
     wrong_replicas: Arc<Mutex<BTreeSet<ReplicaId>>>,
     max_wrong_count: usize,
     falsify: Falsifier,
+    falsify_answer: AnswerFalsifier,
     subscribe_delay: Duration,
 }
+
+pub type AnswerFalsifier = fn(&mut kairn_protocol::Answer);
 
 /// Returns what a wrong replica sends in place of an event.
 pub type Falsifier = fn(Event) -> Option<Event>;
@@ -81,7 +90,12 @@ impl Settlement for Proxy {
     }
 
     async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
-        create_settlement_client(self.channel.clone()).query(request.into_inner()).await
+        let mut response =
+            create_settlement_client(self.channel.clone()).query(request.into_inner()).await?;
+        let mut answer = decode(&response.get_ref().answer).unwrap();
+        (self.falsify_answer)(&mut answer);
+        response.get_mut().answer = encode(&answer).into();
+        Ok(response)
     }
 
     async fn read_history(
@@ -119,6 +133,7 @@ fn insert_proxies(
             wrong_replicas: wrong_replicas.clone(),
             max_wrong_count,
             falsify,
+            falsify_answer: |_| {},
             subscribe_delay,
         };
         replica.address = format!("proxy-{}:7400", replica.id);
@@ -131,4 +146,37 @@ fn insert_proxies(
             CancellationToken::new(),
         ));
     }
+}
+
+/// Returns a configuration with which `member` reaches the fixture's replica through a proxy.
+pub async fn falsify_answers(
+    fixture: &ProcessFixture,
+    member: MemberId,
+    falsify_answer: AnswerFalsifier,
+) -> MemberConfig {
+    let (mut network, mut config) = (fixture.network.clone(), fixture.create_config(member));
+    let (network_id, replica) = (network.compute_network_id(), &mut network.replicas[0]);
+    let connector = TlsConnector::new(network_id, &derive_key(&get_bic(member)));
+    let proxy = Proxy {
+        replica: replica.id,
+        channel: connector.create_channel(&replica.address, replica.key),
+        wrong_replicas: Arc::default(),
+        max_wrong_count: 0,
+        falsify: Some,
+        falsify_answer,
+        subscribe_delay: Duration::ZERO,
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    replica.address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(serve(
+        Listener::Tcp(listener),
+        network_id,
+        derive_key(&get_replica_host(replica.id)),
+        Routes::new(create_settlement_server(proxy)),
+        |_| true,
+        fixture.replica_shutdown.clone(),
+    ));
+    config.network_file = fixture.directory.path().join("proxied-network.toml");
+    network.save(&config.network_file).unwrap();
+    config
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use kairn_member::{BooksError, FundingPolicy, MemberError, Rollback, read_confirmed_page};
+use kairn_member::{
+    BooksError, FundingPolicy, MemberError, Rollback, api::types::TradeState, read_confirmed_page,
+};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use kairn_replica::{backup::allow_lost_majority, testing::describe_replica};
@@ -11,7 +13,8 @@ use tokio::time::sleep;
 
 use crate::{
     fixture::*,
-    proxy::{double_amounts, falsify_streams},
+    process_fixture::{MemberProcess, ProcessFixture},
+    proxy::{double_amounts, falsify_answers, falsify_streams},
 };
 
 #[tokio::test(start_paused = true)]
@@ -301,4 +304,20 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
     sleep(Duration::from_secs(25)).await;
     assert!(buyer.is_ready());
     assert_buyer_books(&buyer, 0, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trade_that_the_books_hold_as_pending_stays_pending_when_a_replica_answers_settled() {
+    let fixture = ProcessFixture::start_today().await;
+    let config = falsify_answers(&fixture, SELLER, |answer| {
+        if let Answer::Trade(Some(trade)) = answer {
+            trade.status = TradeStatus::Settled(trade.number.batch_id());
+        }
+    });
+    let seller = MemberProcess::start(config.await).await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let unpayable = fixture.create_trade("unpayable", OPENING_BALANCE + 1);
+    buyer.api.submit_trades(&[unpayable]).await.unwrap();
+    let trade = seller.api.get_trade("unpayable", None).await.unwrap();
+    assert_eq!((trade.status, trade.final_batch), (TradeState::Pending, None));
 }
