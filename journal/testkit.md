@@ -89,15 +89,23 @@ refusals, the order of bookings and the rate of each old fault had been lost or 
 - Each replica gets reads and a probe trade every 200 ms, and is asked for the newest acknowledged trade. The directed tests have four times as many actions.
 - On separate machines, `load drain` ends the mixed workload, and the dealer reads its trades during the run.
 
-These remain:
+A second comparison found six more, and three were left from the first. All are restored:
 
-- A request without an answer was a violation in the record. Now the back office retries it, and the run fails at its timeout.
-- The order in which a node books batches is judged by their times, so two in the same microsecond count as ordered.
-- The schedule is not checked if a majority of clocks was wrong and a clock went back.
-- `checker_detects_disks_that_lose_synced_writes` now loses the writes through a restore that the record does not mention.
-- Stricter: `corrupt-disk` requires self-repair, rolled trades are compared in the summaries, and a rejected trade must not be accepted later.
+| was weaker | now |
+|---|---|
+| A statement could retry a trade outside its batch, and a ledger that stopped carrying the backlog passed until the drain. | `retried` must be among the batch's earlier trades. A call that carries nothing needs an unsettled batch that does. |
+| The summaries checked no carried position, because the same net stood on both sides. | The members' carried totals must sum to zero, and their counts to twice the report's. |
+| One replica's wrong clock voided the bound on what an isolated replica may freeze. | Only a majority's wrong clocks, or a skew of up to 5 s, widen it. |
+| Two pairs of members could share a trade id under rules 3. | They can only once rules 4 are active. The workload sends no such trade before that. |
+| If a node sent holds by itself, a requested hold could apply twice. | Only commands without a request key count as the node's own. |
+| The schedule was not checked after a majority's time went back. | Each close is recomputed from the times of the `Freeze` entries, in every run. |
+| Two bookings in one microsecond counted as ordered. | The order of the record decides. |
+| The control for lost writes edited the record. | Every replica's disk again loses its last 60 ms. |
 
-## Lost members
+One difference stays. A request without an answer was a violation in the record. Now the back office repeats it after a crash, and any other error or a timeout fails the run.
+Some checks are stricter than before: `corrupt-disk` requires self-repair, rolled trades are compared in the summaries, and a rejected trade must not be accepted later.
+
+## Lost machines
 
 Among a thousand machines one is lost every few minutes, and a missing summary voided the whole check.
 
@@ -109,6 +117,21 @@ Among a thousand machines one is lost every few minutes, and a missing summary v
 
 `lost_record_hides_no_violation` removes one member's record, and requires every corruption to be found: once in all streams, and once in that member's alone.
 A process that fails also writes no summary, and would have passed as lost. It now writes a file with its error.
+
+A member can also be lost before it has signed its agreements. Starting without them would reject its counterparties' trades, and the expected counts would no longer follow
+from the plan. So `provision` signs them with the member's key, which a test network's directory holds. A lost replica is omitted from the final reads. It may have stopped on a
+violated invariant, so the option is off by default, and the output says that the cause is unchecked.
+
+`scripts/rehearse-load` ran 1,000 members in 20 processes, three replicas and three gateways, and killed the leader, a gateway and 100 members. These are single runs of the mixed
+workload, built without LTO, on 32 shared cores with a load average of 50 to 130. Both passed `merge` with the audit, and `verify`.
+
+| load | trades | records | `merge` | `verify` |
+|---|--:|--:|--:|--:|
+| 50,000/s for 4 batches, `--delay-settle` | 1,909,331 | 175 MiB | 36 s | 30 s, 40 s of CPU |
+| 150,000/s for 8 batches | 10,904,103 | 571 MiB | 94 s | 74 s, 162 s of CPU, 3.1 GB |
+
+That suggests 3.3 GB of records, 850 s of CPU and 15 GB of memory for 60 million trades. The second run overloaded the machine, and its members played their last trades 60 s late.
+The issuers would have stopped waiting for them at a fixed batch, and a later withdrawal could have left a trade unpaid. The drain now counts its batches from the last one that had load.
 
 ## Cost per trade
 
@@ -125,6 +148,15 @@ harness crates, xxh3 and hdrhistogram. The member node changed too, and is in th
 That is equal within the noise. It was not measured at 2,000,000 trades/s. A seed costs about 1.9 s of CPU in the test profile.
 
 ## What it found
+
+Two failures looked like the product's, and were the harness's:
+
+- Seeds 15 and 196 reported carried totals that were not the net of the carried trades. In seed 196, batch 4 was the first of rules 4, and froze while batch 3 was closed and unsettled.
+  Batch 3 had retried older trades, and keeps them until it settles. The model took every trade from a settled batch as carried, and the rule is every trade that *rolled out of* one.
+  The ledger, the member node and the auditor agreed with each other. The model now keeps the batch that last rolled each trade.
+- The mixed workload on real processes timed out in 2 of 24 runs. The first guess was a balance that the drain did not refill. In fact each probe left its `Submit` stream open,
+  because its request stream never ended. After 32 probes a replica refused the probe member's calls, so later probes tested nothing, and a read of that member waited for 120 s.
+  The in-memory transport drops such a stream, so no seed showed it.
 
 Of the first 400 seeds, one failed for the product. Seed 255 copied a member's disk while trades waited in its outbox. The node then sent them, and the back
 office got `MemberSuspended`. After a restart on the copy the node signed them again, and 56 rejected trades settled.

@@ -135,8 +135,12 @@ fn check_faults(fault_list: &str, gateway_count: usize) -> Value {
 
 #[test]
 fn bench_settles_every_funded_trade_beside_a_flood_and_after_an_outage() {
+    [0, 1].into_iter().for_each(check_flood_and_outage);
+}
+
+fn check_flood_and_outage(gateway_count: usize) {
     let arguments = format!(
-        "bench {SMALL_WORKLOAD} --batches 20 --replicas 3 --gateways 1 --faults outage \
+        "bench {SMALL_WORKLOAD} --batches 20 --replicas 3 --gateways {gateway_count} --faults outage \
          --workload unpayable-flood --flood-trades 5000"
     );
     let report = get_report(&Workspace::new(), &arguments);
@@ -186,11 +190,22 @@ fn bench_reports_the_members_of_a_killed_follower_apart_from_the_others() {
 
 #[test]
 fn bench_settles_everything_while_old_history_is_read() {
-    let arguments = format!("bench {SMALL_WORKLOAD} --batches 6 --faults history-reads");
-    let report = get_report(&Workspace::new(), &arguments);
-    assert_eq!([&report["accepted"], &report["settled"]], [2_400, 2_400]);
-    let detail = report["faults"][0]["detail"].as_str().unwrap();
-    assert!(detail.contains("statements") && !detail.contains(" 0 statements"), "{detail}");
+    for gateway_count in [0, 2] {
+        let arguments = format!(
+            "bench {SMALL_WORKLOAD} --batches 6 --faults history-reads --gateways {gateway_count}"
+        );
+        let report = get_report(&Workspace::new(), &arguments);
+        assert_eq!([&report["accepted"], &report["settled"]], [2_400, 2_400]);
+        let detail = report["faults"][0]["detail"].as_str().unwrap();
+        assert!(detail.contains("statements") && !detail.contains(" 0 statements"), "{detail}");
+    }
+}
+
+#[test]
+fn bench_keeps_every_promise_with_slow_and_restarted_replicas() {
+    for gateway_count in [0, 2] {
+        check_faults("slow-disk,slow-follower,rolling-restart,delay-settle", gateway_count);
+    }
 }
 
 #[test]
