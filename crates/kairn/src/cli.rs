@@ -19,12 +19,9 @@ pub struct Cli {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Watch a real cluster settle batches and survive a dealer's default, in about a minute
-    Demo(run::demo::DemoArgs),
-    /// Create a test network's keys and configuration
-    Init(init::InitArgs),
-    /// Run a test network's nodes on this machine
-    Cluster(cluster::ClusterArgs),
+    #[cfg(feature = "harness")]
+    #[command(flatten)]
+    Harness(harness::HarnessCommand),
     /// Run a replica until SIGTERM or SIGINT
     Replica(node::NodeArgs),
     /// Run a gateway until SIGTERM or SIGINT
@@ -51,14 +48,6 @@ pub enum Command {
     Keygen(keygen::KeygenArgs),
     /// Show, rotate or recover a key
     Key(key::KeyArgs),
-    /// Play a scenario on a real local cluster, in real time, and check every answer
-    Simulate(run::simulate::SimulateArgs),
-    /// Play a generated workload on a real local cluster, and check every answer
-    Bench(run::bench::BenchArgs),
-    /// Play days of trading on one replica in compressed time, then duplicates and restarts
-    BenchHistory(run::bench_history::BenchHistoryArgs),
-    /// Play a generated workload from many machines, one command per machine
-    Load(run::load::LoadArgs),
     /// Run a scenario through the ledger on a virtual clock, with no network
     Replay(replay::ReplayArgs),
     /// Auditor: recompute the history from the signed commands, and check every promise
@@ -72,16 +61,19 @@ pub enum Command {
 impl Command {
     /// Returns whether the command runs every member node of a local network in this process.
     pub fn is_local_run(&self) -> bool {
-        matches!(self, Self::Demo(_) | Self::Simulate(_) | Self::Bench(_))
+        match self {
+            #[cfg(feature = "harness")]
+            Self::Harness(command) => command.is_local_run(),
+            _ => false,
+        }
     }
 
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "harness")]
+            Self::Harness(command) => command.run(output),
             Self::Replica(args) => node::run_replica(args),
             Self::Gateway(args) => node::run_gateway(args),
-            Self::Demo(args) => run::demo::run(args, output),
-            Self::Init(args) => init::run(args, output),
-            Self::Cluster(args) => cluster::run(args, output),
             Self::Member(args) => node::run_member(args),
             Self::Status(args) => status::run(args, output),
             Self::Batch(args) => batch::run(args, output),
@@ -93,10 +85,6 @@ impl Command {
             Self::Operator(args) => operator::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Key(args) => key::run(args, output),
-            Self::Simulate(args) => run::simulate::run(args),
-            Self::Bench(args) => run::bench::run(args),
-            Self::BenchHistory(args) => run::bench_history::run(args),
-            Self::Load(args) => run::load::run(args, output),
             Self::Replay(args) => replay::run(args, output),
             Self::Audit(args) => audit::run(args, output),
             Self::Backup(args) => backup::run_backup(args, output),

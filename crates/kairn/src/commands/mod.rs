@@ -4,15 +4,14 @@ pub mod audit;
 pub mod back_office;
 pub mod backup;
 pub mod batch;
-pub mod cluster;
 pub mod deposit;
 pub mod directory;
-pub mod init;
+#[cfg(feature = "harness")]
+pub mod harness;
 pub mod issuer;
 pub mod key;
 pub mod keygen;
 pub mod node;
 pub mod operator;
 pub mod replay;
-pub mod run;
 pub mod status;

@@ -2,7 +2,7 @@
 
 use kairn_testkit::{NetworkLayout, Progress, RunningMember, RunningNetwork, run_test_network};
 
-use super::{init::InitArgs, run::create_progress_sink};
+use super::{create_progress_sink, init::InitArgs};
 use crate::{
     block_on,
     output::{Output, format_optional, format_table},

@@ -1,8 +1,10 @@
-//! The commands that run a network under load, and the options that they share.
+//! The commands of the test harness, and the options that they share. No other module imports it.
 
 pub mod bench;
 pub mod bench_history;
+pub mod cluster;
 pub mod demo;
+pub mod init;
 pub mod load;
 pub mod simulate;
 
@@ -16,6 +18,42 @@ use kairn_testkit::{
 };
 
 use crate::output::Output;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum HarnessCommand {
+    /// Watch a real cluster settle batches and survive a dealer's default, in about a minute
+    Demo(demo::DemoArgs),
+    /// Create a test network's keys and configuration
+    Init(init::InitArgs),
+    /// Run a test network's nodes on this machine
+    Cluster(cluster::ClusterArgs),
+    /// Play a scenario on a real local cluster, in real time, and check every answer
+    Simulate(simulate::SimulateArgs),
+    /// Play a generated workload on a real local cluster, and check every answer
+    Bench(bench::BenchArgs),
+    /// Play days of trading on one replica in compressed time, then duplicates and restarts
+    BenchHistory(bench_history::BenchHistoryArgs),
+    /// Play a generated workload from many machines, one command per machine
+    Load(load::LoadArgs),
+}
+
+impl HarnessCommand {
+    pub fn is_local_run(&self) -> bool {
+        matches!(self, Self::Demo(_) | Self::Simulate(_) | Self::Bench(_))
+    }
+
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Demo(args) => demo::run(args, output),
+            Self::Init(args) => init::run(args, output),
+            Self::Cluster(args) => cluster::run(args, output),
+            Self::Simulate(args) => simulate::run(args),
+            Self::Bench(args) => bench::run(args),
+            Self::BenchHistory(args) => bench_history::run(args),
+            Self::Load(args) => load::run(args, output),
+        }
+    }
+}
 
 /// The shape of a generated workload, apart from its rate and size.
 #[derive(Clone, Debug, clap::Args)]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, FromArgMatches};
 use kairn_testkit::{NetworkLayout, Topology, WorkloadPlan, WorkloadSpec, create_network};
 
-use super::run::WorkloadArgs;
+use super::WorkloadArgs;
 use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
