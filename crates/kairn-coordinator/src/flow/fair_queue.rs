@@ -7,16 +7,23 @@ use kairn_protocol::{Principal, limits::SEQUENCE_WINDOW};
 const MAX_BYTES: u64 = 256 << 20;
 const MAX_SIGNER_BYTES: u64 = 16 << 20;
 const MAX_SIGNER_ITEMS: usize = 2 * SEQUENCE_WINDOW;
+/// The most of its share that a lane can leave unused and claim later: about 35,000 trades.
+const MAX_SAVED_BYTES: u64 = 1 << 20;
+/// A lane with more than this waiting is backlogged, and loses what it saved. It is two full groups.
+const BACKLOG_BYTES: u64 = 256 << 10;
 
 /// Each signer's items leave in order. A lane's virtual time counts the bytes that it was served, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
+///
+/// An item is *light* if it ends by the queue's own virtual time: its signer has been served less than
+/// the backlogged ones.
 #[derive(Debug)]
 pub struct FairQueue<T> {
     lanes: BTreeMap<Principal, Lane<T>>,
-    /// The virtual times at which the first item of each lane starts and ends.
-    starts: BTreeSet<(u64, Principal)>,
+    /// The virtual time at which the first item of each lane ends.
     ends: BTreeSet<(u64, Principal)>,
-    latest_time: u64,
+    /// The latest start of an item that has left.
+    virtual_time: u64,
     byte_count: u64,
 }
 
@@ -29,8 +36,7 @@ struct Lane<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lanes, starts, ends) = Default::default();
-        Self { lanes, starts, ends, latest_time: 0, byte_count: 0 }
+        Self { lanes: BTreeMap::new(), ends: BTreeSet::new(), virtual_time: 0, byte_count: 0 }
     }
 }
 
@@ -50,15 +56,17 @@ impl<T> FairQueue<T> {
         if lane.byte_count >= MAX_SIGNER_BYTES || lane.items.len() >= MAX_SIGNER_ITEMS {
             return;
         }
-        if lane.items.is_empty() {
-            // An idle lane saves no credit.
-            let earliest_time = self.starts.first().map_or(self.latest_time, |(time, _)| *time);
-            lane.virtual_time = lane.virtual_time.max(earliest_time);
-            self.starts.insert((lane.virtual_time, signer));
-            self.ends.insert((lane.virtual_time + byte_count, signer));
-        }
         lane.items.push_back((item, byte_count));
         lane.byte_count += byte_count;
+        let saved_bytes = if lane.byte_count > BACKLOG_BYTES { 0 } else { MAX_SAVED_BYTES };
+        let (_, first_bytes) = lane.items[0];
+        self.ends.remove(&(lane.virtual_time + first_bytes, signer));
+        // A lane that was already backlogged keeps its turn.
+        if lane.byte_count - byte_count <= BACKLOG_BYTES {
+            let earliest_time = self.virtual_time.saturating_sub(saved_bytes);
+            lane.virtual_time = lane.virtual_time.max(earliest_time);
+        }
+        self.ends.insert((lane.virtual_time + first_bytes, signer));
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
@@ -67,18 +75,26 @@ impl<T> FairQueue<T> {
 
     /// Appends the next items to `items` until they have `target_bytes`, and returns their bytes.
     pub fn take_items(&mut self, target_bytes: u64, items: &mut Vec<T>) -> u64 {
+        self.take_items_through(u64::MAX, target_bytes, items)
+    }
+
+    /// Like [`Self::take_items`], for the light items alone.
+    pub fn take_light_items(&mut self, target_bytes: u64, items: &mut Vec<T>) -> u64 {
+        self.take_items_through(self.virtual_time, target_bytes, items)
+    }
+
+    fn take_items_through(&mut self, max_time: u64, target_bytes: u64, items: &mut Vec<T>) -> u64 {
         let mut taken_bytes = 0;
         while taken_bytes < target_bytes
-            && let Some((end_time, signer)) = self.ends.pop_first()
+            && let Some(&(end_time, signer)) = self.ends.first().filter(|it| it.0 <= max_time)
         {
+            self.ends.pop_first();
             let lane = self.lanes.get_mut(&signer).expect("a waiting signer has a lane");
             let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
-            self.starts.remove(&(lane.virtual_time, signer));
-            self.latest_time = self.latest_time.max(end_time);
+            self.virtual_time = self.virtual_time.max(lane.virtual_time);
             lane.virtual_time = end_time;
             lane.byte_count -= byte_count;
             if let Some((_, next_bytes)) = lane.items.front() {
-                self.starts.insert((end_time, signer));
                 self.ends.insert((end_time + next_bytes, signer));
             }
             taken_bytes += byte_count;
@@ -95,7 +111,6 @@ impl<T> FairQueue<T> {
         lane.byte_count -= byte_count;
         self.byte_count -= byte_count;
         if lane.items.is_empty() {
-            self.starts.remove(&(lane.virtual_time, *signer));
             self.ends.remove(&(lane.virtual_time + byte_count, *signer));
         }
     }
@@ -138,6 +153,22 @@ mod tests {
             push_items(&mut queue, 300, 1, 1_000);
             assert_eq!(take_items(&mut queue, 1), [300]);
         }
+    }
+
+    #[test]
+    fn light_items_are_those_of_signers_that_left_their_share_unused() {
+        let mut queue = FairQueue::default();
+        push_items(&mut queue, 0, 50, 100_000);
+        take_items(&mut queue, 3_000_000);
+        let mut take_light_items = |member, item_count| {
+            let mut items = Vec::new();
+            push_items(&mut queue, member, item_count, 100_000);
+            queue.take_light_items(u64::MAX, &mut items);
+            items
+        };
+        assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
+        let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
+        assert_eq!(items, [2; (MAX_SAVED_BYTES / 100_000) as usize]);
     }
 
     #[test]

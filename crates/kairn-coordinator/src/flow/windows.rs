@@ -13,6 +13,9 @@ const MIN_ADMISSION_BYTES: u64 = 512 << 10;
 /// control entries waits behind it.
 const SETTLEMENT_PERIOD_MS: u64 = 1_000;
 const MIN_SETTLEMENT_BYTES: u64 = 1 << 20;
+/// Signers below their fair share may fill this many such windows, so that they are acknowledged while
+/// a batch closes.
+const LIGHT_SETTLEMENT_WINDOWS: u64 = 2;
 /// Commands other than trade groups have their own window, so that they never wait for trades.
 const OTHER_WINDOW_BYTES: u64 = 2 << 20;
 /// After a pause for a replica outside the majority, there is none for this many times as long.
@@ -29,6 +32,8 @@ pub struct EntryBytes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credit {
     pub allows_trades: bool,
+    /// See [`super::FairQueue::take_light_items`]. It is true if `allows_trades` is.
+    pub allows_light_trades: bool,
     pub allows_other: bool,
 }
 
@@ -65,8 +70,12 @@ impl StageWindow {
         self.period_bytes.into_iter().fold(self.min_bytes, u64::max)
     }
 
+    fn count_full_windows(&self, proposed_bytes: u64) -> u64 {
+        (proposed_bytes - self.completed_bytes) / self.get_size()
+    }
+
     fn has_room(&self, proposed_bytes: u64) -> bool {
-        proposed_bytes - self.completed_bytes < self.get_size()
+        self.count_full_windows(proposed_bytes) == 0
     }
 }
 
@@ -125,8 +134,11 @@ impl Windows {
         self.update_pause(self.count_trade_bytes_after(progress.serving_admission), now_ms);
         let applied_index = progress.majority.settlement.min(progress.serving_admission);
         self.committed.drain(..self.find_position(applied_index));
+        let allows_light_trades = self.admission.has_room(self.proposed.trades)
+            && self.settlement.count_full_windows(self.proposed.trades) < LIGHT_SETTLEMENT_WINDOWS;
         Credit {
-            allows_trades: self.admission.has_room(self.proposed.trades)
+            allows_light_trades,
+            allows_trades: allows_light_trades
                 && self.settlement.has_room(self.proposed.trades)
                 && self.pause_start_ms.is_none(),
             allows_other: self.proposed.other - admitted.other < OTHER_WINDOW_BYTES,
@@ -227,9 +239,9 @@ mod tests {
         let (mut windows, progress) = (Windows::default(), NetworkProgress::default());
         let sum = windows.record_proposal(EntryBytes { trades: 8 << 20, other: 8 << 20 });
         let credit = windows.compute_credit(&progress, 0);
-        assert_eq!(credit, Credit { allows_trades: false, allows_other: false });
+        assert!(!(credit.allows_trades || credit.allows_light_trades || credit.allows_other));
         windows.record_commit(None, sum);
         let credit = windows.compute_credit(&progress, 1);
-        assert_eq!(credit, Credit { allows_trades: true, allows_other: true });
+        assert!(credit.allows_trades && credit.allows_light_trades && credit.allows_other);
     }
 }

@@ -20,6 +20,9 @@ const ENTRY_BYTES: u64 = 128 << 10;
 const ENVELOPE_BYTES: u64 = 96;
 /// Estimates the trades of the groups that are not applied yet.
 const TYPICAL_TRADE_BYTES: u64 = 24;
+/// Signers below their fair share may exceed a batch's allowance by this fraction of its limit, so that
+/// they need not wait for the `Freeze` of a full batch to apply.
+const LIGHT_EXCESS_DIVISOR: u64 = 16;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -82,11 +85,13 @@ impl ProposalQueue {
 
     fn take_entry(&self, credit: Credit) -> (Vec<BundledCommand>, EntryBytes) {
         let (mut queues, mut commands) = (self.queues.lock(), Vec::new());
-        let mut take_commands = |queue: &mut FairQueue<_>, is_allowed| {
-            queue.take_items(if is_allowed { ENTRY_BYTES } else { 0 }, &mut commands)
+        let get_target = |is_allowed| if is_allowed { ENTRY_BYTES } else { 0 };
+        let other = queues.other.take_items(get_target(credit.allows_other), &mut commands);
+        let trade_bytes = get_target(credit.allows_light_trades);
+        let trades = match credit.allows_trades {
+            true => queues.trades.take_items(trade_bytes, &mut commands),
+            false => queues.trades.take_light_items(trade_bytes, &mut commands),
         };
-        let other = take_commands(&mut queues.other, credit.allows_other);
-        let trades = take_commands(&mut queues.trades, credit.allows_trades);
         (commands, EntryBytes { trades, other })
     }
 }
@@ -109,7 +114,7 @@ pub(super) async fn propose_commands(node: &Node) {
         let progress = node.consensus.compute_network_progress();
         let mut credit = windows.compute_credit(&progress, start.elapsed().as_millis() as u64);
         let is_window_full = !(credit.allows_trades && credit.allows_other);
-        credit.allows_trades &= has_batch_room(node, &windows, &progress);
+        limit_to_batch_room(&mut credit, node, &windows, &progress);
         let (commands, bytes) = queue.take_entry(credit);
         if commands.is_empty() {
             if is_window_full && last_message.elapsed() >= REPORT_INTERVAL {
@@ -127,7 +132,12 @@ pub(super) async fn propose_commands(node: &Node) {
     }
 }
 
-fn has_batch_room(node: &Node, windows: &Windows, progress: &NetworkProgress) -> bool {
+fn limit_to_batch_room(
+    credit: &mut Credit,
+    node: &Node,
+    windows: &Windows,
+    progress: &NetworkProgress,
+) {
     let admission = *node.admission_progress.borrow();
     let ledger_limit = u64::from(node.directory.read().parameters().max_batch_trades);
     let max_count = progress.max_batch_trades.unwrap_or(u64::MAX).min(ledger_limit);
@@ -137,6 +147,9 @@ fn has_batch_room(node: &Node, windows: &Windows, progress: &NetworkProgress) ->
     let allowance = compute_batch_allowance(limit, &node.pipeline.borrow(), time_ms);
     let proposed_count = windows.count_trade_bytes_after(admission.index) / TYPICAL_TRADE_BYTES;
     // At its own limit the ledger refuses, which tells the member why.
-    admission.collecting_trade_count + proposed_count < allowance
-        || admission.collecting_trade_count >= ledger_limit
+    if admission.collecting_trade_count < ledger_limit {
+        let trade_count = admission.collecting_trade_count + proposed_count;
+        credit.allows_trades &= trade_count < allowance;
+        credit.allows_light_trades &= trade_count < allowance + limit / LIGHT_EXCESS_DIVISOR;
+    }
 }

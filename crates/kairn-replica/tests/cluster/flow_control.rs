@@ -137,6 +137,28 @@ async fn stalled_majority_stops_trades_and_not_other_commands() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn light_member_is_acknowledged_while_a_flood_waits_for_settlement() {
+    let mut fixture = Fixture::start().await;
+    let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };
+    fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
+    let (leader, followers) = (fixture.find_leader().await, list_followers(&fixture).await);
+    let delay_ms = install_settlement_delay(&mut fixture, &followers[..3]).await;
+    delay_ms.store(2_500, Relaxed);
+    let flood = submit_flood(fixture.members[0].with_replica(leader), 60);
+    let purchase = async {
+        sleep_ms(2_000).await;
+        delay_ms.store(0, Relaxed);
+        let count_accepted =
+            async || fixture.get_status(leader).await.unwrap().accepted_trade_count;
+        let flood_count = count_accepted().await;
+        let light_member = fixture.members[2].with_replica(leader);
+        light_member.execute(&build_purchases(&["single"])).await.unwrap();
+        assert_eq!(count_accepted().await, flood_count + 1);
+    };
+    tokio::join!(flood, purchase);
+}
+
+#[tokio::test(start_paused = true)]
 async fn stalled_follower_stops_serving_and_delays_nobody() {
     let mut fixture = Fixture::start().await;
     let (leader, follower) = (fixture.find_leader().await, fixture.find_follower().await);
