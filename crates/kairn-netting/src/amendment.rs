@@ -92,6 +92,6 @@ impl FrozenBatch {
             removed: removed_indexes.iter().rev().map(|index| *index as usize).collect(),
             removed_count: removed_indexes.len(),
         };
-        Self::new(trades, edges, cash_totals, shards, parallelism)
+        Self::new(trades, edges, cash_totals, shards)
     }
 }

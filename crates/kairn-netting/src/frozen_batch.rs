@@ -19,7 +19,8 @@ use crate::{
 #[derive(Debug)]
 pub struct FrozenBatch {
     pub(crate) trades: BatchTrades,
-    positions: Vec<Vec<Position>>,
+    /// By member. An amended batch seldom needs them.
+    positions: OnceLock<Vec<Vec<Position>>>,
     pub(crate) cash_totals: Vec<CashTotals>,
     pub(crate) edges: Vec<Edge>,
 
@@ -37,15 +38,17 @@ impl FrozenBatch {
         cash_totals: Vec<CashTotals>,
 
         shards: Vec<Shard>,
-        parallelism: Parallelism,
     ) -> Self {
-        let positions = group_by_member(
-            &shards,
-            cash_totals.len(),
-            parallelism.limit_to(trades.count_included()),
-        );
-        let (leg_count, prepared_graph) = Default::default();
+        let (positions, leg_count, prepared_graph) = Default::default();
         Self { trades, positions, cash_totals, edges, shards, leg_count, prepared_graph }
+    }
+
+    /// Only the first call does any work.
+    pub(crate) fn group_positions(&self, parallelism: Parallelism) -> &[Vec<Position>] {
+        self.positions.get_or_init(|| {
+            let parallelism = parallelism.limit_to(self.trades.count_included());
+            group_by_member(&self.shards, self.member_count(), parallelism)
+        })
     }
 
     pub fn trades(&self) -> &[Trade] {
@@ -53,12 +56,12 @@ impl FrozenBatch {
     }
 
     pub fn member_count(&self) -> usize {
-        self.positions.len()
+        self.cash_totals.len()
     }
 
     /// Returns the non-zero positions of `member`, in ascending order of asset.
     pub fn positions(&self, member: MemberId) -> &[Position] {
-        &self.positions[member.to_index()]
+        &self.group_positions(Parallelism::Sequential)[member.to_index()]
     }
 
     /// Returns the sum of the debit cash edges of `member`: the most that member exclusion can
@@ -75,8 +78,8 @@ impl FrozenBatch {
 
     /// Returns whether `member` is a party to any trade.
     pub fn has_trades(&self, member: MemberId) -> bool {
-        // A member that only sells has a position, and one that buys has purchases.
-        !self.positions(member).is_empty() || self.gross_purchases(member) > 0
+        // A member that only sells receives cash, and one that buys has purchases.
+        self.cash_totals[member.to_index()].net > 0 || self.gross_purchases(member) > 0
     }
 
     pub fn edge_count(&self) -> u64 {
@@ -121,6 +124,7 @@ impl FrozenBatch {
     }
 
     pub fn is_anybody_short(&self, cover: &impl Cover, parallelism: Parallelism) -> bool {
+        self.group_positions(parallelism);
         let mut members = (0..self.member_count() as u16).map(MemberId);
         let is_short = |member| self.is_member_short(member, cover);
         match parallelism.limit_to(self.trades.count_included()) {

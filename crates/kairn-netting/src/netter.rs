@@ -70,13 +70,10 @@ impl Netter {
         self.net_trades(remaining, parallelism);
         let (edges, cash_totals) = compute_edges(&self.cash, self.member_count);
         let shards = number_slots(self.shards, &cash_totals);
-        FrozenBatch::new(
-            BatchTrades::new(trades, self.deliveries),
-            edges,
-            cash_totals,
-            shards,
-            parallelism,
-        )
+        let batch =
+            FrozenBatch::new(BatchTrades::new(trades, self.deliveries), edges, cash_totals, shards);
+        batch.group_positions(parallelism);
+        batch
     }
 
     fn net_trades(&mut self, trades: &[Trade], parallelism: Parallelism) {

@@ -135,7 +135,7 @@ pub(crate) fn list_withheld_trades<C>(
 
 /// Resolves a batch in which every trade may settle. It sets only `settled_value` and the counts of
 /// its own work.
-pub(crate) fn resolve_all_trades(
+fn resolve_all_trades(
     batch: &FrozenBatch,
     funding: &Funding<impl Cover>,
     parallelism: Parallelism,
@@ -153,18 +153,24 @@ pub(crate) fn resolve_all_trades(
 
     let exclusion = exclude_members(batch, graph, &mut liquidity, &exposure, &Default::default());
     on_step(Step::Exclusion);
-    resolve_exclusion((batch, graph, liquidity), exclusion, funding, parallelism, on_step)
+    resolve_exclusion(
+        (batch, graph, liquidity, usize::MAX),
+        exclusion,
+        funding,
+        parallelism,
+        on_step,
+    )
 }
 
-/// The steps of [`resolve_all_trades`] after exclusion.
+/// The steps of [`resolve_all_trades`] after exclusion. See [`readmit_trades`] for `min_flood_count`.
 pub(crate) fn resolve_exclusion(
-    (batch, graph, liquidity): (&FrozenBatch, &TradeGraph, Liquidity),
+    (batch, graph, liquidity, min_flood_count): (&FrozenBatch, &TradeGraph, Liquidity, usize),
     exclusion: ExclusionResult,
     funding: &Funding<impl Cover>,
     parallelism: Parallelism,
     on_step: &mut impl FnMut(Step),
 ) -> Resolution {
-    let readmission = funding.readmission;
+    let readmission = (funding.readmission, min_flood_count);
     let stays_out = |member: usize| funding.is_staying_out(MemberId(member as u16));
     let selection =
         readmit_trades(batch, graph, liquidity, &exclusion, stays_out, readmission, parallelism);

@@ -130,6 +130,20 @@ fn unchanged_backlog_is_neither_read_nor_listed() {
 }
 
 #[test]
+fn first_roll_of_a_flood_ranks_none_of_its_trades() {
+    for (rules_version, expected_visits) in [(3, 20_000..u64::MAX), (4, 0..10)] {
+        let mut network = create_network(rules_version);
+        network.deposit(ALICE, CASH, 999);
+        network.deposit(BOB, BOND, 1);
+        submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 10_000));
+        network.trade(ALICE, build_purchase(BOB, BOND, 1, 999));
+        let counts = run_batch(&mut network, None);
+        assert_eq!(counts.settled_count, 1);
+        assert!(expected_visits.contains(&counts.readmission_trade_visits), "{counts:?}");
+    }
+}
+
+#[test]
 fn deposit_settles_the_oldest_trades_and_reads_few_others() {
     let mut network = create_network(4);
     (3..=50).for_each(|asset| _ = network.deposit(BOB, AssetId(asset), 1000));

@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use kairn_netting::{Cover, Parallelism, Readmission, resolve_batch};
+use kairn_netting::{
+    Cover, Parallelism, Readmission, RolledTrade, WaitingTrades, resolve_batch,
+    resolve_carrying_batch,
+};
 use kairn_protocol::{AssetId, Trade};
 
 use crate::cases::{Case, CoverTable, Market, Problem};
@@ -35,7 +38,7 @@ const ALGORITHMS: [(&str, Readmission); 3] = [
 
 pub fn print_shares(options: &Options) -> Result<()> {
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
-    let names = ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name));
+    let names = ["gross"].into_iter().chain(ALGORITHMS.map(|(name, _)| name)).chain(["rules_4"]);
     let columns = Vec::from_iter(names.map(|name| format!("{name}_value,{name}_count")));
     println!("problem,{}", columns.join(","));
     for &seed in &options.seeds {
@@ -47,6 +50,7 @@ pub fn print_shares(options: &Options) -> Result<()> {
             for (_, algorithm) in ALGORITHMS {
                 row.push(measure_share(&problem, &settle_net(&problem, algorithm))?);
             }
+            row.push(measure_share(&problem, &settle_by_rules_4(&problem))?);
             println!("{}", row.join(","));
             if let Some(directory) = &options.export_directory {
                 export_problem(&problem, &directory.join(name))?;
@@ -59,10 +63,27 @@ pub fn print_shares(options: &Options) -> Result<()> {
 /// Returns, by trade index, whether the trade settles.
 fn settle_net(problem: &Problem, algorithm: Readmission) -> Vec<bool> {
     let funding = problem.get_funding(algorithm);
+    let resolution = resolve_batch(&problem.batch, &funding, Parallelism::Sequential, |_| ());
+    mark_settled_trades(problem, &resolution.rolled)
+}
+
+/// Like [`settle_net`] with the default algorithm, followed by the completion step of rules 4.
+fn settle_by_rules_4(problem: &Problem) -> Vec<bool> {
+    let funding = problem.get_funding(Readmission::default());
+    let result = resolve_carrying_batch(
+        &problem.batch,
+        (&mut WaitingTrades::default(), &|_| Vec::new()),
+        &funding,
+        None,
+        Parallelism::Sequential,
+        |_| (),
+    );
+    mark_settled_trades(problem, &result.resolution.rolled)
+}
+
+fn mark_settled_trades(problem: &Problem, rolled: &[RolledTrade]) -> Vec<bool> {
     let mut is_settled = vec![true; problem.batch.trades().len()];
-    for rolled in resolve_batch(&problem.batch, &funding, Parallelism::Sequential, |_| ()).rolled {
-        is_settled[rolled.trade_index as usize] = false;
-    }
+    rolled.iter().for_each(|trade| is_settled[trade.trade_index as usize] = false);
     is_settled
 }
 

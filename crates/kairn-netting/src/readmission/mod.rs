@@ -71,13 +71,16 @@ pub(crate) struct Selection<'a> {
 }
 
 /// Selects the trades that settle. `stays_out` tells which excluded members are not readmitted.
+///
+/// If a buyer has more than `min_flood_count` purchases that each exceed its cover plus all its sales,
+/// they are dropped before step 2, and no later step reads them.
 pub(crate) fn readmit_trades<'a>(
     batch: &FrozenBatch,
     graph: &'a TradeGraph,
     mut liquidity: Liquidity,
     exclusion: &ExclusionResult,
     stays_out: impl Fn(usize) -> bool,
-    algorithm: Readmission,
+    (algorithm, min_flood_count): (Readmission, usize),
     parallelism: Parallelism,
 ) -> Selection<'a> {
     let roles = exclusion.by_member.iter().enumerate().map(|(member, exclusion)| match exclusion {
@@ -96,6 +99,7 @@ pub(crate) fn readmit_trades<'a>(
         mean_amount: batch.value() / graph.trades.len().max(1) as u128,
     };
     selection.subtract_members_staying_out(batch);
+    selection.drop_unpayable_purchases(batch, min_flood_count);
     let mut dropped = drop_uncovered_debits(&mut selection, algorithm, TradeState::Included);
     if selection.batch_starts.len() > 1 && !dropped.is_empty() {
         dropped.iter().for_each(|&index| selection.set_state(index, TradeState::Reconsidered));
@@ -144,6 +148,26 @@ impl Selection<'_> {
             self.liquidity.add_trade(trade);
         } else {
             self.liquidity.remove_trade(trade);
+        }
+    }
+
+    fn drop_unpayable_purchases(&mut self, batch: &FrozenBatch, min_count: usize) {
+        let graph = self.graph;
+        for (buyer, purchases) in graph.purchases.iter().enumerate() {
+            if purchases.len() <= min_count || self.roles[buyer] != Role::Candidate {
+                continue;
+            }
+            let totals = &batch.cash_totals[buyer];
+            let max_amount = totals.gross_purchases.strict_add_signed(totals.net)
+                + u128::from(self.liquidity.get_cover(buyer));
+            let is_unpayable = |graph_index: &u32| {
+                let trade = &graph.trades[*graph_index as usize];
+                u128::from(trade.amount) > max_amount && self.get_role(trade) == Role::Candidate
+            };
+            let unpayable: Vec<_> = purchases.iter().copied().filter(is_unpayable).collect();
+            if unpayable.len() > min_count {
+                unpayable.into_iter().for_each(|it| self.set_state(it, TradeState::DroppedForCash));
+            }
         }
     }
 

@@ -110,12 +110,13 @@ impl WaitingExposure {
         cover: &impl Cover,
     ) -> Option<u32> {
         let (mut legs, mut covered_assets) = (Vec::new(), Vec::new());
+        let at_risk_assets = nets.at_risk_assets.ones().map(|index| AssetId(index as u32));
         let mut positions =
-            slots.iter().merge_join_by(&nets.at_risk_assets, |slot, asset| slot.0.cmp(asset));
+            slots.iter().merge_join_by(at_risk_assets, |slot, asset| slot.0.cmp(asset));
         let short_slot = positions.find_map(|position| {
             let (asset, slot) = match position {
                 EitherOrBoth::Left(it) | EitherOrBoth::Both(it, _) => (it.0, Some(it.1 as usize)),
-                EitherOrBoth::Right(asset) => (*asset, None),
+                EitherOrBoth::Right(asset) => (asset, None),
             };
             let new_worst_case = slot.map_or(0, |slot| graph.worst_cases[slot]);
             if new_worst_case == 0 && !position.has_right() {
@@ -123,7 +124,10 @@ impl WaitingExposure {
             }
             legs.clear();
             legs.extend(nets.iter_legs(asset));
-            let cover = i128::from(get_capped_cover(cover, member, asset));
+            let cover = i128::from(match slot.filter(|_| new_worst_case > 0) {
+                Some(debited_slot) => liquidity.get_cover(debited_slot),
+                None => get_capped_cover(cover, member, asset),
+            });
             let mut margin = cover - sum_debits(legs.iter().copied());
             if margin >= 0 && position.has_right() {
                 covered_assets.push(asset);
@@ -156,7 +160,7 @@ impl WaitingExposure {
             self.margins.push((slot, margin));
             (slack < 0).then_some(slot)
         });
-        covered_assets.iter().for_each(|asset| _ = nets.at_risk_assets.remove(asset));
+        covered_assets.iter().for_each(|asset| nets.at_risk_assets.remove(asset.to_index()));
         short_slot
     }
 }

@@ -184,7 +184,7 @@ impl WaitingTrades {
         }
         let get_nets = |member: MemberId| &self.members[member.to_index()].nets;
         let mut last_asset_by_pair = vec![AssetId::CASH; is_shared.len()];
-        let mut leg_count = self.members.iter().map(|it| it.nets.count_legs()).sum::<u64>() / 2;
+        let mut leg_count = self.members.iter().map(|it| it.nets.leg_count).sum::<u64>() / 2;
         for (asset, _) in batch.shards[1..].iter().flat_map(|shard| shard.iter_assets()) {
             batch.trades.visit_deliveries(asset, |delivery| {
                 let (mut first, mut second) = (delivery.buyer, delivery.seller);
@@ -193,7 +193,7 @@ impl WaitingTrades {
                     && std::mem::replace(&mut last_asset_by_pair[pair], asset) != asset
                 {
                     // The larger table gets more of the searches, in order, so it is in the cache.
-                    if get_nets(first).count_legs() < get_nets(second).count_legs() {
+                    if get_nets(first).leg_count < get_nets(second).leg_count {
                         (first, second) = (second, first);
                     }
                     leg_count -= u64::from(get_nets(first).has_leg(asset, second));

@@ -1,8 +1,11 @@
 //! One member's waiting trades, netted per counterparty and instrument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use fixedbitset::FixedBitSet;
+use hashbrown::HashMap;
 use kairn_protocol::{AssetId, CarriedTotals, MemberId, Position, Side, TradeTerms};
+use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pair {
@@ -19,6 +22,7 @@ struct Leg {
     quantity: i128,
     /// By [`Side`].
     trade_counts: [u32; 2],
+    counterparty: MemberId,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -27,10 +31,12 @@ pub(super) struct MemberNets {
     pub sale_count: u64,
     pub gross_purchases: u128,
     pub pairs: BTreeMap<MemberId, Pair>,
-    legs: BTreeMap<(AssetId, MemberId), Leg>,
+    /// By instrument, in ascending order of counterparty. No list is empty.
+    legs: HashMap<AssetId, SmallVec<[Leg; 1]>>,
+    pub leg_count: u64,
     /// A superset of the instruments whose debit legs exceed the member's cover. Without a new
     /// debit, exclusion cannot make it short of any other.
-    pub at_risk_assets: BTreeSet<AssetId>,
+    pub at_risk_assets: FixedBitSet,
 }
 
 impl MemberNets {
@@ -55,58 +61,65 @@ impl MemberNets {
         if pair.trade_count == 0 {
             self.pairs.remove(&counterparty);
         }
-        let leg = self.legs.entry((instrument, counterparty)).or_default();
-        let mut trade_counts = leg.trade_counts;
+        let legs = self.legs.entry(instrument).or_default();
+        let index = find_leg(legs, counterparty).unwrap_or_else(|index| {
+            legs.insert(index, Leg { counterparty, ..Leg::default() });
+            self.leg_count += 1;
+            index
+        });
+        let mut trade_counts = legs[index].trade_counts;
         trade_counts[side as usize] = trade_counts[side as usize].strict_add_signed(sign);
-        *leg = Leg { quantity: leg.quantity + quantity, trade_counts };
+        legs[index] = Leg { quantity: legs[index].quantity + quantity, trade_counts, counterparty };
         if trade_counts == [0; 2] {
-            self.legs.remove(&(instrument, counterparty));
+            legs.remove(index);
+            self.leg_count -= 1;
+            if legs.is_empty() {
+                self.legs.remove(&instrument);
+            }
         } else if quantity < 0 {
-            self.at_risk_assets.insert(instrument);
+            self.at_risk_assets.grow_and_insert(instrument.to_index());
         }
     }
 
-    pub fn count_legs(&self) -> u64 {
-        self.legs.len() as u64
-    }
-
+    #[inline]
     pub fn has_leg(&self, asset: AssetId, counterparty: MemberId) -> bool {
-        self.legs.contains_key(&(asset, counterparty))
+        find_leg(self.get_legs(asset), counterparty).is_ok()
     }
 
     /// Returns each counterparty in the instrument `asset`, and the net quantity received from it.
     #[inline]
     pub fn iter_legs(&self, asset: AssetId) -> impl Iterator<Item = (MemberId, i128)> {
-        self.find_legs(asset).map(|(counterparty, leg)| (counterparty, leg.quantity))
+        self.get_legs(asset).iter().map(|leg| (leg.counterparty, leg.quantity))
     }
 
     /// Returns the counterparties of the member's purchases of `asset`.
     pub fn iter_sellers(&self, asset: AssetId) -> impl Iterator<Item = MemberId> {
-        let legs =
-            self.find_legs(asset).filter(|(_, leg)| leg.trade_counts[Side::Buy as usize] > 0);
-        legs.map(|(counterparty, _)| counterparty)
+        let legs = self.get_legs(asset).iter();
+        legs.filter(|leg| leg.trade_counts[Side::Buy as usize] > 0).map(|leg| leg.counterparty)
     }
 
     #[inline]
-    fn find_legs(&self, asset: AssetId) -> impl Iterator<Item = (MemberId, &Leg)> {
-        let legs = self.legs.range((asset, MemberId(0))..);
-        legs.take_while(move |(key, _)| key.0 == asset).map(|(key, leg)| (key.1, leg))
+    fn get_legs(&self, asset: AssetId) -> &[Leg] {
+        self.legs.get(&asset).map_or(&[], |legs| legs)
     }
 
     #[inline]
     pub fn record_cover_change(&mut self, asset: AssetId, get_cover: impl FnOnce() -> u64) {
         let worst_case = sum_debits(self.iter_legs(asset));
         if worst_case > 0 && worst_case > get_cover().into() {
-            self.at_risk_assets.insert(asset);
+            self.at_risk_assets.grow_and_insert(asset.to_index());
         }
     }
 
     pub fn record_account_change(&mut self) {
-        let debits = self.legs.iter().filter(|(_, leg)| leg.quantity < 0);
-        let mut assets: Vec<_> = debits.map(|(key, _)| key.0).collect();
-        assets.dedup();
-        self.at_risk_assets = assets.into_iter().collect();
+        let debited = self.legs.iter().filter(|(_, legs)| legs.iter().any(|leg| leg.quantity < 0));
+        self.at_risk_assets = debited.map(|(asset, _)| asset.to_index()).collect();
     }
+}
+
+#[inline]
+fn find_leg(legs: &[Leg], counterparty: MemberId) -> Result<usize, usize> {
+    legs.binary_search_by_key(&counterparty, |leg| leg.counterparty)
 }
 
 /// Returns the sum of the debits among `legs`, as a positive number.

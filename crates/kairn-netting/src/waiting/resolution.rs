@@ -20,7 +20,7 @@ use crate::{
     RolledTrade, Step,
     exclusion::{ExclusionResult, exclude_members},
     liquidity::Liquidity,
-    resolution::{list_withheld_trades, resolve_all_trades, resolve_exclusion, settle_all_trades},
+    resolution::{list_withheld_trades, resolve_exclusion, settle_all_trades},
 };
 
 /// Completion may read this many trades, and `COMPLETION_VISITS_PER_TRADE` for each of the batch.
@@ -129,20 +129,25 @@ impl<C: Cover> Resolver<'_, C> {
             let amended = (!withheld.is_empty() || !self.retried.is_empty())
                 .then(|| self.batch.amend(&removed_indexes, self.retried.clone(), parallelism));
             let joined = amended.as_ref().unwrap_or(self.batch);
-            let is_covered = !joined.is_anybody_short(funding.cover, parallelism);
             let mut exclusion = ExclusionResult::default();
-            if self.waiting.count_trades() > 0 {
+            let has_waiting_trades = self.waiting.count_trades() > 0;
+            if has_waiting_trades || joined.is_anybody_short(funding.cover, parallelism) {
                 on_step(Step::Cover);
                 let graph = &joined.take_graph(parallelism);
                 let (mut liquidity, mut exposure) =
                     Liquidity::new(joined, graph, funding.cover, parallelism);
-                let waiting = WaitingExposure::new(
-                    self.waiting,
-                    (joined, graph),
-                    (&mut liquidity, &mut exposure),
-                    funding.cover,
-                    parallelism,
-                );
+                let is_covered = exposure.short_slots.is_empty();
+                let waiting = has_waiting_trades.then(|| {
+                    let state = (&mut liquidity, &mut exposure);
+                    WaitingExposure::new(
+                        self.waiting,
+                        (joined, graph),
+                        state,
+                        funding.cover,
+                        parallelism,
+                    )
+                });
+                let waiting = waiting.unwrap_or_default();
                 on_step(Step::Legs);
                 exclusion = exclude_members(joined, graph, &mut liquidity, &exposure, &waiting);
                 on_step(Step::Exclusion);
@@ -154,11 +159,9 @@ impl<C: Cover> Resolver<'_, C> {
                     .iter()
                     .any(|it| funding.is_staying_out(it.member) && joined.has_trades(it.member));
                 if !is_covered || has_trades_that_stay_out {
-                    let inputs = (joined, graph, liquidity);
+                    let inputs = (joined, graph, liquidity, MIN_FLOOD_TRADES);
                     break resolve_exclusion(inputs, exclusion, funding, parallelism, on_step);
                 }
-            } else if !is_covered {
-                break resolve_all_trades(joined, funding, parallelism, on_step);
             }
             on_step(Step::Readmission);
             let funded = funded.filter(|_| amended.is_none());
