@@ -38,6 +38,6 @@ pub use prepare::{
     PreparedEntry, SignatureCheck, prepare_endorsed_entries, prepare_entries, prepare_entry,
 };
 pub use settlement::{
-    DeferredWork, Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
+    Diverged, Progress, Proposal, Settlement, SettlementOptions, SettlementOutput,
     SettlementSnapshot, Step,
 };

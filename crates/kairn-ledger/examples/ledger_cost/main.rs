@@ -53,6 +53,9 @@ struct Arguments {
     hold_one: bool,
     #[arg(long, default_value_t = RULES_VERSION)]
     rules: u32,
+    /// The most rolled trades that a batch retries before rules 4.
+    #[arg(long, default_value_t = Parameters::default().max_retry_trades)]
+    max_retry_trades: u32,
     /// The number of further batches, without new trades.
     #[arg(long, default_value_t = 0)]
     idle_batches: u64,
@@ -108,10 +111,12 @@ impl Stages {
             admission.apply(0, prepared, &matches, find_records).unwrap()
         });
         events.clear();
-        let (applied, deferred_work) = measure(&mut times.settlement, || {
-            settlement.begin_apply(output.admitted, events, &mut |_| {}).unwrap()
-        });
-        measure(&mut times.deferred, || drop(deferred_work));
+        let start = Instant::now();
+        let publish = |output, _: &_| (output, start.elapsed());
+        let (applied, duration) =
+            settlement.apply_and_publish(output.admitted, events, &mut |_| {}, publish).unwrap();
+        times.settlement += duration;
+        times.deferred += start.elapsed() - duration;
         measure(&mut times.readiness, || settlement.is_funding_ready());
         for reply in output.replies.iter().chain(&applied.replies) {
             assert!(matches!(reply.outcome, Outcome::Applied(_)), "{reply:?}");
@@ -176,12 +181,16 @@ impl Stages {
     }
 }
 
-fn provision_stages(workload: &Workload, rules_version: u32, options: SettlementOptions) -> Stages {
+fn provision_stages(
+    workload: &Workload,
+    arguments: &Arguments,
+    options: SettlementOptions,
+) -> Stages {
     let scenario = workload.build_scenario();
     let get_key = |principal| derive_key(principal).public_key();
     let genesis = Genesis {
         currency: scenario.settings.currency.clone(),
-        rules_version,
+        rules_version: arguments.rules,
         time_ms: 0,
         operator_key: get_key(Principal::Operator),
         central_bank_key: get_key(Principal::Issuer(IssuerId::CENTRAL_BANK)),
@@ -189,7 +198,10 @@ fn provision_stages(workload: &Workload, rules_version: u32, options: Settlement
             id: ReplicaId(1),
             key: get_key(Principal::Replica(ReplicaId(1))),
         }],
-        parameters: scenario.build_parameters(true),
+        parameters: Parameters {
+            max_retry_trades: arguments.max_retry_trades,
+            ..scenario.build_parameters(true)
+        },
     };
     let members = (0..scenario.members.len() as u16).map(MemberId);
     let admissions = members.clone().map(|member| MemberAdmission {
@@ -307,7 +319,7 @@ fn run_benchmark(arguments: &Arguments) {
     let workload = Workload::new(spec).unwrap();
     let mut stages = provision_stages(
         &workload,
-        arguments.rules,
+        arguments,
         SettlementOptions { is_parallel: arguments.threads > 1, ..Default::default() },
     );
     if arguments.full_register {

@@ -35,13 +35,13 @@ use kairn_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::snapshot::SettlementSnapshot;
 use self::{
     backlog::Backlog, backlog_totals::BacklogTotals, cache::Cache, carried::LastResolution,
     close::ClosedBatch, freeze::OpenBatch, freeze_preparation::PreparedFreeze,
     funding::AuthorisationOrigin, instructions::Instructions, register::Register,
     trade_list::TradeList,
 };
-pub use self::{settle::DeferredWork, snapshot::SettlementSnapshot};
 use crate::{
     admitted::{AdmittedBody, AdmittedEntry, Reply},
     member_table::iter_member_ids,
@@ -184,17 +184,18 @@ impl Settlement {
         events: &mut EventBuffer,
         on_step: &mut dyn FnMut(Option<Step>),
     ) -> Result<SettlementOutput, Diverged> {
-        self.begin_apply(entry, events, on_step).map(|(output, _)| output)
+        self.apply_and_publish(entry, events, on_step, |output, _| output)
     }
 
-    /// Like [`Self::apply`], but returns as soon as the output and the events are complete, so that
-    /// the caller can send them before it drops the [`DeferredWork`].
-    pub fn begin_apply(
+    /// Like [`Self::apply`], but calls `publish` as soon as the output and the events are complete. A
+    /// `Settle` applies its transfers after that, so they do not delay the statements.
+    pub fn apply_and_publish<T>(
         &mut self,
         entry: AdmittedEntry,
         events: &mut EventBuffer,
         on_step: &mut dyn FnMut(Option<Step>),
-    ) -> Result<(SettlementOutput, DeferredWork<'_>), Diverged> {
+        publish: impl FnOnce(SettlementOutput, &EventBuffer) -> T,
+    ) -> Result<T, Diverged> {
         let (mut output, mut settled_batch) = (SettlementOutput::default(), None);
         match entry.0 {
             AdmittedBody::Commands(commands) => output.replies.extend(
@@ -217,7 +218,11 @@ impl Settlement {
                 }
             }
         }
-        Ok((output, DeferredWork { settlement: self, settled_batch }))
+        let result = publish(output, events);
+        if let Some(batch) = settled_batch {
+            self.complete_settlement(&batch);
+        }
+        Ok(result)
     }
 
     /// Returns the batch to which a `CloseFunding` would apply now.

@@ -16,24 +16,6 @@ use crate::{
     member_table::{iter_member_ids, map_members},
 };
 
-/// The part of an entry that no event depends on: the transfers and the rolled trades of a `Settle`.
-/// Dropping it does that work, and until then it prevents any use of the [`Settlement`].
-#[derive(Debug)]
-pub struct DeferredWork<'a> {
-    pub(super) settlement: &'a mut Settlement,
-    pub(super) settled_batch: Option<ClosedBatch>,
-}
-
-impl Drop for DeferredWork<'_> {
-    fn drop(&mut self) {
-        if let Some(batch) = &self.settled_batch {
-            self.settlement.apply_transfers(batch);
-            self.settlement.roll_trades(batch);
-            self.settlement.record_transfers(batch);
-        }
-    }
-}
-
 impl Settlement {
     /// Checks the certificate against the closed batch, and emits the statements.
     pub(super) fn announce_settlement(
@@ -69,6 +51,13 @@ impl Settlement {
         });
         events.push(StreamId::NETWORK, &Event::BatchSettled(report.clone()));
         Ok(Progress::Settled { report, is_snapshot_due })
+    }
+
+    /// The part of a `Settle` that no event depends on.
+    pub(super) fn complete_settlement(&mut self, batch: &ClosedBatch) {
+        self.apply_transfers(batch);
+        self.roll_trades(batch);
+        self.record_transfers(batch);
     }
 
     fn apply_transfers(&mut self, batch: &ClosedBatch) {

@@ -1,8 +1,8 @@
 //! The thread that runs `Settlement`, attests its results and writes history.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
-use kairn_ledger::{AdmittedEntry, Progress, Settlement, Step};
+use kairn_ledger::{AdmittedEntry, Progress, Settlement, SettlementOutput, Step};
 use kairn_platform::Threading;
 use kairn_protocol::{BatchId, BatchTimings, EventBuffer, LogIndex};
 use kairn_storage::History;
@@ -147,35 +147,40 @@ impl SettlementStage {
         let node = &self.node;
         let mut settlement = node.settlement.lock();
         settlement.set_options(node.get_settlement_options());
-        let (start, mut times, mut current_step) =
-            (Instant::now(), EntryTimes::default(), None::<(Step, Instant)>);
+        let (start, times) = (Instant::now(), RefCell::new(EntryTimes::default()));
+        let mut current_step = None::<(Step, Instant)>;
         let mut time_step = |next_step: Option<Step>| match std::mem::replace(
             &mut current_step,
             next_step.map(|step| (step, Instant::now())),
         ) {
-            Some((Step::Exclusion, start)) => times.exclusion_us += get_elapsed_us(start),
-            Some((Step::Readmission, start)) => times.readmission_us += get_elapsed_us(start),
+            Some((Step::Exclusion, start)) => {
+                times.borrow_mut().exclusion_us += get_elapsed_us(start)
+            }
+            Some((Step::Readmission, start)) => {
+                times.borrow_mut().readmission_us += get_elapsed_us(start)
+            }
             None => {}
         };
-        self.events.clear();
-        let (output, deferred_work) = settlement
-            .begin_apply(entry, &mut self.events, &mut time_step)
-            .map_err(|error| ReplicaError::Diverged(error.to_string()))?;
-        times.total_us = get_elapsed_us(start);
-
-        self.history.append(index, &self.events)?;
-        if let Some(progress) = output.progress {
-            match &progress {
-                Progress::Frozen { .. } => self.last_freeze = start,
-                Progress::FundingClosed(_) => {}
-                Progress::Settled { report, .. } => {
-                    self.history.seal(report.certificate.result.batch_id, index)?
+        let publish = |output: SettlementOutput, events: &EventBuffer| {
+            let times = EntryTimes { total_us: get_elapsed_us(start), ..times.take() };
+            self.history.append(index, events)?;
+            if let Some(progress) = output.progress {
+                match &progress {
+                    Progress::Frozen { .. } => self.last_freeze = start,
+                    Progress::FundingClosed(_) => {}
+                    Progress::Settled { report, .. } => {
+                        self.history.seal(report.certificate.result.batch_id, index)?
+                    }
                 }
+                record_progress(node, progress, &times);
             }
-            record_progress(node, progress, &times);
-        }
-        deliver_replies(node, index, output.replies, true);
-        drop(deferred_work);
+            deliver_replies(node, index, output.replies, true);
+            Ok::<_, ReplicaError>(())
+        };
+        self.events.clear();
+        settlement
+            .apply_and_publish(entry, &mut self.events, &mut time_step, publish)
+            .map_err(|error| ReplicaError::Diverged(error.to_string()))??;
         if let Some(admission) = snapshot {
             let settlement =
                 settlement.take_snapshot().expect("no batch is closed just after a Settle");
