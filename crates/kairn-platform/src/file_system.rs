@@ -69,9 +69,18 @@ pub trait FileSystem: Send + Sync {
 
     /// Replaces `path` with `contents`, atomically and durably.
     fn replace_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        self.replace_file_with(path, &mut |file| file.write_all_at(contents, 0))
+    }
+
+    /// Like [`Self::replace_file`], with the contents that `write` gives an empty file.
+    fn replace_file_with(
+        &self,
+        path: &Path,
+        write: &mut dyn FnMut(&dyn File) -> io::Result<()>,
+    ) -> io::Result<()> {
         let temporary_path: PathBuf = path.with_added_extension("tmp");
         let file = self.create_file(&temporary_path)?;
-        file.write_all_at(contents, 0)?;
+        write(&*file)?;
         file.sync_data()?;
         self.rename_file(&temporary_path, path)?;
         self.sync_directory(get_parent_directory(path))

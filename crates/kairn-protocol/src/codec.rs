@@ -68,6 +68,50 @@ impl postcard::ser_flavors::Flavor for AppendFlavor<'_> {
     }
 }
 
+/// Like [`encode_into`], but passes `buffer` to `drain`, and empties it, whenever it has `chunk_bytes`.
+pub fn encode_in_chunks<T: Serialize + ?Sized>(
+    value: &T,
+    buffer: &mut Vec<u8>,
+    chunk_bytes: usize,
+    drain: impl FnMut(&[u8]),
+) {
+    let flavor = ChunkFlavor { output: AppendFlavor(buffer), chunk_bytes, drain };
+    postcard::serialize_with_flavor(value, flavor).expect("protocol types have a known length");
+}
+
+struct ChunkFlavor<'a, F> {
+    output: AppendFlavor<'a>,
+    chunk_bytes: usize,
+    drain: F,
+}
+
+impl<F: FnMut(&[u8])> postcard::ser_flavors::Flavor for ChunkFlavor<'_, F> {
+    type Output = ();
+    type PushError = Infallible;
+    type FinalizeError = Infallible;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> Result<(), Infallible> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        for piece in bytes.chunks(self.chunk_bytes) {
+            if self.output.0.len() >= self.chunk_bytes {
+                (self.drain)(self.output.0);
+                self.output.0.clear();
+            }
+            self.output.try_extend(piece)?;
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> Result<(), Infallible> {
+        Ok(())
+    }
+}
+
 /// Decodes a `T` that fills `bytes` exactly.
 #[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

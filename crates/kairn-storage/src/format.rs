@@ -1,13 +1,15 @@
 //! The envelope that starts every stored file: magic, version, payload and checksum.
 
-use std::path::Path;
+use std::{io, path::Path};
 
-use kairn_platform::Environment;
-use kairn_protocol::{decode, encode_into};
+use kairn_platform::{Environment, File};
+use kairn_protocol::{decode, encode_in_chunks, encode_into};
 use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{Result, StorageError};
+
+const WRITE_CHUNK_BYTES: usize = 1 << 20;
 
 /// The type and the version of a stored file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +32,12 @@ impl Format {
         Self { version: version.clamp(1, self.version), ..self }
     }
 
+    fn encode_prefix(self) -> Vec<u8> {
+        [&self.magic[..], &self.version.to_le_bytes()].concat()
+    }
+
     fn wrap_payload(self, append_payload: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-        let mut bytes = [&self.magic[..], &self.version.to_le_bytes()].concat();
+        let mut bytes = self.encode_prefix();
         append_payload(&mut bytes);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
@@ -55,6 +61,21 @@ impl Format {
 
     pub(crate) fn encode_value<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
         self.wrap_payload(|bytes| encode_into(value, bytes))
+    }
+
+    /// Writes the bytes of [`Self::encode_value`], and never holds them all in memory.
+    fn write_encoding<T: Serialize + ?Sized>(self, file: &dyn File, value: &T) -> io::Result<()> {
+        let (mut buffer, mut hasher) = (self.encode_prefix(), Xxh3Default::new());
+        let mut offset = Ok(0);
+        encode_in_chunks(value, &mut buffer, WRITE_CHUNK_BYTES, |chunk| {
+            hasher.update(chunk);
+            if let Ok(start) = offset {
+                offset = file.write_all_at(chunk, start).map(|()| start + chunk.len() as u64);
+            }
+        });
+        hasher.update(&buffer);
+        buffer.extend(hasher.digest().to_le_bytes());
+        file.write_all_at(&buffer, offset?)
     }
 
     pub(crate) fn decode_value<T: DeserializeOwned>(self, path: &Path, bytes: &[u8]) -> Result<T> {
@@ -83,7 +104,9 @@ pub fn write_value<T: Serialize + ?Sized>(
     format: Format,
     value: &T,
 ) -> Result<()> {
-    Ok(environment.file_system.replace_file(path, &format.encode_value(value))?)
+    Ok(environment
+        .file_system
+        .replace_file_with(path, &mut |file| format.write_encoding(file, value))?)
 }
 
 /// Returns the value that [`write_value`] stored, or `None` if `path` does not exist.

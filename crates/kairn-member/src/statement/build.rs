@@ -1,6 +1,6 @@
 //! Reads the batches of one statement from the archive, once per section.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive};
+use std::{cell::OnceCell, collections::BTreeMap, io, ops::RangeInclusive};
 
 use bytes::Bytes;
 use kairn_client::Directory;
@@ -43,8 +43,10 @@ struct Series {
     gap: Option<Gap>,
     /// The unsettled trades before the first batch, in ascending order.
     opening_pending: Vec<(TradeNumber, RollReason)>,
-    /// The backlogs at both ends of the run. They have some trades of a batch that stores none.
-    backlogs: [Backlog; 2],
+    /// The run's first batch, and the batch after it.
+    run_ends: [BatchId; 2],
+    /// The backlogs before those. They are read only for a batch that stores no trades.
+    backlogs: [OnceCell<Backlog>; 2],
 }
 
 /// The batches of other dates before a series.
@@ -62,20 +64,16 @@ impl Series {
         run: &RangeInclusive<u64>,
         batches: RangeInclusive<u64>,
     ) -> Result<(Self, Amounts), ReadError> {
-        let disk = reader.disk.clone();
-        let read_opening =
-            |date, batch_id| disk.read_opening(date, batch_id)?.ok_or(ReadError::MissingFile);
-        let opening = read_opening(date, BatchId(*run.start()))?;
-        let next_batch = BatchId(run.end() + 1);
-        let closing_backlog = if next_batch > checkpoint.settled_batch {
-            checkpoint.backlog.clone()
-        } else {
-            read_opening(reader.find_date(next_batch)?.ok_or(ReadError::MissingFile)?, next_batch)?
-                .backlog
-        };
+        let run_ends @ [first_batch, next_batch] = [*run.start(), run.end() + 1].map(BatchId);
+        let opening = reader.disk.read_opening(date, first_batch)?.ok_or(ReadError::MissingFile)?;
+        let backlogs = <[OnceCell<Backlog>; 2]>::default();
+        if next_batch > checkpoint.settled_batch {
+            backlogs[1].get_or_init(|| checkpoint.backlog.clone());
+        }
         let pending = opening.backlog.iter_pending();
         let mut pending: BTreeMap<_, _> =
             pending.filter_map(|it| Some((it.trade.number, it.roll_reason?))).collect();
+        drop(opening.backlog);
         let mut balances = BalanceReplay::new(opening.balances);
         for batch_id in *run.start()..*batches.start() {
             let (record, statement) = read_stored_batch(reader, batch_id)?;
@@ -85,9 +83,8 @@ impl Series {
             pending.extend(collect_rolled(&statement));
             balances.apply_batch(&record.movements, &statement)?;
         }
-        let (opening_pending, backlogs) =
-            (pending.into_iter().collect(), [opening.backlog, closing_backlog]);
-        Ok((Self { batches, gap: None, opening_pending, backlogs }, balances.closing))
+        let opening_pending = pending.into_iter().collect();
+        Ok((Self { batches, gap: None, opening_pending, run_ends, backlogs }, balances.closing))
     }
 
     /// Returns the `signer_changes` and the `previous` of a [`ProofHeader`] for this series.
@@ -103,15 +100,25 @@ impl Series {
         Ok((checkpoint.signers.truncate(genesis, first_proven).changes, previous))
     }
 
-    fn encode_known_trades(&self, record: &StatementRecord) -> Bytes {
-        if let Some(rows) = &record.trades {
-            return encode_trades(rows.iter_trades());
+    /// Returns the encoded trades of `record`, and frees its own copy.
+    fn take_known_trades(
+        &self,
+        reader: &mut ArchiveReader,
+        record: &mut StatementRecord,
+    ) -> Result<Bytes, ReadError> {
+        if let Some(rows) = record.trades.take() {
+            return Ok(encode_trades(rows.iter_trades()));
         }
-        let batch_id = record.certified.certificate.result.batch_id;
-        let table = self.backlogs.iter().find_map(|backlog| backlog.get_table(batch_id));
-        encode_trades(
-            table.iter().flat_map(|it| it.iter_pending(TradeNumber(0))).map(|it| it.trade),
-        )
+        for (backlog, batch_id) in self.backlogs.iter().zip(self.run_ends) {
+            if backlog.get().is_none() {
+                let date = reader.find_date(batch_id)?.ok_or(ReadError::MissingFile)?;
+                let opening = reader.disk.read_opening(date, batch_id)?;
+                drop(backlog.set(opening.ok_or(ReadError::MissingFile)?.backlog));
+            }
+        }
+        let table = self.backlogs.iter().find_map(|it| it.get()?.get_table(record.batch_id()));
+        let pending = table.iter().flat_map(|it| it.iter_pending(TradeNumber(0)));
+        Ok(encode_trades(pending.map(|it| it.trade)))
     }
 }
 
@@ -208,9 +215,10 @@ impl Day {
                 (ProofBatch::Earlier { trades, pending, .. }, _) => {
                     replay.add_earlier_batch(statement, trades, pending)?
                 }
-                (ProofBatch::Listed { trades, has_all_trades, .. }, Some(statement)) => replay
-                    .apply_batch(header, statement, trades, *has_all_trades)?
-                    .try_for_each(&mut write)?,
+                (ProofBatch::Listed { trades, has_all_trades, .. }, Some(statement)) => {
+                    let write_line = |line| write(line).map_err(ReadError::Output);
+                    replay.apply_batch(header, statement, (trades, *has_all_trades), write_line)?
+                }
                 _ => replay.skip_gap(),
             }
             Ok(())
@@ -231,17 +239,18 @@ impl Day {
                 .opening_pending
                 .chunk_by(|left, right| left.0.batch_id() == right.0.batch_id())
             {
-                let (record, statement) =
+                let (mut record, statement) =
                     read_stored_batch(&mut self.reader, pending[0].0.batch_id().0)?;
-                let (trades, pending) = (series.encode_known_trades(&record), pending.to_vec());
+                let trades = series.take_known_trades(&mut self.reader, &mut record)?;
+                let pending = pending.to_vec();
                 let batch =
                     ProofBatch::Earlier { certified: Some(record.certified), trades, pending };
                 visit(&self.header, &batch, Some(&statement))?;
             }
             for batch_id in series.batches.clone() {
-                let (record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
-                let (trades, has_all_trades) =
-                    (series.encode_known_trades(&record), record.trades.is_some());
+                let (mut record, statement) = read_stored_batch(&mut self.reader, batch_id)?;
+                let has_all_trades = record.trades.is_some();
+                let trades = series.take_known_trades(&mut self.reader, &mut record)?;
                 let StatementRecord { certified, movements, .. } = record;
                 let batch = ProofBatch::Listed { certified, movements, trades, has_all_trades };
                 visit(&self.header, &batch, Some(&statement))?;

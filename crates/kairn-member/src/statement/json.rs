@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use kairn_protocol::encode;
+use kairn_protocol::encode_in_chunks;
 use serde::Serialize;
 use serde_json::json;
 
@@ -35,10 +35,19 @@ impl<'a, W: Write> ArrayWriter<'a, W> {
 }
 
 fn write_hex_string(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
-    let bytes = encode(value);
-    let mut text = vec![b'"'; 2 * bytes.len() + 2];
-    hex::encode_to_slice(&bytes, &mut text[1..=2 * bytes.len()]).expect("the lengths match");
-    output.write_all(&text)
+    const CHUNK_BYTES: usize = 64 << 10;
+    output.write_all(b"\"")?;
+    let (mut buffer, mut result) = (Vec::new(), Ok(()));
+    let mut write_chunk = |chunk: &[u8]| {
+        let mut text = vec![0; 2 * chunk.len()];
+        hex::encode_to_slice(chunk, &mut text).expect("the lengths match");
+        if result.is_ok() {
+            result = output.write_all(&text);
+        }
+    };
+    encode_in_chunks(value, &mut buffer, CHUNK_BYTES, &mut write_chunk);
+    write_chunk(&buffer);
+    result.and_then(|()| output.write_all(b"\""))
 }
 
 impl Day {
@@ -78,6 +87,7 @@ impl Day {
         } else {
             output.write_all(b",\n\"pending\":null")?;
         }
+        drop(replay);
         output.write_all(b",\n\"proof\":")?;
         write_hex_string(output, &self.header)?;
         let mut array = ArrayWriter::open(output, "proof_batches")?;

@@ -11,6 +11,7 @@ mod directory;
 mod document;
 mod format_1;
 mod json;
+mod pending_trades;
 mod proof;
 mod report;
 mod trades;

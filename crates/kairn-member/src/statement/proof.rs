@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kairn_protocol::{
-    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeNumber,
-    decode_sequence, encode_into,
+    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeNumber, decode_next,
+    encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,16 +57,16 @@ pub(super) struct ProofGap {
 }
 
 pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes {
-    let mut bytes = Vec::new();
+    /// With a 36-character id. Growth by doubling would take up to three times the memory.
+    const TYPICAL_TRADE_BYTES: usize = 64;
+    let mut bytes = Vec::with_capacity(trades.size_hint().0 * TYPICAL_TRADE_BYTES);
     trades
         .for_each(|it| encode_into(&(it.number, it.trade_date, it.trade_id, it.terms), &mut bytes));
     bytes.into()
 }
 
-pub(super) fn decode_trades(bytes: &[u8]) -> Result<Vec<BookedTrade>, DecodeError> {
-    let trades = decode_sequence(bytes).map(|fields| {
-        let (number, trade_date, trade_id, terms) = fields?;
-        Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false })
-    });
-    trades.collect()
+/// Decodes the first of the trades of [`encode_trades`], and advances `bytes` past it.
+pub(super) fn decode_trade(bytes: &mut &[u8]) -> Result<BookedTrade, DecodeError> {
+    let (number, trade_date, trade_id, terms) = decode_next(bytes)?;
+    Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false })
 }

@@ -1,25 +1,33 @@
 //! Replays the outcomes of the trades of a proof.
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use kairn_protocol::{BacklogSummary, BlockHasher, RollReason, Statement, TradeNumber};
 
 use super::{
     describe_trade,
-    proof::{ProofHeader, decode_trades},
+    pending_trades::{EncodedTrades, PendingTrades},
+    proof::ProofHeader,
 };
 use crate::{
-    BookedTrade, BooksError,
+    BooksError,
     api::{
         names::describe_roll_reason,
         types::{FinalTradeLine, PendingLine, TradeState},
     },
 };
 
-/// Returns the trades that `statement` rolls, with their reasons.
-pub(super) fn collect_rolled(statement: &Statement) -> BTreeMap<TradeNumber, RollReason> {
-    let sets = statement.rolled.iter();
-    sets.flat_map(|(reason, numbers)| numbers.iter().map(|number| (number, *reason))).collect()
+/// Returns the trades that `statement` rolls, with their reasons, in ascending order.
+pub(super) fn collect_rolled(statement: &Statement) -> Vec<(TradeNumber, RollReason)> {
+    let mut rolled = Vec::with_capacity(statement.rolled.iter().map(|it| it.1.len()).sum());
+    for (reason, numbers) in &statement.rolled {
+        rolled.extend(numbers.iter().map(|number| (number, *reason)));
+    }
+    rolled.sort_unstable_by_key(|(number, _)| *number);
+    rolled
+}
+
+fn is_listed(rolled: &[(TradeNumber, RollReason)], number: TradeNumber) -> bool {
+    rolled.binary_search_by_key(&number, |(number, _)| *number).is_ok()
 }
 
 /// Returns the trades that `statement` ends. `new_numbers` are those that its batch acknowledged.
@@ -28,19 +36,14 @@ pub(super) fn list_final_trades(
     new_numbers: impl Iterator<Item = TradeNumber>,
 ) -> Vec<(TradeNumber, TradeState)> {
     let rolled = collect_rolled(statement);
-    let settled = statement.retried.iter().chain(new_numbers).filter(|it| !rolled.contains_key(it));
+    let settled = statement.retried.iter().chain(new_numbers).filter(|it| !is_listed(&rolled, *it));
     let cancelled = statement.cancelled.iter().map(|number| (number, TradeState::Cancelled));
     cancelled.chain(settled.map(|number| (number, TradeState::Settled))).collect()
 }
 
-fn find_trade(trades: &[BookedTrade], number: TradeNumber) -> Option<BookedTrade> {
-    trades.binary_search_by_key(&number, |trade| trade.number).ok().map(|index| trades[index])
-}
-
 #[derive(Default)]
 pub(super) struct TradeReplay {
-    /// A trade is `None` if the proof lacks its terms.
-    pending: BTreeMap<TradeNumber, (Option<BookedTrade>, RollReason)>,
+    pending: PendingTrades,
     pub has_unlisted_trades: bool,
     /// The batches whose statements have no digest of their trades.
     pub uncertified_batch_count: usize,
@@ -50,14 +53,13 @@ impl TradeReplay {
     fn open_trades(
         &mut self,
         statement: Option<&Statement>,
-        trades: &[u8],
-    ) -> Result<Vec<BookedTrade>, BooksError> {
-        let trades = decode_trades(trades)?;
+        trades: &Bytes,
+    ) -> Result<EncodedTrades, BooksError> {
+        let mut hasher = BlockHasher::default();
+        let trades = EncodedTrades::new(trades, |trade| trade.add_to_hasher(&mut hasher))?;
         if let Some(Statement { extension, batch_id, .. }) = statement
             && let Some(digest) = &extension.trades_digest
         {
-            let mut hasher = BlockHasher::default();
-            trades.iter().for_each(|trade| trade.add_to_hasher(&mut hasher));
             if hasher.compute_digest() != *digest {
                 return Err(BooksError::TradesMismatch(*batch_id));
             }
@@ -69,65 +71,58 @@ impl TradeReplay {
 
     /// Forgets the pending trades. The proof lists those after the gap again.
     pub fn skip_gap(&mut self) {
-        self.pending.clear();
+        self.pending = PendingTrades::default();
     }
 
     /// See [`super::proof::ProofBatch::Earlier`].
     pub fn add_earlier_batch(
         &mut self,
         statement: Option<&Statement>,
-        trades: &[u8],
+        trades: &Bytes,
         pending: &[(TradeNumber, RollReason)],
     ) -> Result<(), BooksError> {
-        let (trades, rolled) =
-            (self.open_trades(statement, trades)?, statement.map(collect_rolled));
-        for &(number, reason) in pending {
-            if rolled.as_ref().is_some_and(|rolled| !rolled.contains_key(&number)) {
-                return Err(BooksError::UnexpectedTrade(number));
-            }
-            self.pending.insert(number, (find_trade(&trades, number), reason));
+        let trades = self.open_trades(statement, trades)?;
+        if let Some(rolled) = statement.map(collect_rolled)
+            && let Some((number, _)) = pending.iter().find(|it| !is_listed(&rolled, it.0))
+        {
+            return Err(BooksError::UnexpectedTrade(*number));
         }
-        Ok(())
+        self.pending.add_trades(&trades, pending)
     }
 
-    /// Returns the trades that the batch settled or cancelled.
-    pub fn apply_batch<'a>(
+    /// Passes the trades that the batch settled or cancelled to `write`.
+    pub fn apply_batch<E: From<BooksError>>(
         &mut self,
-        header: &'a ProofHeader,
+        header: &ProofHeader,
         statement: &Statement,
-        trades: &[u8],
-        has_all_trades: bool,
-    ) -> Result<impl Iterator<Item = FinalTradeLine> + use<'a>, BooksError> {
-        let trades = self.open_trades(Some(statement), trades)?;
-        let take_trade = |pending: &mut BTreeMap<_, (_, _)>, number: TradeNumber| match pending
-            .remove(&number)
-        {
-            Some((trade, _)) => Ok(trade),
-            None if number.batch_id() == statement.batch_id => Ok(find_trade(&trades, number)),
-            None => Err(BooksError::UnexpectedTrade(number)),
-        };
+        (trades, has_all_trades): (&Bytes, bool),
+        mut write: impl FnMut(FinalTradeLine) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (trades, batch_id) = (self.open_trades(Some(statement), trades)?, statement.batch_id);
         self.has_unlisted_trades |= !has_all_trades && statement.extension.trades_digest.is_none();
-        let mut ended = Vec::with_capacity(trades.len());
-        for (number, status) in list_final_trades(statement, trades.iter().map(|it| it.number)) {
-            let trade = take_trade(&mut self.pending, number)?;
+        for (number, status) in list_final_trades(statement, trades.iter_numbers()) {
+            let trade = match number.batch_id() == batch_id {
+                true => trades.find_trade(number),
+                false => self.pending.set_outcome(number, None)?,
+            };
             self.has_unlisted_trades |= trade.is_none();
-            ended.extend(trade.map(|trade| (trade, status)));
+            if let Some(trade) = trade {
+                let trade = describe_trade(&header.directory, header.member, &trade);
+                write(FinalTradeLine { trade, status, final_batch: batch_id.0 })?;
+            }
         }
-        for (number, reason) in collect_rolled(statement) {
-            let trade = take_trade(&mut self.pending, number)?;
-            self.pending.insert(number, (trade, reason));
+        let rolled = collect_rolled(statement);
+        let (earlier, new) =
+            rolled.split_at(rolled.partition_point(|it| it.0.batch_id() < batch_id));
+        for (number, reason) in earlier {
+            self.pending.set_outcome(*number, Some(*reason))?;
         }
-        let final_batch = statement.batch_id.0;
-        Ok(ended.into_iter().map(move |(trade, status)| FinalTradeLine {
-            trade: describe_trade(&header.directory, header.member, &trade),
-            status,
-            final_batch,
-        }))
+        Ok(self.pending.add_trades(&trades, new)?)
     }
 
     pub fn summarise_pending(&self) -> BacklogSummary {
         let mut summary = BacklogSummary::default();
-        self.pending.keys().for_each(|number| summary.add_trade(*number, 1));
+        self.pending.iter().for_each(|(number, ..)| summary.add_trade(number, 1));
         summary
     }
 
@@ -136,10 +131,10 @@ impl TradeReplay {
         &self,
         header: &ProofHeader,
     ) -> impl Iterator<Item = Result<PendingLine, BooksError>> {
-        self.pending.iter().map(|(number, (trade, reason))| {
-            let trade = trade.as_ref().ok_or(BooksError::UnexpectedTrade(*number))?;
+        self.pending.iter().map(|(number, trade, reason)| {
+            let trade = &trade.ok_or(BooksError::UnexpectedTrade(number))?;
             let trade = describe_trade(&header.directory, header.member, trade);
-            Ok(PendingLine { trade, roll_reason: describe_roll_reason(*reason) })
+            Ok(PendingLine { trade, roll_reason: describe_roll_reason(reason) })
         })
     }
 }

@@ -166,9 +166,10 @@ impl<'a> Verifier<'a> {
         require(self.balances.apply_batch(&movements, &statement).is_ok(), "opening balances")?;
         describe_movements(&self.header.directory, &movements, &statement)
             .for_each(|line| self.movement_lines.add_line(&line));
-        let lines = self.trades.apply_batch(&self.header, &statement, &trades, has_all_trades)?;
-        lines.for_each(|line| self.trade_lines.add_line(&line));
-        Ok(())
+        self.trades.apply_batch(&self.header, &statement, (&trades, has_all_trades), |line| {
+            self.trade_lines.add_line(&line);
+            Ok(())
+        })
     }
 
     /// Must follow the last batch.
