@@ -45,7 +45,7 @@ def check_batch_order(history: History, report: Report) -> None:
 
 
 def check_carried_trades(history: History, report: Report) -> None:
-    """Check each call's carried totals against the trades that the calls have listed."""
+    """Check each call's positions and totals against the trades that the calls have listed."""
     check = report.check_rule
     for bic, member in history.members.items():
         carried: set[int] = set()
@@ -58,6 +58,10 @@ def check_carried_trades(history: History, report: Report) -> None:
                 expected = (len(trades), compute_net(bic, trades)[CURRENCY])
                 is_net = (event.carried_count, event.carried_cash) == expected
                 check("FrozenPositions", "the net of the carried trades", is_net, event, expected)
+                new_trades = member.list_trades(member.new_numbers[event.batch_id])
+                net = compute_net(bic, new_trades + trades)
+                is_net = Counter({item.asset: item.net for item in event.positions}) == net
+                check("FrozenPositions", "the net of all trades", is_net, bic, event, net)
                 if trades:
                     carrying_batch = event.batch_id
             elif isinstance(event, Settled):
@@ -81,10 +85,6 @@ def check_netting(history: History, report: Report) -> None:
             if batch_id not in member.settlements or batch_id not in member.calls:
                 continue
             positions = Counter({item.asset: item.net for item in member.calls[batch_id].positions})
-            # A call's positions omit the carried trades, which `check_carried_trades` covers.
-            expected = compute_net(bic, member.list_trades(member.new_numbers[batch_id]))
-            evidence = (bic, batch_id, positions, expected)
-            check("FrozenPositions", "the net of the new trades", positions == expected, evidence)
             position_sums.update(positions)
             net = sum_transfers(member.settlements[batch_id])
             expected = compute_net(bic, member.list_trades(member.settled_numbers[batch_id]))

@@ -48,7 +48,8 @@ def build_pages(bic):
 
     def build_batch(batch_id, new_count, settled_count, retried, rolled, cancelled):
         units = {"EUR": -10 * sign, "X": sign}
-        positions = [Position(asset, unit * new_count) for asset, unit in units.items()]
+        trade_count = new_count + len(retried)
+        positions = [Position(asset, unit * trade_count) for asset, unit in units.items()]
         transfers = [
             Movement(batch_id, "transfer", asset, other, unit * settled_count)
             for asset, unit in units.items()
@@ -207,7 +208,7 @@ CORRUPTIONS = {
     "one digest for all members": change_settlement(1, settlement_digest="other"),
     "a cancellation from the backlog": change_settlement(3, cancelled=[0]),
     "rolls from the batch": change_settlement(3, rolled=[RolledTrades("own_hold", [0])]),
-    "the net of the new trades": change_call(1, positions=[]),
+    "the net of all trades": change_call(2, positions=[]),
     "the net of the carried trades": change_call(2, carried_cash=-10),
     "retries of carried trades": change_call(2, retried=[1]),
     "a sum of zero": change_call(3, positions=[Position("EUR", 1)]),

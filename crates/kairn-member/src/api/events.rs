@@ -11,14 +11,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kairn_protocol::{
-    AssetAmount, Command, Digest, Event, Instruction, MemberId, Outcome, Receipt, RecordedCommand,
-    Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber, decode_events,
+    AssetAmount, Command, Digest, Event, Instruction, LogIndex, MemberId, Outcome, Receipt,
+    RecordedCommand, Statement, TradeAck, TradeAcks, TradeGroup, TradeId, TradeNumber,
+    decode_events,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     ApiState,
+    carried_positions::find_full_positions,
     cursor::Cursor,
     error::{ApiError, Query},
     names::{Names, describe_numbers, describe_roll_reason},
@@ -31,6 +33,8 @@ use crate::{
 };
 
 const MAX_WAIT_MS: u64 = 60_000;
+/// A page ends with the funding call that takes its carried positions to this count.
+const MAX_PAGE_POSITIONS: usize = 100_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -133,7 +137,23 @@ async fn read_page(
         node.client().ban_replica(replica);
         ApiError::unavailable(format!("replica {replica} sent bad events: {error}"))
     })?;
-    Ok((events, next))
+    let (mut page, mut position_count, mut next) = (Vec::new(), 0, next);
+    for (log_index, mut event) in events {
+        if log_index > next.log_index {
+            break;
+        }
+        if let CheckedEvent::Other(Event::FundingCalled(call)) = &mut event
+            && call.carried.is_some()
+        {
+            call.positions = find_full_positions(node, call).await?;
+            position_count += call.positions.len();
+            if position_count >= MAX_PAGE_POSITIONS {
+                next.log_index = log_index;
+            }
+        }
+        page.push(event);
+    }
+    Ok((page, next))
 }
 
 fn check_events(
@@ -141,18 +161,20 @@ fn check_events(
     signers: &SignerHistory,
     member: MemberId,
     frames: &[u8],
-) -> Result<Vec<CheckedEvent>, BooksError> {
+) -> Result<Vec<(LogIndex, CheckedEvent)>, BooksError> {
     let mut events = Vec::new();
     for event in decode_events(frames) {
-        events.push(match event? {
-            (_, Event::Settled(certified)) => {
+        let (log_index, event) = event?;
+        let event = match event {
+            Event::Settled(certified) => {
                 let signers =
                     signers.truncate(&state.genesis, certified.certificate.result.batch_id);
                 let digest = signers.verify(&certified.certificate)?;
                 CheckedEvent::Settled(Box::new(certified.open_statement(member)?), digest)
             }
-            (_, event) => CheckedEvent::Other(event),
-        });
+            event => CheckedEvent::Other(event),
+        };
+        events.push((log_index, event));
     }
     Ok(events)
 }

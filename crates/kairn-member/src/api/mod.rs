@@ -3,6 +3,7 @@
 mod account;
 mod agreements;
 mod batches;
+mod carried_positions;
 mod client;
 mod commands;
 mod cursor;

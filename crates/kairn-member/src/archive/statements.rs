@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use kairn_protocol::{BatchId, TradeDate};
+use kairn_protocol::{BatchId, Position, TradeDate};
 
 use super::get_day_directory;
 use crate::{
     MemberError,
-    books::{DayOpening, StatementRecord},
+    books::{CarriedRecord, DayOpening, StatementRecord, add_positions},
     disk::{Disk, ValueFile},
 };
 
@@ -90,6 +90,21 @@ impl Disk {
             }
         }
         result
+    }
+
+    /// Returns the net of the trades that `batch_id` carried, unless a statement is missing.
+    pub fn read_carried_net(
+        &self,
+        date: TradeDate,
+        batch_id: BatchId,
+    ) -> Result<Option<Vec<Position>>, MemberError> {
+        let (mut net, mut next_batch) = (Vec::new(), Some(batch_id));
+        while let Some(batch_id) = next_batch {
+            let record = self.read_statement(date, batch_id)?.and_then(|record| record.carried);
+            let Some(CarriedRecord { base, positions }) = record else { return Ok(None) };
+            (net, next_batch) = (add_positions(&net, 1, &positions), base);
+        }
+        Ok(Some(net))
     }
 
     fn list_statement_files(

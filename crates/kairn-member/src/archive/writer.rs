@@ -35,7 +35,7 @@ pub(crate) struct ArchiveWriter {
 }
 
 impl StatementRecord {
-    pub(super) fn batch_id(&self) -> BatchId {
+    pub(crate) fn batch_id(&self) -> BatchId {
         self.certified.certificate.result.batch_id
     }
 
@@ -45,6 +45,7 @@ impl StatementRecord {
         let trade_bytes = self.trades.as_ref().map_or(0, |rows| rows.estimate_size());
         CERTIFICATE_BYTES
             + trade_bytes
+            + self.carried.as_ref().map_or(0, |carried| size_of_val(&*carried.positions))
             + self.certified.statement.len()
             + amount_count * size_of::<AssetAmount>()
     }

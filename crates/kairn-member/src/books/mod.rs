@@ -16,6 +16,7 @@
 mod account;
 mod amounts;
 mod backlog;
+mod carried_record;
 mod checkpoint;
 mod error;
 mod events;
@@ -35,6 +36,7 @@ pub(crate) use account::chain_movements;
 pub use account::{Movement, PartyInstructions, TradeInstructions};
 pub(crate) use amounts::Amounts;
 pub(crate) use backlog::Backlog;
+pub(crate) use carried_record::CarriedRecord;
 pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
@@ -42,6 +44,7 @@ use kairn_protocol::{
     BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis,
     HistoryEpochId, LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
+pub(crate) use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 pub(crate) use requests::{FinishedRequest, to_final_result};
 use serde::{Deserialize, Serialize};
@@ -52,7 +55,8 @@ pub use views::CallState;
 use self::{
     account::{Account, AccountChange},
     backlog::BacklogNets,
-    net::{Net, NetTotals, add_positions},
+    carried_record::CarriedRecorder,
+    net::{Net, NetTotals},
     trade_table::TradeTable,
 };
 
@@ -85,6 +89,7 @@ struct FrozenBatch {
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
+    carried_recorder: CarriedRecorder,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
     frozen: VecDeque<FrozenBatch>,
@@ -120,6 +125,9 @@ pub(crate) struct StatementRecord {
     /// The trades that the batch acknowledged, unless the record is of format 1 or the node stores none.
     #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
     pub trades: Option<Arc<trade_table::Rows>>,
+    /// Present if the batch carried a trade of the member.
+    #[serde(deserialize_with = "kairn_protocol::read_optional_end")]
+    pub carried: Option<CarriedRecord>,
 }
 
 /// The books before `first_batch`, whose `date` differs from that of the batch before it.
@@ -144,6 +152,7 @@ impl Books {
         checkpoint.undo_tail();
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
+            carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),
             collecting_batch: checkpoint.settled_batch.next(),

@@ -75,7 +75,10 @@ impl Books {
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);
         let (date, movements) = (verified.date, verified.movements);
-        update.statements.push(StatementRecord { date, certified, movements, trades });
+        let carried = batch.call.carried.as_ref().map(|_| {
+            self.carried_recorder.create_record(date, batch.call.batch_id, batch.earlier.positions)
+        });
+        update.statements.push(StatementRecord { date, certified, movements, trades, carried });
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Member nodes against real replicas.
 
 mod api;
+mod backlog_api;
 mod earlier_spelling;
 mod exactly_once;
 mod fixture;

@@ -1,0 +1,123 @@
+//! What the back office sees of a backlog, and of an outbox that the network does not drain.
+
+use std::sync::Arc;
+
+use kairn_api::{TlsConnector, load_key, load_secret};
+use kairn_member::{
+    MAX_QUEUED_TRADES, MemberConfig, MemberNode, NewTrade, NodeConfig,
+    api::{ApiClient, types::*},
+};
+use kairn_platform::Environment;
+use kairn_protocol::Command;
+use reqwest::{StatusCode, header::RETRY_AFTER};
+
+use crate::{fixture::*, process_fixture::*};
+
+/// Reads the events after `cursor` up to a call with `expected_count` carried trades. Returns its
+/// positions, and the cursor of its page's end.
+async fn find_positions(
+    api: &ApiClient,
+    mut cursor: u128,
+    expected_count: u64,
+) -> (Vec<i128>, u128) {
+    let positions = wait_until(async || {
+        let page = api.list_events(cursor, 1000).await.unwrap();
+        cursor = page.next_cursor.0;
+        page.events.into_iter().rev().find_map(|event| match event {
+            EventView::FundingCalled { positions, carried_count, .. } => {
+                (carried_count == expected_count).then_some(positions)
+            }
+            _ => None,
+        })
+    });
+    (positions.await.iter().map(|position| position.net.0).collect(), cursor)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn funding_called_event_includes_the_carried_trades() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (amount, mut cursor) = (OPENING_BALANCE + 1, 0);
+    for trade_count in 1..=2 {
+        let trade = fixture.create_trade(&format!("T{trade_count}"), amount);
+        buyer.api.submit_trades(&[trade]).await.unwrap();
+        let positions;
+        (positions, cursor) = find_positions(&seller.api, cursor, trade_count).await;
+        assert_eq!(positions, [i128::from(trade_count * amount), -i128::from(trade_count)]);
+    }
+    let expected = [i128::from(2 * amount), -2];
+    let last_batch = seller.api.get_status().await.unwrap().settled_batch + 3;
+    let has_passed = async || seller.api.get_status().await.unwrap().settled_batch > last_batch;
+    wait_until(async || has_passed().await.then_some(())).await;
+
+    // A node that has lost its disk gives the same positions for the settled batches.
+    let config = seller.stop().await;
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    let seller = MemberProcess::start(config).await;
+    assert_eq!(find_positions(&seller.api, cursor, 2).await.0, expected);
+    assert_eq!(find_positions(&seller.api, 0, 1).await.0[1].signum(), -1);
+}
+
+/// Fills the outbox on disk through an embedded node, which is far quicker than the API.
+async fn fill_outbox(fixture: &ProcessFixture, config: &MemberConfig) {
+    const CHUNK_TRADES: usize = 100_000;
+    let key = load_key(&config.key_file).unwrap();
+    let connector = Arc::new(TlsConnector::new(fixture.network.compute_network_id(), &key));
+    let config = NodeConfig {
+        network: fixture.network.clone(),
+        data_directory: config.data_directory.clone(),
+        funding: UNLIMITED_FUNDING,
+        funding_rule: None,
+    };
+    let node = MemberNode::start(config, key, Environment::from_system(), connector, None);
+    let node = node.await.unwrap();
+    let trade = NewTrade { trade_date: fixture.date, ..create_trades(BUYER, 0..1)[0] };
+    let trades = vec![trade; CHUNK_TRADES];
+    for _ in 0..MAX_QUEUED_TRADES / CHUNK_TRADES {
+        node.submit_trades(trades.clone()).await.unwrap();
+    }
+    node.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_answers_429() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let mut parameters = fixture.network.genesis.parameters.clone();
+    parameters.max_pending_trades = 1;
+    fixture.connect("operator").execute(&Command::SetParameters(parameters)).await.unwrap();
+    let unpayable = fixture.create_trade("unpayable", OPENING_BALANCE + 1);
+    buyer.api.submit_trades(&[unpayable]).await.unwrap();
+    let config = buyer.stop().await;
+    fill_outbox(&fixture, &config).await;
+    let buyer = MemberProcess::start(config).await;
+
+    let api = buyer.config.api.as_ref().unwrap();
+    let token = load_secret(&api.token_file).unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let post_trades = async |trade_count: usize| {
+        let request = SubmitRequest { trades: vec![fixture.create_trade("T", 1); trade_count] };
+        let url = format!("http://{}/v1/trades?timeout_ms=300", api.listen_address);
+        client.post(url).bearer_auth(&token).json(&request).send().await.unwrap()
+    };
+    // The signed groups have left some room.
+    wait_until(async || {
+        let response: SubmitResponse = post_trades(1).await.json().await.ok()?;
+        let TradeResult { status, reason, .. } = &response.results[0];
+        assert_eq!(*status, SubmissionStatus::Queued);
+        reason.as_ref().unwrap().contains("max_pending_trades").then_some(())
+    })
+    .await;
+
+    let read_queued_gauge = async || {
+        let request = client.get(format!("http://{}/metrics", api.listen_address));
+        let metrics = request.bearer_auth(&token).send().await.unwrap().text().await.unwrap();
+        metrics.lines().find(|it| it.starts_with("kairn_member_queued_trades")).unwrap().to_owned()
+    };
+    let (expected_gauge, response) = (read_queued_gauge().await, post_trades(150_000).await);
+    assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
+    assert_eq!(response.headers()[RETRY_AFTER], "1");
+    let body = response.text().await.unwrap();
+    assert!(body.contains("outbox_full") && body.contains("max_pending_trades"), "{body}");
+    assert_eq!(read_queued_gauge().await, expected_gauge);
+}
