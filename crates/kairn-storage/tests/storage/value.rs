@@ -40,3 +40,11 @@ fn corruption_is_distinguished_from_another_version() {
     let error = read_number(&environment, Format { version: 2, ..FORMAT }).unwrap_err();
     assert!(matches!(error, StorageError::UnsupportedVersion { version: 1, .. }));
 }
+
+#[test]
+fn value_of_several_write_chunks_is_read_back() {
+    let ((_, environment), path) = (create_environment(0), Path::new("/value"));
+    let value = ("x".repeat(2_500_000), Vec::from_iter(0..1_000_000u32));
+    write_value(&environment, path, FORMAT, &value).unwrap();
+    assert!(read_value(&environment, path, FORMAT).unwrap() == Some(value));
+}
