@@ -7,10 +7,8 @@ use kairn_protocol::{Principal, limits::SEQUENCE_WINDOW};
 const MAX_BYTES: u64 = 256 << 20;
 const MAX_SIGNER_BYTES: u64 = 16 << 20;
 const MAX_SIGNER_ITEMS: usize = 2 * SEQUENCE_WINDOW;
-/// The most of its share that a lane can leave unused and claim later: about 35,000 trades.
-const MAX_SAVED_BYTES: u64 = 1 << 20;
-/// A lane with more than this waiting is backlogged, and loses what it saved. It is two full groups.
-const BACKLOG_BYTES: u64 = 256 << 10;
+/// A lane is backlogged, and loses what it saved, once this fraction of the most that it can save waits.
+const BACKLOG_DIVISOR: u64 = 4;
 
 /// Each signer's items leave in order. A lane's virtual time counts the bytes that it was served, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
@@ -25,6 +23,8 @@ pub struct FairQueue<T> {
     /// The latest start of an item that has left.
     virtual_time: u64,
     byte_count: u64,
+    /// The most of its share that a lane can leave unused and claim later.
+    pub max_saved_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -36,7 +36,8 @@ struct Lane<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { lanes: BTreeMap::new(), ends: BTreeSet::new(), virtual_time: 0, byte_count: 0 }
+        let (lanes, ends) = Default::default();
+        Self { lanes, ends, virtual_time: 0, byte_count: 0, max_saved_bytes: 0 }
     }
 }
 
@@ -58,11 +59,12 @@ impl<T> FairQueue<T> {
         }
         lane.items.push_back((item, byte_count));
         lane.byte_count += byte_count;
-        let saved_bytes = if lane.byte_count > BACKLOG_BYTES { 0 } else { MAX_SAVED_BYTES };
+        let backlog_bytes = self.max_saved_bytes / BACKLOG_DIVISOR;
+        let saved_bytes = if lane.byte_count > backlog_bytes { 0 } else { self.max_saved_bytes };
         let (_, first_bytes) = lane.items[0];
         self.ends.remove(&(lane.virtual_time + first_bytes, signer));
         // A lane that was already backlogged keeps its turn.
-        if lane.byte_count - byte_count <= BACKLOG_BYTES {
+        if lane.byte_count - byte_count <= backlog_bytes {
             let earliest_time = self.virtual_time.saturating_sub(saved_bytes);
             lane.virtual_time = lane.virtual_time.max(earliest_time);
         }
@@ -157,7 +159,7 @@ mod tests {
 
     #[test]
     fn light_items_are_those_of_signers_that_left_their_share_unused() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
         push_items(&mut queue, 0, 50, 100_000);
         take_items(&mut queue, 3_000_000);
         let mut take_light_items = |member, item_count| {
@@ -168,7 +170,7 @@ mod tests {
         };
         assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
         let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
-        assert_eq!(items, [2; (MAX_SAVED_BYTES / 100_000) as usize]);
+        assert_eq!(items, [2; 10]);
     }
 
     #[test]

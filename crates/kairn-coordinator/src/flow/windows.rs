@@ -13,9 +13,11 @@ const MIN_ADMISSION_BYTES: u64 = 512 << 10;
 /// control entries waits behind it.
 const SETTLEMENT_PERIOD_MS: u64 = 1_000;
 const MIN_SETTLEMENT_BYTES: u64 = 1 << 20;
-/// Signers below their fair share may fill this many such windows, so that they are acknowledged while
-/// a batch closes.
-const LIGHT_SETTLEMENT_WINDOWS: u64 = 2;
+/// Under overload, backlogged signers may fill only this fraction of that window. A standing queue would
+/// delay each control entry, and leave light signers no room while a batch closes.
+const OVERLOAD_SETTLEMENT_DIVISOR: u64 = 4;
+/// Light signers may exceed the window by this much, so that even one flood cannot take all of it.
+const LIGHT_RESERVE_BYTES: u64 = 1 << 20;
 /// Commands other than trade groups have their own window, so that they never wait for trades.
 const OTHER_WINDOW_BYTES: u64 = 2 << 20;
 /// After a pause for a replica outside the majority, there is none for this many times as long.
@@ -70,12 +72,12 @@ impl StageWindow {
         self.period_bytes.into_iter().fold(self.min_bytes, u64::max)
     }
 
-    fn count_full_windows(&self, proposed_bytes: u64) -> u64 {
-        (proposed_bytes - self.completed_bytes) / self.get_size()
+    fn count_waiting_bytes(&self, proposed_bytes: u64) -> u64 {
+        proposed_bytes - self.completed_bytes
     }
 
     fn has_room(&self, proposed_bytes: u64) -> bool {
-        self.count_full_windows(proposed_bytes) == 0
+        self.count_waiting_bytes(proposed_bytes) < self.get_size()
     }
 }
 
@@ -126,7 +128,13 @@ impl Windows {
         self.proposed.trades - self.sum_through(index).trades
     }
 
-    pub fn compute_credit(&mut self, progress: &NetworkProgress, now_ms: u64) -> Credit {
+    /// `queued_bytes` are those of the trade groups that are not proposed yet.
+    pub fn compute_credit(
+        &mut self,
+        progress: &NetworkProgress,
+        queued_bytes: u64,
+        now_ms: u64,
+    ) -> Credit {
         let admitted = self.sum_through(progress.majority.admission);
         self.admission.record_completion(admitted.trades, now_ms);
         let published = self.sum_through(progress.majority.settlement);
@@ -134,12 +142,16 @@ impl Windows {
         self.update_pause(self.count_trade_bytes_after(progress.serving_admission), now_ms);
         let applied_index = progress.majority.settlement.min(progress.serving_admission);
         self.committed.drain(..self.find_position(applied_index));
+        let size = self.settlement.get_size();
+        let is_overloaded = queued_bytes > size / OVERLOAD_SETTLEMENT_DIVISOR;
+        let heavy_bytes = if is_overloaded { size / OVERLOAD_SETTLEMENT_DIVISOR } else { size };
+        let waiting_bytes = self.settlement.count_waiting_bytes(self.proposed.trades);
         let allows_light_trades = self.admission.has_room(self.proposed.trades)
-            && self.settlement.count_full_windows(self.proposed.trades) < LIGHT_SETTLEMENT_WINDOWS;
+            && waiting_bytes < size + LIGHT_RESERVE_BYTES;
         Credit {
             allows_light_trades,
             allows_trades: allows_light_trades
-                && self.settlement.has_room(self.proposed.trades)
+                && waiting_bytes < heavy_bytes.max(MIN_SETTLEMENT_BYTES)
                 && self.pause_start_ms.is_none(),
             allows_other: self.proposed.other - admitted.other < OTHER_WINDOW_BYTES,
         }
@@ -191,12 +203,12 @@ mod tests {
         let mut reports = VecDeque::from([NetworkProgress::default(); REPORT_DELAY_MS]);
         for now_ms in 0..DURATION_MS {
             let progress = reports.pop_front().unwrap();
-            while windows.compute_credit(&progress, now_ms).allows_trades {
+            while windows.compute_credit(&progress, u64::MAX, now_ms).allows_trades {
                 entry_count += 1;
                 let sum = windows.record_proposal(EntryBytes { trades: ENTRY_BYTES, other: 0 });
                 windows.record_commit(Some(entry_count), sum);
             }
-            assert!(windows.compute_credit(&progress, now_ms).allows_other);
+            assert!(windows.compute_credit(&progress, 0, now_ms).allows_other);
             for stage in 0..3 {
                 let lag_bytes = entry_count * ENTRY_BYTES - applied_bytes[stage];
                 max_lags_ms[stage] = max_lags_ms[stage].max(lag_bytes / rates[stage]);
@@ -220,7 +232,7 @@ mod tests {
             let (actual_rate, [lag_ms, ..]) = run_flood([rate, 5 * rate, rate]);
             assert!(actual_rate >= rate * 99 / 100 && lag_ms < 120, "{actual_rate}, {lag_ms}");
             let (actual_rate, [_, lag_ms, _]) = run_flood([5 * rate, rate, 5 * rate]);
-            assert!(actual_rate >= rate * 99 / 100 && lag_ms < 1_100, "{actual_rate}, {lag_ms}");
+            assert!(actual_rate >= rate * 99 / 100 && lag_ms < 300, "{actual_rate}, {lag_ms}");
         }
     }
 
@@ -238,10 +250,10 @@ mod tests {
     fn failed_proposals_free_their_window() {
         let (mut windows, progress) = (Windows::default(), NetworkProgress::default());
         let sum = windows.record_proposal(EntryBytes { trades: 8 << 20, other: 8 << 20 });
-        let credit = windows.compute_credit(&progress, 0);
+        let credit = windows.compute_credit(&progress, 0, 0);
         assert!(!(credit.allows_trades || credit.allows_light_trades || credit.allows_other));
         windows.record_commit(None, sum);
-        let credit = windows.compute_credit(&progress, 1);
+        let credit = windows.compute_credit(&progress, 0, 1);
         assert!(credit.allows_trades && credit.allows_light_trades && credit.allows_other);
     }
 }

@@ -23,6 +23,9 @@ const TYPICAL_TRADE_BYTES: u64 = 24;
 /// Signers below their fair share may exceed a batch's allowance by this fraction of its limit, so that
 /// they need not wait for the `Freeze` of a full batch to apply.
 const LIGHT_EXCESS_DIVISOR: u64 = 16;
+/// What a signer may save of its share: about that of a batch, so that it stays light while the batch's
+/// allowance and the close make the capacity vary.
+const SAVED_BYTES_PER_CORE: u64 = 1 << 20;
 /// While a window is full there are no appends, so the leader asks for reports this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(15);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -112,7 +115,13 @@ pub(super) async fn propose_commands(node: &Node) {
             windows.record_commit(index, sum);
         }
         let progress = node.consensus.compute_network_progress();
-        let mut credit = windows.compute_credit(&progress, start.elapsed().as_millis() as u64);
+        let queued_bytes = {
+            let trades = &mut queue.queues.lock().trades;
+            trades.max_saved_bytes = SAVED_BYTES_PER_CORE * node.core_count as u64;
+            trades.count_bytes()
+        };
+        let mut credit =
+            windows.compute_credit(&progress, queued_bytes, start.elapsed().as_millis() as u64);
         let is_window_full = !(credit.allows_trades && credit.allows_other);
         limit_to_batch_room(&mut credit, node, &windows, &progress);
         let (commands, bytes) = queue.take_entry(credit);

@@ -17,8 +17,7 @@ use crate::{
     snapshot::{self, AdmissionSnapshot, LedgerState},
 };
 
-/// The trades per core that may wait for `Settlement` while it nets a batch. One core counts as two,
-/// because the leader's windows allow two seconds of trades.
+/// The trades per core that may wait for `Settlement` while it nets a batch.
 const BACKLOG_TRADES_PER_CORE: usize = 1 << 20;
 /// The memory of one waiting entry's commands, counted in trades.
 const ENTRY_COST_TRADES: usize = 128;
@@ -38,8 +37,7 @@ impl AdmissionStage {
         index: LogIndex,
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
-        let backlog =
-            Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.clamp(2, 8)));
+        let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
         Self { node, trade_index, settlement, backlog }
     }
 
