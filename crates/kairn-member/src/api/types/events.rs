@@ -64,7 +64,7 @@ pub enum EventView {
         retried: Vec<U64>,
         /// The trades that are no longer carried, although they have not settled.
         withdrawn: Vec<U64>,
-        /// The number of carried trades. `positions` omits them; `/v1/funding-calls` includes them.
+        /// The number of carried trades. `positions` includes them.
         carried_count: u64,
         /// The net cash of the carried trades. It is negative if the member pays.
         carried_cash: I128,
