@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse, routing::post};
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -29,21 +30,10 @@ use crate::fixture::sleep_ms;
 
 type Responses<T> = BoxStream<'static, Result<T, Status>>;
 
-/// Starts each `Submit` call with a reply of `outcome_bytes`, and then sends heartbeats. Answers each
-/// `Subscribe` call with one forged page of `frame_bytes`.
-#[derive(Default)]
+/// Starts each `Submit` call with a reply of `outcome_bytes`, and then sends heartbeats.
 struct MockGateway {
     outcome_bytes: usize,
-    frame_bytes: usize,
-    counts: Arc<Counts>,
-}
-
-#[derive(Default)]
-struct Counts {
-    submit_calls: AtomicUsize,
-    subscribe_calls: AtomicUsize,
-    /// The pages for which the client has granted all the HTTP/2 window that they need.
-    sent_pages: AtomicUsize,
+    call_count: Arc<AtomicUsize>,
 }
 
 #[tonic::async_trait]
@@ -56,7 +46,7 @@ impl Settlement for MockGateway {
         &self,
         _: Request<Streaming<SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>, Status> {
-        self.counts.submit_calls.fetch_add(1, Relaxed);
+        self.call_count.fetch_add(1, Relaxed);
         let reply = Reply { sequence: 0, outcome: vec![0; self.outcome_bytes].into(), seal: None };
         let first = SubmitResponse { replies: vec![reply], ..Default::default() };
         let heartbeats = IntervalStream::new(tokio::time::interval(Duration::from_millis(100)));
@@ -68,14 +58,7 @@ impl Settlement for MockGateway {
         &self,
         _: Request<SubscribeRequest>,
     ) -> Result<Response<Self::SubscribeStream>, Status> {
-        let counts = self.counts.clone();
-        counts.subscribe_calls.fetch_add(1, Relaxed);
-        let page = EventPage { frames: vec![0; self.frame_bytes].into(), ..Default::default() };
-        let count_page = async move {
-            counts.sent_pages.fetch_add(1, Relaxed);
-            Err(Status::unavailable("no further page"))
-        };
-        Ok(Response::new(stream::iter([Ok(page)]).chain(stream::once(count_page)).boxed()))
+        Err(Status::unimplemented("subscribe"))
     }
 
     async fn query(&self, _: Request<QueryRequest>) -> Result<Response<QueryResponse>, Status> {
@@ -90,23 +73,33 @@ impl Settlement for MockGateway {
     }
 }
 
-/// Returns the fixture once member 0 uses `gateway`.
-async fn start_mock_gateway(gateway: MockGateway) -> (GatewayFixture, Arc<Counts>) {
+/// Sends only the prefix of a gRPC message of 1 GiB.
+async fn announce_oversized_page() -> impl IntoResponse {
+    let prefix = [&[0][..], &(1u32 << 30).to_be_bytes()].concat();
+    let chunks = stream::iter([Ok::<_, Status>(prefix)]).chain(stream::pending());
+    ([(CONTENT_TYPE, "application/grpc")], Body::from_stream(chunks))
+}
+
+/// Returns the fixture once member 0 uses the mock, and the mock's count of `Submit` calls.
+async fn start_mock_gateway(outcome_bytes: usize) -> (GatewayFixture, Arc<AtomicUsize>) {
     let mut fixture = GatewayFixture::start().await;
     fixture.process.abort();
     sleep_ms(500).await;
-    let counts = gateway.counts.clone();
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let gateway = MockGateway { outcome_bytes, call_count: call_count.clone() };
+    let router = Routes::new(create_settlement_server(gateway)).into_axum_router();
+    let router = router.route("/kairn.v1.Settlement/Subscribe", post(announce_oversized_page));
     fixture.process = AbortOnDropHandle::new(tokio::spawn(serve(
         fixture.network.cluster.network.listen(&fixture.info.address),
         fixture.get_network_id(),
         derive_key("gateway"),
-        Routes::new(create_settlement_server(gateway)),
+        router.into(),
         |_| true,
         CancellationToken::new(),
     )));
     fixture.network.members[0].enable_gateways().await;
     sleep_ms(30_000).await;
-    (fixture, counts)
+    (fixture, call_count)
 }
 
 /// A decoded `SubmitResponse` can take 32 times its length.
@@ -114,34 +107,36 @@ async fn start_mock_gateway(gateway: MockGateway) -> (GatewayFixture, Arc<Counts
 async fn member_ends_the_call_of_a_gateway_whose_response_is_oversized() {
     for (outcome_bytes, is_refused) in [(MAX_REQUEST_BYTES - 100, false), (MAX_REQUEST_BYTES, true)]
     {
-        let gateway = MockGateway { outcome_bytes, ..MockGateway::default() };
-        let call_count = start_mock_gateway(gateway).await.1.submit_calls.load(Relaxed);
+        let call_count = start_mock_gateway(outcome_bytes).await.1.load(Relaxed);
         assert!(call_count > 0 && (call_count > 1) == is_refused, "{call_count} calls");
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn member_reads_from_a_replica_instead_of_downloading_a_gateways_oversized_page() {
-    for (frame_bytes, expected_page_count) in [(1 << 20, 1), (64 << 20, 0)] {
-        let gateway = MockGateway { frame_bytes, ..MockGateway::default() };
-        let (fixture, counts) = start_mock_gateway(gateway).await;
-        let mut events = fixture.network.members[0].subscribe(SIGNER.stream_id(), 0);
-        events.allow_gateways(true);
-        assert!(!events.next_page().await.unwrap().frames.is_empty());
-        let actual = [&counts.subscribe_calls, &counts.sent_pages].map(|it| it.load(Relaxed));
-        assert_eq!(actual, [1, expected_page_count]);
-    }
+#[test]
+fn member_reads_from_a_replica_instead_of_buffering_a_gateways_oversized_page() {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap();
+    let (fixture, _) = runtime.block_on(start_mock_gateway(0));
+    let mut events = fixture.network.members[0].subscribe(SIGNER.stream_id(), 0);
+    events.allow_gateways(true);
+    let allocations = allocation_counter::measure(|| {
+        assert!(!runtime.block_on(events.next_page()).unwrap().frames.is_empty());
+    });
+    assert!(allocations.bytes_max < 16 << 20, "{allocations:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn member_leaves_a_gateway_that_sends_heartbeats_and_reads_no_command() {
-    let (fixture, counts) = start_mock_gateway(MockGateway::default()).await;
-    assert_eq!(counts.submit_calls.load(Relaxed), 1);
+    let (fixture, call_count) = start_mock_gateway(0).await;
+    assert_eq!(call_count.load(Relaxed), 1);
     let start = Instant::now();
     fixture.network.members[0].execute(&Command::ReportReady).await.unwrap();
     // The default funding timeout is 2 s.
     assert!((500..1500).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
 
-    let (fixture, _) = start_mock_gateway(MockGateway::default()).await;
+    let (fixture, _) = start_mock_gateway(0).await;
     fixture.network.purchase("T1").await;
 }
