@@ -39,26 +39,26 @@ class Injector:
     def _sleep_randomly(self) -> None:
         time.sleep(self.generator.uniform(1.0, 2.5))
 
-    def _list_replicas(self) -> list[str]:
+    def list_replicas(self) -> list[str]:
         """Return the leader, if there is one, and then the others in a random order."""
         leaders = {status["leader"] for status in self.network.list_statuses()}
         replicas = self.generator.sample(self.network.replicas, len(self.network.replicas))
         return sorted(replicas, key=lambda node: get_node_id(node) not in leaders)
 
     def crash_leader_and_pause_follower(self) -> None:
-        leader, follower, *_ = self._list_replicas()
+        leader, follower, *_ = self.list_replicas()
         with self.network.pause_nodes(follower), self.network.crash_and_restart(leader):
             self._sleep_randomly()
         self.network.wait_for_all_replicas()
 
     def pause_leader(self) -> None:
-        with self.network.pause_nodes(self._list_replicas()[0]):
+        with self.network.pause_nodes(self.list_replicas()[0]):
             self._sleep_randomly()
 
     def crash_all_replicas(self) -> None:
         """Restart all but the leader, which is declared lost, and then readmit it."""
         network = self.network
-        leader, *others = self._list_replicas()
+        leader, *others = self.list_replicas()
         network.crash_nodes(leader, *others)
         for node in others:
             network.set_option(node, "lost_replicas", f"[{get_node_id(leader)}]")
@@ -72,13 +72,13 @@ class Injector:
         network.wait_for_all_replicas()
 
     def erase_replica_disks(self) -> None:
-        for node in self._list_replicas():
+        for node in self.list_replicas():
             with self.network.crash_and_restart(node):
                 self.network.erase_disk(node)
             self.network.wait_for_all_replicas()
 
     def revert_replica_disks(self) -> None:
-        nodes = self._list_replicas()[:3]
+        nodes = self.list_replicas()[:3]
         for node in nodes:
             self.network.save_disk_image(node)
         self._sleep_randomly()
@@ -88,7 +88,7 @@ class Injector:
             self.network.wait_for_all_replicas()
 
     def replace_replica(self) -> None:
-        network, old_node = self.network, self._list_replicas()[0]
+        network, old_node = self.network, self.list_replicas()[0]
         new_id = max(map(get_node_id, network.replicas)) + 1
         new_node = f"replicas/{new_id}"
         network.crash_nodes(old_node)
@@ -109,7 +109,7 @@ class Injector:
 
     def isolate_minority(self) -> None:
         """Cut off the leader and a follower, and send a deposit that reaches only them."""
-        recorder, replicas = self.recorder, self._list_replicas()
+        recorder, replicas = self.recorder, self.list_replicas()
         deposit = recorder.build_command(BROKER, "deposit", CURRENCY, 100_000)
         deposit.target = "minority"
         with self.network.drop_packets(list_links_between(replicas[:2], replicas[2:])):
@@ -123,7 +123,7 @@ class Injector:
         recorder.complete_command(deposit)
 
     def partition_without_majority(self) -> None:
-        replicas = self._list_replicas()
+        replicas = self.list_replicas()
         links = list_links_between(replicas[:2], replicas[2:])
         with self.network.drop_packets(links + list_links_between(replicas[2:4], replicas[4:])):
             interval = self.record.begin_interval("no_majority")
@@ -133,7 +133,7 @@ class Injector:
     def partition_one_way(self) -> None:
         """Block the leader's outgoing connections, its incoming ones, and its packets to two."""
         for is_outgoing, peer_count in ((True, 4), (False, 4), (True, 2)):
-            leader, *others = self._list_replicas()
+            leader, *others = self.list_replicas()
             links = [(leader, peer) if is_outgoing else (peer, leader) for peer in others]
             with self.network.drop_packets(
                 links[:peer_count], keeps_reverse_connections=peer_count == len(others)
@@ -147,7 +147,7 @@ class Injector:
         self.network.wait_for_all_replicas()
 
     def skew_minority_clocks(self) -> None:
-        nodes = self._list_replicas()[-2:]
+        nodes = self.list_replicas()[-2:]
         self._restart_with_clock_offset(nodes, self.generator.choice((-400, 30, 400)))
         self.pause_leader()
         self._sleep_randomly()
@@ -157,7 +157,7 @@ class Injector:
 
     def skew_majority_clocks(self) -> None:
         """Run a majority's clocks ahead until today's trades are rejected."""
-        network, nodes = self.network, self._list_replicas()[:3]
+        network, nodes = self.network, self.list_replicas()[:3]
         network.run_operator_command("parameters", f"--max-clock-step-ms={3 * 86_400_000}")
         interval = self.record.begin_interval("wrong_majority_clock")
         first_index = len(self.record.submissions)
@@ -261,7 +261,7 @@ class Injector:
 
     def partition_gateways_one_way(self) -> None:
         first, second = self.network.gateways
-        replicas = self._list_replicas()
+        replicas = self.list_replicas()
         links = [(first, replicas[0]), *((replica, second) for replica in replicas[1:])]
         with self.network.drop_packets(links):
             time.sleep(3)

@@ -42,9 +42,18 @@ def restore_backup(injector: Injector) -> None:
 
 
 def lose_majority_of_disks(injector: Injector) -> None:
-    """Only two replicas keep their disks, and a partition has made those stale."""
+    replicas = injector.network.replicas
+    lose_last_disks(injector, injector.generator.sample(replicas, len(replicas)))
+
+
+def lose_majority_after_deposing_leader(injector: Injector) -> None:
+    """The surviving log then ends with entries that were never committed."""
+    lose_last_disks(injector, injector.list_replicas())
+
+
+def lose_last_disks(injector: Injector, replicas: list[str]) -> None:
+    """Only the first two of `replicas` keep their disks, and a partition has made those stale."""
     network = injector.network
-    replicas = injector.generator.sample(network.replicas, len(network.replicas))
     survivors, lost_nodes = replicas[:2], replicas[2:]
     interval = injector.record.begin_interval("data_loss")
     applied_index = max(status["applied_index"] for status in network.list_statuses())

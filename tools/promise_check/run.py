@@ -25,11 +25,20 @@ from .faults import GATEWAY_FAULTS, MEMBER_FAULTS, REPLICA_FAULTS, Fault, Inject
 from .founding import MEMBERS, found_network, list_member_nodes
 from .network import RoutedNetwork
 from .recorder import Recorder, map_concurrently
-from .recovery import lose_majority_of_disks, restore_backup
+from .recovery import lose_majority_after_deposing_leader, lose_majority_of_disks, restore_backup
 from .workload import Workload, end_shortages, list_steps, open_account
 
 # Each sequence has the longest delay before one of its faults, so that all last about equally long.
 FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 5.0), (GATEWAY_FAULTS, 8.0))
+# Each starts as soon as the runbook of the one before has ended.
+CONSECUTIVE_FAULTS: list[Fault] = [
+    Injector.replace_replica,
+    restore_backup,
+    lose_majority_after_deposing_leader,
+    Injector.fail_over_to_standbys,
+    Injector.erase_replica_disks,
+    Injector.crash_all_replicas,
+]
 
 
 class Run:
@@ -99,6 +108,7 @@ class Run:
         self._inject_every_fault()
         while time.monotonic() < deadline:
             self._inject_every_fault()
+        self._inject_faults(Injector(recorder, self._fork_generator()), CONSECUTIVE_FAULTS, 0)
         recorder.print_step("ending the load and the shortages")
         stop_load()
         end_shortages(recorder)
