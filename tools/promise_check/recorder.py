@@ -136,11 +136,17 @@ class Recorder:
             attempt = self.attempt_command(replace(command, target="active"), node)
             if attempt.outcome not in ("applied", "rejected"):
                 raise CheckError(attempt.error)
-            repeat_request = partial(self.complete_command, command)
+            repeat_request = partial(self._repeat_command, command)
             self._requests[threading.get_ident()].append((attempt.end, repeat_request))
             return attempt
 
         return self.retry_call(str(command), get_final_attempt)
+
+    def _repeat_command(self, command: Command) -> None:
+        self.complete_command(command)
+        if command.action == "release":
+            # A repeated conflicting row holds its trade again; see docs/backup.md.
+            self.send_command(command.member, "release", command.subject)
 
     def attempt_command(self, command: Command, node: str) -> Command:
         """Send a member's command to `node`, or a deposit from the namespace of `node`."""
