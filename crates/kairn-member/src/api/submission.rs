@@ -3,8 +3,9 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::{
-    body::{Body, HttpBody},
+    body::Body,
     extract::State,
+    http::{HeaderMap, header::CONTENT_LENGTH},
     response::Response,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
@@ -19,7 +20,7 @@ use tokio::{
 use utoipa::IntoParams;
 
 use super::{
-    ApiState, MAX_REQUEST_TRADES,
+    ApiState,
     earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
     names::Names,
@@ -33,8 +34,6 @@ use crate::{MemberError, MemberNode, NewTrade, Submission, SubmissionProgress};
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
 const UNBUDGETED_BYTES: usize = 256 << 10;
-/// The JSON text of a valid trade is at least this long.
-const MIN_TRADE_BYTES: usize = 120;
 /// How long a request waits for room in a full outbox.
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(1);
 /// The most bytes of an invalid trade id that its result repeats.
@@ -59,8 +58,12 @@ pub(super) struct SubmitParameters {
 pub(super) async fn submit_trades(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<SubmitParameters>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
+    // The layer that times out a request's body drops the body's size hint.
+    let content_length = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    check_submission_size(content_length.unwrap_or(0), 0)?;
     let node = state.get_node()?;
     let environment = node.context().disk.environment.clone();
     let mut rows = read_submission(&state, &node, body).await?;
@@ -109,8 +112,6 @@ async fn read_submission(
     node: &MemberNode,
     body: Body,
 ) -> Result<Rows, ApiError> {
-    let body_bytes = body.size_hint().lower();
-    check_submission_size(body_bytes, 0)?;
     let jobs = split_body(body).map_ok(|fragment| state.convert(node, fragment, resolve_trades));
     let mut fragments = pin!(jobs.try_buffered(MAX_CONCURRENT_JOBS));
     let (mut rows, mut lookup) = (Rows::default(), SpellingLookup::new());
@@ -120,10 +121,6 @@ async fn read_submission(
         check_submission_size(0, rows.rows.len() + trades.len())?;
         for (index, trade) in lookup.find_repeats(node, misspelled).await {
             trades[index] = Ok(trade);
-        }
-        if rows.trades.is_empty() && trades.iter().any(Result::is_ok) {
-            // Growing by doubling would copy every trade. Unused capacity is never touched.
-            rows.trades.reserve((body_bytes as usize / MIN_TRADE_BYTES).min(MAX_REQUEST_TRADES));
         }
         trades.into_iter().for_each(|trade| rows.push_row(trade));
         rows.reserve_memory(&state.submission_budget)?;

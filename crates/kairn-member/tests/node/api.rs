@@ -8,6 +8,7 @@ use kairn_member::{
 use kairn_protocol::TradeDate;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{fixture::*, process_fixture::*};
 
@@ -319,4 +320,21 @@ async fn malformed_or_foreign_cursor_is_refused() {
     for number in boundaries {
         assert_eq!(get_status(format!("/v1/pending?after={number}")).await, StatusCode::OK);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn submission_with_an_oversized_content_length_is_refused_before_its_body() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let api = buyer.config.api.as_ref().unwrap();
+    let (token, length) = (load_secret(&api.token_file).unwrap(), (384 << 20) + 1);
+    let head = format!(
+        "POST /v1/trades HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {length}\r\n\r\n"
+    );
+    let mut stream = tokio::net::TcpStream::connect(api.listen_address).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 413"));
 }
