@@ -1,6 +1,6 @@
 //! Spreads faults over the time in which trades are played.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use anyhow::{Context, Result};
 use rand::{Rng, RngExt, seq::SliceRandom};
@@ -52,10 +52,12 @@ impl Cluster<'_> {
     /// Injects random ones of `kinds`, at gaps of up to `max_gap`, for as long as the load lasts.
     pub async fn inject_overlapping(&self, kinds: &[FaultKind], max_gap: Duration) -> Result<()> {
         self.authorities.may_be_restored.set(kinds.contains(&FaultKind::Restore));
-        let lock = tokio::sync::RwLock::new(());
+        let (lock, has_restore) = (tokio::sync::RwLock::new(()), Cell::new(false));
         let inject_fault = async || {
             let kind = *self.random.choose_item(kinds);
             let _guards = match kind {
+                // Only one restore strikes. The lock of each further one would put the faults in series.
+                FaultKind::Restore if has_restore.replace(true) => return Ok(()),
                 FaultKind::Restore => (None, Some(lock.write().await)),
                 _ => (Some(lock.read().await), None),
             };

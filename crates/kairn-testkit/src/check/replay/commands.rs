@@ -156,6 +156,7 @@ impl Replay {
                 continue;
             };
             let id_hash = hash_trade_id(group.trade_date, &trade_id);
+            tracing::debug!(member = %self.member, sequence = self.last_sequence, %trade_id, ?ack);
             if let TradeAck::Rejected(rejection) = ack {
                 self.history
                     .rejections
