@@ -76,3 +76,13 @@ One run used real processes: one replica and two members, on a network that 0.4.
 held trades and a used key went to the new release, back to 0.4.0, and forward again. Then came a standby, the activation of rules 4, SIGKILL with
 two queued trades, the runbook of `docs/member.md`, and a failback. `kairn promote` took 125 ms. Three withdrawals, repeated on both nodes, applied once each,
 only the back office's hold remained, and the audit passed.
+
+## A resubmission that overtakes its stored copy
+
+After a crash, a node holds stored trades whose callers are gone, and the back office submits the same trades again. The node sent the new group at once, and the stored one
+only after it had caught up. Seed 1356 rejected the new copy for an agreement's limit, which the back office saw. The stored copy waited for the next batch, when the limit
+was free, and settled.
+
+Removing the stored copy when the new one is answered does not work, because it may already be in flight. Tracking every trade in flight would also cover a caller that
+times out without a crash, but costs a hash-table entry per trade. So a new group waits until each group without a caller has its answer. After a restart, that delays
+the first acknowledgement by the catch-up and one round trip. A copy that the back office repeats to a running node can still overtake the first, whose own answer then says so.

@@ -148,12 +148,17 @@ impl TradeQueue {
     }
 
     /// Returns how many of the oldest chunks, the open one included, fit one group, and their trades.
+    /// Trades whose callers are gone share no group with others.
     fn measure_next_group(&self) -> (usize, usize) {
-        let sealed = self.chunks.iter().map(|Chunk { stored, .. }| {
-            ((stored.group.trade_date, stored.holds_conflicts), stored.trade_count)
+        let sealed = self.chunks.iter().map(|Chunk { stored, parts, .. }| {
+            (
+                (stored.group.trade_date, stored.holds_conflicts, parts.is_empty()),
+                stored.trade_count,
+            )
         });
         let OpenChunk { trades, holds_conflicts, .. } = &self.open;
-        let open = trades.first().map(|first| ((first.trade_date, *holds_conflicts), trades.len()));
+        let open =
+            trades.first().map(|first| ((first.trade_date, *holds_conflicts, false), trades.len()));
         let (mut group_kind, mut chunk_count, mut trade_count) = (None, 0, 0);
         for (kind, count) in sealed.chain(open) {
             if *group_kind.get_or_insert(kind) != kind || trade_count + count > MAX_GROUP_TRADES {

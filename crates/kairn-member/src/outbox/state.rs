@@ -127,10 +127,15 @@ impl OutboxState {
     /// Returns when the next group is due, if there is one and the windows have room.
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
-        let is_inherited = self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited);
+        let next_chunk = self.queue.chunks().front();
+        let is_inherited = next_chunk.is_some_and(|chunk| chunk.is_inherited);
+        // A new group may repeat a trade whose caller is gone. If it overtook that one, the back office
+        // could be told of a rejection, and the earlier copy then be accepted.
+        let is_blocked = next_chunk.is_none_or(|chunk| !chunk.parts.is_empty())
+            && self.open.values().any(|open| open.record_index.is_some() && open.parts.is_empty());
         let is_partial = !self.queue.is_next_group_complete();
         let has_room = has_room_for_group(&self.open, &self.sequences, is_partial);
-        (has_room && !self.is_suspended && !is_inherited).then(|| match is_partial {
+        (has_room && !self.is_suspended && !is_inherited && !is_blocked).then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
         })

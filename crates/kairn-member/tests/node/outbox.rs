@@ -90,3 +90,34 @@ async fn refused_trades_wait_with_the_reason_and_delay_no_funding_answer() {
     wait_for_batches(&buyer, 2).await;
     assert_buyer_books(&buyer, 800_000, 0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn resubmission_after_a_crash_does_not_overtake_the_stored_trade() {
+    // The stored group is signed again once the stream shows that it has not applied. With one of
+    // these delays, the resubmission would then be in flight.
+    for delay_ms in (0..36).step_by(3) {
+        let parameters = Parameters { max_batch_trades: 1, ..create_parameters() };
+        let mut fixture = Fixture::start(5, parameters).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let set_limit = async |limit| {
+            let command = Command::SetAgreements(vec![Agreement { submitter: BUYER, limit }]);
+            seller.execute_command(command, None).await.unwrap();
+        };
+        set_limit(AgreementLimit::Value(10)).await;
+        let mut trades = create_trades(BUYER, 0..2);
+        trades[0].terms.amount = 20;
+        fixture.set_isolated(BUYER, true);
+        buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+        sleep(BATCH_INTERVAL).await;
+        fixture.cut_power(buyer);
+        fixture.set_isolated(BUYER, false);
+        crate::proxy::delay_streams(&mut fixture, BUYER, Duration::from_millis(delay_ms));
+        let buyer = fixture.start_node(BUYER).await;
+        // The second trade fills the batch, so a later group waits for the next one.
+        let acks = buyer.submit_trades(trades).await.unwrap().wait_for_acks().await.unwrap();
+        assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::AgreementLimitExceeded));
+        set_limit(AgreementLimit::Unlimited).await;
+        wait_for_batches(&buyer, 4).await;
+        assert_buyer_books(&buyer, 10, 0).await;
+    }
+}
