@@ -34,6 +34,19 @@ The goal was a quarter less, and it was missed: the gain is 10%. The estimate be
 was never duplicated: `bench-history`, the files and processes of a test network, the steps of `load`, the reports and the result files. The shared
 fault bodies also keep two modes, alone and overlapping, because the documented behaviour of `bench --faults` and the freedom of the simulation differ.
 
+The harness then gained gateways and their faults, overload, lost machines, the activation of rules 4 and the checks below. These are all lines of the files in git
+(`git ls-files CRATE | xargs cat | wc -l`):
+
+| | 0.4.0 | now |
+|---|--:|--:|
+| `kairn-sim`, `kairn-dst` and `kairn-verification`, or `kairn-testkit` | 14,255 | 15,016 |
+| `kairn-scenario` | 3,986 | 2,720 |
+| the harness | 18,241 | 17,736 |
+| `kairn-audit`, a product of its own | 4,425 | 6,959 |
+| all five crates | 22,666 | 24,695 |
+
+So the harness is 3% smaller, and with the auditor 9% larger. A quarter less would need the removal of features, such as `bench-history` and the steps of `load`.
+
 ## Where each old check now is
 
 Paths are below `crates/kairn-testkit/src`. "Summaries" run in every run. "Record" runs for the mixed workload, and so in every seed, and in `load verify`.
@@ -157,6 +170,9 @@ Two failures looked like the product's, and were the harness's:
 - The mixed workload on real processes timed out in 2 of 24 runs. The first guess was a balance that the drain did not refill. In fact each probe left its `Submit` stream open,
   because its request stream never ended. After 32 probes a replica refused the probe member's calls, so later probes tested nothing, and a read of that member waited for 120 s.
   The in-memory transport drops such a stream, so no seed showed it.
+
+Of 3,000 later seeds, two found that a resubmission could overtake a member's stored trade ([standby.md](standby.md#a-resubmission-that-overtakes-its-stored-copy)). Two others
+timed out, because each further `restore` of a seed, which does nothing, still waited for all running faults and so put them in series.
 
 Of the first 400 seeds, one failed for the product. Seed 255 copied a member's disk while trades waited in its outbox. The node then sent them, and the back
 office got `MemberSuspended`. After a restart on the copy the node signed them again, and 56 rejected trades settled.
