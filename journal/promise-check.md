@@ -26,6 +26,19 @@ It needs Linux namespaces, `ip`, libfaketime and the Python client. `report.py` 
   A restore and a lost majority come between them.
 - **Loss of data.** Answers from the start of the backup until the recovery are exempt. Their requests are repeated, and those answers are checked.
 
+### Replicas on other machines
+
+A kill keeps the page cache, so only real machines test a power loss. In this mode the check runs the members and the gateways, and injects their faults.
+Whoever owns the replicas' machines injects any faults there that lose no majority of disks, at times that the check need not know.
+
+```sh
+python3 tools/promise_check kairn --create genesis --replica one:7400 --replica two:7400 --replica three:7400
+kairn replica --config genesis/network/replicas/1/replica.toml    # on each machine, with its id and a copy of genesis
+python3 tools/promise_check kairn --attach genesis --duration 240
+```
+
+The faults may start once it prints `the load has started`, and must end within `--duration`. No outage may last 90 s. Each run needs new replicas.
+
 ## Findings
 
 Three runs of a debug build of 5cac632, concurrently on a busy machine, took 180 to 190 s, and had 181,000 to 207,000 trades each.

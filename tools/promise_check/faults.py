@@ -92,7 +92,8 @@ class Injector:
         new_id = max(map(get_node_id, network.replicas)) + 1
         new_node = f"replicas/{new_id}"
         network.crash_nodes(old_node)
-        public_key, address = create_replica(network, new_node)
+        address = network.create_host(new_node)
+        public_key = create_replica(network, new_node, address)
         options = (f"--id={new_id}", f"--public-key={public_key}", f"--address={address}")
         network.run_operator_command("replace-replica", get_node_id(old_node), *options)
         network.run_operator_command("export-network", "exported.toml")
@@ -300,8 +301,8 @@ MEMBER_FAULTS: list[Fault] = [
     *[Injector.fail_over_to_standbys] * 3,
     Injector.recover_member_key,
 ]
-GATEWAY_FAULTS: list[Fault] = [
+GATEWAY_PROCESS_FAULTS: list[Fault] = [
     *[Injector.crash_all_gateways, Injector.pause_gateways] * 2,
-    *[Injector.partition_gateways_one_way] * 2,
     Injector.overload_network,
 ]
+GATEWAY_FAULTS = [*GATEWAY_PROCESS_FAULTS, *[Injector.partition_gateways_one_way] * 2]

@@ -2,8 +2,10 @@
 
 import re
 import shutil
+from collections.abc import Callable
+from pathlib import Path
 
-from .network import PORT, RoutedNetwork, get_node_id
+from .network import RoutedNetwork, get_node_id
 from .record import BATCH_INTERVAL_MS, CURRENCY, MemberSettings
 
 DEALER, BROKER, MATCHING_MEMBER = "DEALDEFF", "BROKDEFF", "MTCHDEFF"
@@ -24,11 +26,10 @@ FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", 
 # Nobody holds it until the faults have ended.
 UNFUNDED_ISIN = "GB0002634946"
 REPLICA_COUNT, GATEWAY_COUNT = 5, 2
-FIRST_API_PORT = 7300
+FIRST_API_PORT, FIRST_GATEWAY_PORT = 7300, 7600
 
 COMMON_CONFIG = 'network_file = "../../network.toml"\nkey_file = "key.pem"\n'
-SERVER_CONFIG = f'{COMMON_CONFIG}listen_address = "0.0.0.0:{PORT}"\n'
-REPLICA_CONFIG = f"""{SERVER_CONFIG}data_directory = "data"
+REPLICA_CONFIG = """data_directory = "data"
 lost_replicas = []
 [tuning]
 snapshot_interval_batches = 5
@@ -45,17 +46,24 @@ def generate_key(network: RoutedNetwork, name: str) -> str:
     return str(re.findall("[0-9a-f]{64}", str(network.run_command("keygen", f"network/{name}")))[0])
 
 
-def create_replica(network: RoutedNetwork, node: str) -> tuple[str, str]:
-    """Return the public key and the address."""
+def format_server_config(address: str) -> str:
+    host, _, port = address.rpartition(":")
+    listen_host = host if host.startswith("127.") else "0.0.0.0"
+    return f'{COMMON_CONFIG}listen_address = "{listen_host}:{port}"\n'
+
+
+def create_replica(network: RoutedNetwork, node: str, address: str) -> str:
+    """Return the public key."""
     public_key = generate_key(network, node)
-    network.get_config_path(node).write_text(f"id = {get_node_id(node)}\n{REPLICA_CONFIG}")
-    return public_key, network.create_host(node)
+    config = f"id = {get_node_id(node)}\n{format_server_config(address)}{REPLICA_CONFIG}"
+    network.get_config_path(node).write_text(config)
+    return public_key
 
 
-def create_gateway(network: RoutedNetwork, node: str) -> None:
+def create_gateway(network: RoutedNetwork, node: str, address: str) -> None:
     options = [f"--public-key={generate_key(network, node)}", f"--id={get_node_id(node)}"]
-    network.get_config_path(node).write_text(SERVER_CONFIG)
-    network.run_command("operator", "add-gateway", *options, "--address", network.create_host(node))
+    network.get_config_path(node).write_text(format_server_config(address))
+    network.run_command("operator", "add-gateway", *options, "--address", address)
     network.start_nodes(node)
 
 
@@ -79,17 +87,34 @@ def create_member(network: RoutedNetwork, bic: str, first_port: int) -> None:
         network.start_nodes(node)
 
 
-def found_network(network: RoutedNetwork) -> None:
-    network.replicas = [f"replicas/{index + 1}" for index in range(REPLICA_COUNT)]
-    network.gateways = [f"gateways/{index + 1}" for index in range(GATEWAY_COUNT)]
+def create_genesis(network: RoutedNetwork, replica_addresses: list[str]) -> None:
+    """Write `network.toml`, the first keys and each replica's configuration."""
     options = [
         f"--{name}-key={generate_key(network, name)}" for name in ("operator", "central-bank")
     ]
-    options += [f"--replica={'@'.join(create_replica(network, node))}" for node in network.replicas]
+    for index, address in enumerate(replica_addresses):
+        public_key = create_replica(network, f"replicas/{index + 1}", address)
+        options.append(f"--replica={public_key}@{address}")
     network.run_command(
         "operator", "create-network", "network/network.toml", f"--currency={CURRENCY}", *options
     )
+
+
+def found_local_network(network: RoutedNetwork) -> None:
+    network.replicas = [f"replicas/{index + 1}" for index in range(REPLICA_COUNT)]
+    create_genesis(network, [network.create_host(node) for node in network.replicas])
     network.start_nodes(*network.replicas)
+    admit_parties(network, network.create_host)
+
+
+def found_remote_network(network: RoutedNetwork, genesis_directory: Path) -> None:
+    """Use the replicas that others run from the files of `create_genesis`."""
+    directory = shutil.copytree(genesis_directory / "network", network.directory / "network")
+    network.replicas = [f"replicas/{path.name}" for path in directory.glob("replicas/*")]
+    admit_parties(network, lambda node: f"127.0.0.1:{FIRST_GATEWAY_PORT + get_node_id(node) - 1}")
+
+
+def admit_parties(network: RoutedNetwork, allocate_address: Callable[[str], str]) -> None:
     network.wait_for_all_replicas()
     for arguments in (
         ("admit-issuer", generate_key(network, "depository")),
@@ -100,8 +125,9 @@ def found_network(network: RoutedNetwork) -> None:
         ("parameters", f"--funding-timeout-ms={BATCH_INTERVAL_MS * 6 // 5}"),
     ):
         network.run_command("operator", *arguments)
+    network.gateways = [f"gateways/{index + 1}" for index in range(GATEWAY_COUNT)]
     for node in network.gateways:
-        create_gateway(network, node)
+        create_gateway(network, node, allocate_address(node))
     for index, bic in enumerate(MEMBERS):
         create_member(network, bic, FIRST_API_PORT + 2 * index)
     network.run_command("operator", "schedule")

@@ -32,6 +32,7 @@ def run_ip_commands(commands: Iterable[str], prefix: Iterable[str] = ()) -> None
 class RoutedNetwork(LocalNetwork):
     """The caller's namespace has the member nodes and the clients, and routes between the others.
 
+    A node for which `create_host` was not called runs in the caller's namespace.
     Threads may share one, if each node is controlled by one thread at a time.
     """
 
@@ -39,10 +40,11 @@ class RoutedNetwork(LocalNetwork):
         super().__init__(directory, executable)
         self.replicas: list[str] = []
         self.gateways: list[str] = []
-        self._faketime_library = find_faketime_library()
         self._hosts: dict[str, str] = {}
         self._namespace_holders: dict[str, subprocess.Popen[bytes]] = {}
         self._process_lock = threading.Lock()
+
+    def _enable_routing(self) -> None:
         links = json.loads(subprocess.check_output(["ip", "-json", "link", "show", "up"]))
         check_equal("the active links of the new namespace", [link for link in links if link], [])
         run_ip_commands(["link set lo up"])
@@ -50,6 +52,8 @@ class RoutedNetwork(LocalNetwork):
 
     def create_host(self, node: str) -> str:
         """Create the node's namespace, and return its `host:port`."""
+        if not self._hosts:
+            self._enable_routing()
         holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE
         )
@@ -124,7 +128,7 @@ class RoutedNetwork(LocalNetwork):
             config_path, offset_path = self.get_config_path(node), self.get_path(node, "faketime")
             command = self._get_namespace_prefix(node)
             if offset_path.exists() and offset_path.read_text() != "+0d":
-                command += ["env", f"LD_PRELOAD={self._faketime_library}"]
+                command += ["env", f"LD_PRELOAD={find_faketime_library()}"]
                 command += [f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1"]
                 command += ["FAKETIME_DONT_FAKE_MONOTONIC=1"]
             command += [str(self.executable), config_path.stem, "--config", str(config_path)]

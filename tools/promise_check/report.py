@@ -44,6 +44,11 @@ class Report:
         if not is_satisfied:
             self.violations[promise].append((rule, evidence))
 
+    def omit_promises(self, promises: tuple[str, ...]) -> None:
+        """Require no check of `promises`. A violation of one still fails."""
+        for promise in promises:
+            del self.check_counts[promise]
+
     def has_passed(self) -> bool:
         """A promise without any check fails too."""
         return not self.violations and all(self.check_counts.values())

@@ -5,6 +5,7 @@ See journal/promise-check.md.
 
 import argparse
 import gc
+import itertools
 import os
 import pickle
 import queue
@@ -20,9 +21,23 @@ from functools import partial
 from pathlib import Path
 
 from . import readers
+from .arguments import parse_arguments
 from .checker import check_record
-from .faults import GATEWAY_FAULTS, MEMBER_FAULTS, REPLICA_FAULTS, Fault, Injector
-from .founding import MEMBERS, found_network, list_member_nodes
+from .faults import (
+    GATEWAY_FAULTS,
+    GATEWAY_PROCESS_FAULTS,
+    MEMBER_FAULTS,
+    REPLICA_FAULTS,
+    Fault,
+    Injector,
+)
+from .founding import (
+    MEMBERS,
+    create_genesis,
+    found_local_network,
+    found_remote_network,
+    list_member_nodes,
+)
 from .network import RoutedNetwork
 from .recorder import Recorder, map_concurrently
 from .recovery import lose_majority_after_deposing_leader, lose_majority_of_disks, restore_backup
@@ -42,10 +57,15 @@ CONSECUTIVE_FAULTS: list[Fault] = [
 
 
 class Run:
-    def __init__(self, recorder: Recorder, seed: int, duration_seconds: float, rate: int) -> None:
-        self.recorder, self.seed = recorder, seed
-        self.duration_seconds, self.rate = duration_seconds, rate
-        self._generator = random.Random(seed)
+    """Runs every node itself, and injects every fault."""
+
+    # The promises that the run's faults cannot test.
+    untested_promises: tuple[str, ...] = ()
+
+    def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
+        self.recorder, self.seed = recorder, arguments.seed
+        self.duration_seconds, self.rate = arguments.duration, arguments.rate
+        self._generator = random.Random(self.seed)
         # The first exception of any thread, or None once the record is complete.
         self._results: queue.Queue[Exception | None] = queue.Queue()
 
@@ -86,7 +106,7 @@ class Run:
 
     def _run_phases(self) -> None:
         recorder = self.recorder
-        found_network(recorder.network)
+        self._found_network()
         for bic in MEMBERS:
             map_concurrently(recorder.wait_for_node, list_member_nodes(bic))
         map_concurrently(partial(open_account, recorder), MEMBERS)
@@ -105,10 +125,8 @@ class Run:
         )
         deadline = time.monotonic() + self.duration_seconds
         recorder.network.wait_for_batches(2)
-        self._inject_every_fault()
-        while time.monotonic() < deadline:
-            self._inject_every_fault()
-        self._inject_faults(Injector(recorder, self._fork_generator()), CONSECUTIVE_FAULTS, 0)
+        recorder.print_step("the load has started")
+        self._inject_faults_until(deadline)
         recorder.print_step("ending the load and the shortages")
         stop_load()
         end_shortages(recorder)
@@ -121,6 +139,15 @@ class Run:
         stop_readers()
         recorder.network.check_nodes_running()
         self._results.put(None)
+
+    def _found_network(self) -> None:
+        found_local_network(self.recorder.network)
+
+    def _inject_faults_until(self, deadline: float) -> None:
+        self._inject_every_fault()
+        while time.monotonic() < deadline:
+            self._inject_every_fault()
+        self._inject_faults(Injector(self.recorder, self._fork_generator()), CONSECUTIVE_FAULTS, 0)
 
     def _inject_faults(self, injector: Injector, faults: list[Fault], max_delay: float) -> None:
         for fault in faults:
@@ -151,27 +178,38 @@ class Run:
                 self._inject_faults(injector, [losses[index]], 0)
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="tools/promise_check", description=__doc__)
-    parser.add_argument("executable", type=Path, help="the kairn executable")
-    parser.add_argument("--seed", type=int, default=1, help="of the load and the order of faults")
-    parser.add_argument(
-        "--duration",
-        type=float,
-        default=0,
-        metavar="SECONDS",
-        help="repeat the round of all faults until this time has passed (default: one round)",
-    )
-    parser.add_argument("--rate", type=int, default=3000, help="the most new trades per second")
-    parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
-    arguments = parser.parse_args()
-    if shutil.which(arguments.executable.resolve()) is None:
-        parser.error(f"{arguments.executable} is not an executable file")
-    return arguments
+class RemoteRun(Run):
+    """Runs only the members and the gateways. Others run the replicas, and inject their faults."""
+
+    untested_promises = ("MinorityRefusal",)
+
+    def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
+        super().__init__(recorder, arguments)
+        self._genesis_directory: Path = arguments.attach
+
+    def _found_network(self) -> None:
+        found_remote_network(self.recorder.network, self._genesis_directory)
+
+    def _inject_faults_until(self, deadline: float) -> None:
+        def build_step(faults: list[Fault], max_delay: float) -> Callable[[], None]:
+            injector = Injector(self.recorder, self._fork_generator())
+            shuffled_faults = itertools.cycle(injector.generator.sample(faults, len(faults)))
+            return lambda: self._inject_faults(injector, [next(shuffled_faults)], max_delay)
+
+        steps = [build_step(MEMBER_FAULTS, 5.0), build_step(GATEWAY_PROCESS_FAULTS, 8.0)]
+        stop_faults = self._start_loops(steps)
+        time.sleep(max(0.0, deadline - time.monotonic()))
+        stop_faults()
+        self.recorder.network.wait_for_all_replicas()
 
 
 def main() -> int:
     arguments = parse_arguments()
+    if arguments.create:
+        arguments.create.mkdir(parents=True)
+        network = RoutedNetwork(arguments.create.resolve(), arguments.executable.resolve())
+        create_genesis(network, arguments.replica)
+        return 0
     # Collections of the growing record would stall every client.
     gc.disable()
     directory = Path(tempfile.mkdtemp(prefix="kairn-promises-"))
@@ -179,7 +217,8 @@ def main() -> int:
     # A build during the run must not change the executable of restarted nodes.
     executable = Path(shutil.copy(arguments.executable, directory / "kairn"))
     recorder = Recorder(RoutedNetwork(directory, executable))
-    error = Run(recorder, arguments.seed, arguments.duration, arguments.rate).record_history()
+    run = (RemoteRun if arguments.attach else Run)(recorder, arguments)
+    error = run.record_history()
     if error:
         traceback.print_exception(error)
         print(f"FAILED: the run ended early, so its record was not checked: {error}")
@@ -188,6 +227,7 @@ def main() -> int:
         recorder.network.kill_nodes()
         recorder.print_step("checking the record")
         report = check_record(recorder.record)
+        report.omit_promises(run.untested_promises)
         print(report.format_table())
         has_passed = report.has_passed()
     if has_passed and not arguments.keep:
