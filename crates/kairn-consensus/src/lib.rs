@@ -19,7 +19,6 @@ mod backup;
 mod campaign_guards;
 mod clock;
 mod codec;
-mod commit_notices;
 mod config;
 mod delivery;
 mod detector;

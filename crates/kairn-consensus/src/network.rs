@@ -31,7 +31,6 @@ use tonic::{Response, Status, Streaming};
 use crate::{
     campaign_guards::CampaignLimit,
     codec::PayloadCodec,
-    commit_notices::omit_commit_notices,
     detector::FailureDetector,
     output::SnapshotPoint,
     raft_types::*,
@@ -130,7 +129,6 @@ impl Link {
         input: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     ) -> RpcResult<BoxStream<'_, RpcResult<AppendResult<Types>>>> {
         let state = Arc::new(StreamState::default());
-        let input = omit_commit_notices(input, |request| request.entries.is_empty()).boxed();
         let seed = (input, self.clone(), state.clone());
         let requests = stream::unfold(seed, |(mut input, link, state)| async move {
             let Some(request) = input.next().await else {

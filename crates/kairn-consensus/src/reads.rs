@@ -7,13 +7,15 @@ use openraft::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    commit_notices::BUSY_INTERVAL,
     error::ConsensusError,
     node::{Node, PendingRead},
     raft::Raft,
     status::Status,
     transport::{CALL_TIMEOUT, ControlMethod},
 };
+
+/// A leader that proposed an entry this recently is expected to propose another as soon.
+const BUSY_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadScope {

@@ -4,14 +4,19 @@
 use std::{
     fmt::Display,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
-use futures::{StreamExt, future, stream::BoxStream};
+use futures::{
+    Stream, StreamExt, future,
+    stream::{self, BoxStream},
+};
 use kairn_api::Caller;
 use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
 use kairn_protocol::{PublicKey, ReplicaId};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::Serialize;
+use tokio::sync::mpsc;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
@@ -30,6 +35,8 @@ use crate::{
     },
 };
 
+/// Above the interval between entries under load, and below the heartbeat interval.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
 /// Decoding can wait for the network, and these many appends wait at the same time.
 const MAX_DECODING_APPENDS: usize = 64;
 
@@ -146,6 +153,21 @@ fn accept_append(
     Ok(request)
 }
 
+/// Holds each deferrable reply until the next one is ready, so that both share a packet.
+///
+/// An append without entries only announces a commit, and the leader needs nothing from its reply.
+fn defer_replies<T: Send>(
+    replies: impl Stream<Item = (T, bool)> + Send,
+) -> impl Stream<Item = T> + Send {
+    stream::unfold(Box::pin(replies.peekable()), async |mut replies| {
+        let (reply, is_deferrable) = replies.next().await?;
+        if is_deferrable {
+            tokio::time::timeout(MAX_REPLY_DELAY, replies.as_mut().peek()).await.ok();
+        }
+        Some((reply, replies))
+    })
+}
+
 #[tonic::async_trait]
 impl raft_server::Raft for Service {
     type AppendStream = BoxStream<'static, Result<Envelope, Status>>;
@@ -157,6 +179,8 @@ impl raft_server::Raft for Service {
         let Call { node, key, caller, message: envelopes } = self.authorize(request)?;
         let raft = node.get_raft().map_err(to_refusal)?;
         let service = Self(self.0.clone());
+        // One item per append in Raft's pipeline, which is bounded.
+        let (count_sender, mut entry_counts) = mpsc::unbounded_channel();
         let codec = node.config.payload_codec.clone();
         let envelopes = envelopes.map(move |envelope| {
             let codec = codec.clone();
@@ -171,9 +195,15 @@ impl raft_server::Raft for Service {
             });
             future::ready(request.inspect_err(|error| tracing::debug!(%caller, %error)).ok())
         });
+        let requests =
+            requests.inspect(move |request| _ = count_sender.send(request.entries.len()));
+        let results = raft.stream_append(requests).map(move |result| {
+            let is_deferrable = entry_counts.try_recv() == Ok(0) && matches!(result, Ok(Ok(_)));
+            (result, is_deferrable)
+        });
         let (transport, reports) = (node.transport.clone(), node.reports.clone());
         let stream_watch = StreamWatch::new(&node, caller);
-        let replies = raft.stream_append(requests).map(move |result| {
+        let replies = defer_replies(results).map(move |result| {
             let _ = &stream_watch;
             transport.authorize_caller(&key)?;
             Ok(reports.attach_to_reply(wire::encode_append_result(result.map_err(to_refusal)?)))

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest, VoteResponse};
@@ -156,6 +156,23 @@ async fn grants_a_pre_vote_only_once_the_leader_is_suspected() {
         let reply = create_client(&cluster, 3).pre_vote(request.clone()).await.unwrap();
         let response: VoteResponse<Types> = reply.get_ref().decode_header().unwrap();
         assert_eq!(response.vote_granted, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_a_commit_notice_together_with_the_next_entry() {
+    let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let mut replies = create_client(&cluster, SENDER).append(requests).await.unwrap().into_inner();
+    let next = create_log_id(9, last.index + 1);
+    for (append, wait_ms, expected_count) in [
+        (create_append(9, last, &[]), 10, 0),
+        (create_append(9, last, &[next]), 5, 2),
+        (create_append(9, next, &[]), 30, 1),
+    ] {
+        sender.unbounded_send(append).unwrap();
+        sleep_ms(wait_ms).await;
+        assert_eq!(std::iter::from_fn(|| replies.next().now_or_never()).count(), expected_count);
     }
 }
 
