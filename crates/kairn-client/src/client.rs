@@ -139,7 +139,7 @@ impl Client {
 
     /// Returns the server that a command would go to now, or `None` without an open `Submit` stream.
     pub fn get_submit_server(&self) -> Option<ServerId> {
-        Some(self.shared.submitter.get()?.find_open_server(|_| true)?.id)
+        self.shared.submitter.get()?.get_active_server()
     }
 
     /// Like [`Self::get_submit_server`], but `None` for a gateway.

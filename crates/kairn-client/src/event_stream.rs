@@ -162,8 +162,7 @@ impl EventStream {
         let is_allowed = self.is_gateway_allowed
             && self.fallback_end < Some(Instant::now())
             && self.oversized_cursor != Some(self.cursor);
-        let submitter = self.client.shared.submitter.get().filter(|_| is_allowed)?;
-        submitter.find_open_server(|server| server.get_preference().is_usable_gateway())
+        self.client.shared.submitter.get().filter(|_| is_allowed)?.find_event_gateway()
     }
 
     /// Returns the open subscription, unless there is a better server for it.

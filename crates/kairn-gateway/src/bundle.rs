@@ -5,7 +5,7 @@ use kairn_protocol::{
     DecodeError, Entry, GatewayId, PublicKey, SignedCommand, decode, decode_next, encode,
     encode_into,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     broadcast::{BundleId, Span},
@@ -19,7 +19,7 @@ const ENVELOPE_BYTES: usize = 208;
 /// verification of the signature, and says where the reply goes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
-    /// The leader sets this from the key of the connection.
+    /// The leader replaces this with the owner of the connection's key.
     pub gateway: GatewayId,
     /// The key with which the member connected. The reply is sealed for it.
     pub member_key: PublicKey,
@@ -32,13 +32,14 @@ pub struct BundledCommand {
     pub command: SignedCommand,
     /// `None` for a replica's direct caller.
     pub endorsement: Option<Endorsement>,
-    /// Where the followers find the command's bytes, if its bundle was broadcast.
-    pub span: Option<Span>,
+    /// Where the followers find the bytes of the command and of its endorsement, if its bundle was
+    /// broadcast.
+    pub spans: [Option<Span>; 2],
 }
 
 impl From<SignedCommand> for BundledCommand {
     fn from(command: SignedCommand) -> Self {
-        Self { command, endorsement: None, span: None }
+        Self { command, endorsement: None, spans: [None; 2] }
     }
 }
 
@@ -54,11 +55,20 @@ fn allocate_buffer(commands: &[BundledCommand]) -> Vec<u8> {
     Vec::with_capacity(commands.iter().map(|it| it.command.payload.len() + ENVELOPE_BYTES).sum())
 }
 
-/// Appends nothing if no command has an endorsement, which is what release 0.4.0 can read.
-fn encode_endorsements(commands: &[BundledCommand], buffer: &mut Vec<u8>) {
-    if commands.iter().any(|it| it.endorsement.is_some()) {
-        encode_into(&commands.iter().map(|it| &it.endorsement).collect::<Vec<_>>(), buffer);
+/// Returns the offsets at which each endorsement starts, and at which the last one ends.
+///
+/// It appends nothing if no command has an endorsement, which is what release 0.4.0 can read.
+fn encode_endorsements(commands: &[BundledCommand], buffer: &mut Vec<u8>) -> Vec<usize> {
+    if commands.iter().all(|it| it.endorsement.is_none()) {
+        return Vec::new();
     }
+    encode_into(&commands.len(), buffer);
+    let mut offsets = vec![buffer.len()];
+    offsets.extend(commands.iter().map(|it| {
+        encode_into(&it.endorsement, buffer);
+        buffer.len()
+    }));
+    offsets
 }
 
 fn decode_endorsements(bytes: &[u8]) -> Result<Vec<Option<Endorsement>>, DecodeError> {
@@ -72,47 +82,67 @@ pub(crate) fn encode_bundle(id: BundleId, commands: &[BundledCommand]) -> Bundle
     Bundle { id, commands: encoded.into(), endorsements: endorsements.into() }
 }
 
-pub(crate) fn measure_encoding(command: &SignedCommand) -> usize {
+fn measure_encoding(command: &SignedCommand) -> usize {
     let SignedCommand { signer, sequence, payload, signature } = command;
     encode(&(signer, sequence, payload.len())).len() + payload.len() + signature.0.len()
 }
 
+/// Decodes a list on demand, and returns each item with its span. `bytes` start at `offset` of the bundle.
+fn decode_list<T: DeserializeOwned>(
+    bytes: &[u8],
+    bundle: BundleId,
+    offset: usize,
+) -> Result<impl Iterator<Item = Result<(T, Span), DecodeError>>, DecodeError> {
+    let (mut remainder, end_offset) = (bytes, offset + bytes.len());
+    Ok((0..decode_next::<usize>(&mut remainder)?).map(move |_| {
+        let start = end_offset - remainder.len();
+        let item = decode_next(&mut remainder)?;
+        Ok((item, Span { bundle, start, end: end_offset - remainder.len() }))
+    }))
+}
+
 /// Decodes a bundle from `gateway`. One from a replica has no endorsements.
+///
+/// Spans refer to the bundle's commands, followed by its endorsements.
 pub fn decode_bundle(
     bundle: &Bundle,
     gateway: Option<GatewayId>,
 ) -> Result<Vec<BundledCommand>, DecodeError> {
-    // Each is decoded with its command. A whole list of `None` would take far more memory than bytes.
-    let mut endorsements = &bundle.endorsements[..];
-    let endorsement_count =
-        if endorsements.is_empty() { 0 } else { decode_next(&mut endorsements)? };
-    let mut endorsements =
-        (0usize..endorsement_count).map(|_| decode_next::<Option<Endorsement>>(&mut endorsements));
-    let (mut remainder, length) = (&bundle.commands[..], bundle.commands.len());
-    let commands = (0..decode_next::<usize>(&mut remainder)?).map(|_| {
-        let start = length - remainder.len();
-        let command = decode_next(&mut remainder)?;
-        let span = Span { bundle: bundle.id, start, end: length - remainder.len() };
-        // An entry has the shortest encoding, so it does not repeat a padded one.
-        let has_span = bundle.id != 0 && span.end - start == measure_encoding(&command);
-        let endorsement = endorsements.next().transpose()?.flatten().zip(gateway);
+    let Bundle { id, commands, endorsements } = bundle;
+    let endorsements = (!endorsements.is_empty())
+        .then(|| decode_list::<Option<Endorsement>>(endorsements, *id, commands.len()));
+    let mut endorsements = endorsements.transpose()?.into_iter().flatten();
+    let commands = decode_list(commands, *id, 0)?.map(|item| {
+        let (command, span) = item?;
+        let (claimed, endorsement_span) = endorsements.next().transpose()?.unzip();
+        let claimed = claimed.flatten().zip(gateway);
+        let is_unchanged = claimed.as_ref().is_some_and(|(it, gateway)| it.gateway == *gateway);
         Ok(BundledCommand {
             command,
-            endorsement: endorsement.map(|(it, gateway)| Endorsement { gateway, ..it }),
-            span: has_span.then_some(span),
+            endorsement: claimed.map(|(it, gateway)| Endorsement { gateway, ..it }),
+            spans: [Some(span), endorsement_span.filter(|_| is_unchanged)],
         })
     });
     commands.collect()
 }
 
-/// Returns a log entry's payload, and the length of the [`Entry`] that its endorsements follow.
-pub(crate) fn encode_entry(commands: &[BundledCommand]) -> (Bytes, usize) {
+/// Returns a log entry's payload, and the ascending offsets at which it repeats spans of bundles.
+pub(crate) fn encode_entry(commands: &[BundledCommand]) -> (Bytes, Vec<(usize, Span)>) {
     let mut payload = allocate_buffer(commands);
     let entry = Entry::Commands(commands.iter().map(|it| it.command.clone()).collect());
     encode_into(&entry, &mut payload);
-    let entry_bytes = payload.len();
-    encode_endorsements(commands, &mut payload);
-    (payload.into(), entry_bytes)
+    let mut command_offsets = vec![payload.len(); commands.len() + 1];
+    for (index, item) in commands.iter().enumerate().rev() {
+        command_offsets[index] = command_offsets[index + 1] - measure_encoding(&item.command);
+    }
+    let offsets = [command_offsets, encode_endorsements(commands, &mut payload)];
+    let repetitions = offsets.iter().enumerate().flat_map(|(kind, offsets)| {
+        offsets.array_windows().zip(commands).filter_map(move |(&[start, end], item)| {
+            // An entry has the shortest encoding, so it does not repeat a padded one.
+            Some((start, item.spans[kind].filter(|span| span.end - span.start == end - start)?))
+        })
+    });
+    (payload.into(), repetitions.collect())
 }
 
 /// Decodes the payload of any log entry. The endorsements are by index of command, or none.

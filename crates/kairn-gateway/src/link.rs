@@ -57,8 +57,6 @@ pub struct ReplicaState {
     pub tick: TickHint,
     /// The recent mean time from the preparation of an entry until its events are written.
     pub apply_latency: Duration,
-    /// Without a tick, the least time between two bundles of this gateway.
-    pub bundle_interval: Duration,
     /// The rate from which this gateway sends its bundles to the followers too.
     pub broadcast_bytes_per_second: u64,
 }

@@ -141,7 +141,7 @@ impl<S: Submitter> Session<S> {
                 Some(rejection) => Some(Outcome::Rejected(rejection)),
                 None => {
                     let id = CommandId::new(&command, self.submitter.get_network_id());
-                    let command = BundledCommand { command, endorsement, span: None };
+                    let command = BundledCommand { command, endorsement, spans: [None; 2] };
                     let intake = self.submitter.get_intake();
                     let result = intake.take_command(command, id, &conditions, &self.reply_sender);
                     result.err().map(Outcome::Refused)

@@ -40,7 +40,7 @@ pub type ConsoleConfig = ServerConfig<7500>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two messages with commands from a follower or a gateway.
+    /// The least time between two messages with commands from a follower.
     pub forward_interval_ms: u64,
     /// The least time between two log entries with commands, unless an entry is full.
     pub proposal_interval_ms: u64,
@@ -50,13 +50,9 @@ pub struct Tuning {
     /// The gateways broadcast from the same total rate.
     #[serde(alias = "spread_bytes_per_second")]
     pub broadcast_bytes_per_second: u64,
-    /// While the network has gateways: the common period of groups, bundles and entries. With 0, each
-    /// hop has only its own least interval. 15 gives a third of the entries, for leaders that packets
-    /// saturate. It is off because its latency is not measured on separate machines. See `journal/gateways.md`.
+    /// While the network has gateways, the common period of groups, bundles and entries. A shorter one
+    /// lowers the latency, and costs the leader more packets. See `journal/gateways.md`.
     pub tick_interval_ms: u64,
-    /// Without a tick, the bundles a second that the leader asks of all gateways together, for every two cores or
-    /// fewer. More lower the latency, and each costs a packet. See `journal/gateways.md`.
-    pub bundles_per_second: u32,
     /// One member's quota of command bytes per second, for each core of the replica.
     pub member_bytes_per_second_per_core: u64,
     /// The bytes of old history per second that all clients together may read while trades arrive, for
@@ -88,8 +84,7 @@ impl Default for Tuning {
         Self {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
-            tick_interval_ms: 0,
-            bundles_per_second: 1_000,
+            tick_interval_ms: 12,
             broadcast_bytes_per_second: 2 << 20,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
@@ -161,8 +156,7 @@ impl Validate for ReplicaConfig {
         let ranges = [
             ("id", self.id, 1..=u64::MAX),
             ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
-            ("tuning.bundles_per_second", tuning.bundles_per_second.into(), 100..=100_000),
-            ("tuning.tick_interval_ms", tuning.tick_interval_ms, 0..=100),
+            ("tuning.tick_interval_ms", tuning.tick_interval_ms, 2..=100),
             ("tuning.proposal_interval_ms", tuning.proposal_interval_ms, 0..=100),
             (
                 "tuning.member_bytes_per_second_per_core",

@@ -62,6 +62,8 @@ struct SharedState {
     open_servers: Vec<Arc<Server>>,
     /// The payload bytes that were submitted, which decay with each tick.
     recent_bytes: usize,
+    /// Whether large trade groups are spread over several gateways, and may overtake each other.
+    is_striping: bool,
     /// That of the best open server.
     tick: Option<Tick>,
     /// Makes the [`Submitter`] start its hedge timer.
@@ -104,9 +106,16 @@ impl SubmitterHandle {
         Self { state, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// Returns the best server with an open stream for which `is_eligible` holds.
-    pub fn find_open_server(&self, is_eligible: impl Fn(&Server) -> bool) -> Option<Arc<Server>> {
-        self.state.lock().open_servers.iter().find(|server| is_eligible(server)).cloned()
+    /// Returns the best usable gateway with an open stream. A client that stripes its groups gets none,
+    /// because its events would overload any one gateway.
+    pub fn find_event_gateway(&self) -> Option<Arc<Server>> {
+        let state = self.state.lock();
+        let mut servers = state.open_servers.iter().filter(|_| !state.is_striping);
+        servers.find(|server| server.get_preference().is_usable_gateway()).cloned()
+    }
+
+    pub fn get_active_server(&self) -> Option<ServerId> {
+        self.state.lock().open_servers.first().map(|server| server.id)
     }
 
     pub fn get_tick(&self) -> Option<Tick> {

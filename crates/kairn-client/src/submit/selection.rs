@@ -6,7 +6,7 @@ use crate::server::Server;
 
 /// The active stream and a standby, so that a failover costs no handshake.
 const STREAM_COUNT: usize = 2;
-const STRIPED_STREAM_COUNT: usize = 4;
+const STRIPED_STREAM_COUNT: usize = 8;
 /// After this many gateways have failed, the others may be lost too.
 const MAX_FAULTY_GATEWAYS: usize = 2;
 

@@ -31,9 +31,9 @@ const MEAN_OPENING_TICKS: u64 = 8;
 const MIN_STREAM_LIFETIME: Duration = Duration::from_secs(10);
 /// `SharedState::recent_bytes` covers about this many ticks.
 const RATE_TICKS: usize = 20;
-/// About 200,000 trades a second. A gateway sends each trade to every replica, so one core of it
-/// carries little more.
-const MIN_STRIPED_BYTES_PER_TICK: usize = 600_000;
+/// About 100,000 trades a second. A gateway sends each trade to every replica, so one core of it
+/// carries little more. Striping ends at half of this, so that bursts do not switch it.
+const MIN_STRIPED_BYTES_PER_TICK: usize = 300_000;
 
 pub(super) struct Submitter {
     servers: Arc<ServerSet>,
@@ -44,14 +44,12 @@ pub(super) struct Submitter {
     hedger: Hedger,
     /// The active server and its standby, if both streams are open.
     hedge_pair: Option<[ServerId; 2]>,
-    /// Whether large trade groups are spread over several gateways, and may overtake each other.
-    is_striping: bool,
 }
 
 impl Submitter {
     pub fn new(servers: Arc<ServerSet>, state: Arc<Mutex<SharedState>>) -> Self {
         let (streams, silences, hedger) = Default::default();
-        Self { servers, state, streams, silences, hedger, hedge_pair: None, is_striping: false }
+        Self { servers, state, streams, silences, hedger, hedge_pair: None }
     }
 
     pub async fn run(mut self) {
@@ -136,8 +134,9 @@ impl Submitter {
         }
         let bytes_per_tick = state.recent_bytes / RATE_TICKS;
         state.recent_bytes -= bytes_per_tick;
+        state.is_striping =
+            bytes_per_tick >= MIN_STRIPED_BYTES_PER_TICK / if state.is_striping { 2 } else { 1 };
         drop(state);
-        self.is_striping = bytes_per_tick >= MIN_STRIPED_BYTES_PER_TICK;
         for index in (0..self.streams.len()).rev() {
             let stream = &mut self.streams[index];
             let is_waiting = self.state.lock().pending.is_waiting_at(stream.server.id);
@@ -221,10 +220,11 @@ impl Submitter {
         if std::mem::replace(&mut self.hedge_pair, hedge_pair) != hedge_pair {
             self.hedger.cancel_hedge();
         }
-        let routes = servers.iter().enumerate().take_while(|(index, server)| {
-            *index == 0 || (self.is_striping && get_preference(server).is_usable_gateway())
-        });
         let mut state = self.state.lock();
+        let is_striping = state.is_striping;
+        let routes = servers.iter().enumerate().take_while(|(index, server)| {
+            *index == 0 || (is_striping && get_preference(server).is_usable_gateway())
+        });
         state.pending.set_routes(routes.map(|(_, server)| server.id).collect());
         state.open_servers = servers;
     }
@@ -234,7 +234,8 @@ impl Submitter {
         let is_open = |server: &Arc<Server>| {
             self.streams.iter().any(|it| it.is_open() && it.server.id == server.id)
         };
-        let selected = select_servers(self.servers.list_servers(), is_open, self.is_striping);
+        let is_striping = self.state.lock().is_striping;
+        let selected = select_servers(self.servers.list_servers(), is_open, is_striping);
         if !selected.is_empty() && selected.iter().all(is_open) {
             return self.streams.retain(|stream| {
                 selected.iter().any(|server| server.id == stream.server.id)

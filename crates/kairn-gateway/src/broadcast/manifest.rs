@@ -7,7 +7,6 @@ use kairn_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::BundleId;
-use crate::{BundledCommand, bundle::measure_encoding};
 
 /// The bytes `start..end` of a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,24 +33,20 @@ fn hash_payload(payload: &[u8]) -> Digest {
 }
 
 impl EntryManifest {
-    /// The encodings of `commands` must end at the offset `end` of `payload`.
-    pub(super) fn new(payload: &Bytes, mut end: usize, commands: &[BundledCommand]) -> Self {
-        let mut pieces = vec![Piece::Literal(payload.slice(end..))];
-        for BundledCommand { command, span, .. } in commands.iter().rev() {
-            let start = end - measure_encoding(command);
-            match (span, pieces.last_mut()) {
-                (Some(span), Some(Piece::Span(next)))
-                    if (next.bundle, next.start) == (span.bundle, span.end) =>
-                {
-                    next.start = span.start;
+    /// `repetitions` are the ascending offsets at which `payload` repeats spans.
+    pub(super) fn new(payload: &Bytes, repetitions: &[(usize, Span)]) -> Self {
+        let (mut pieces, mut end) = (Vec::new(), 0);
+        for &(start, span) in repetitions {
+            pieces.extend((end < start).then(|| Piece::Literal(payload.slice(end..start))));
+            match pieces.last_mut() {
+                Some(Piece::Span(last)) if (last.bundle, last.end) == (span.bundle, span.start) => {
+                    last.end = span.end;
                 }
-                (Some(span), _) => pieces.push(Piece::Span(*span)),
-                (None, _) => pieces.push(Piece::Literal(payload.slice(start..end))),
+                _ => pieces.push(Piece::Span(span)),
             }
-            end = start;
+            end = start + (span.end - span.start);
         }
-        pieces.push(Piece::Literal(payload.slice(..end)));
-        pieces.reverse();
+        pieces.push(Piece::Literal(payload.slice(end..)));
         Self { digest: hash_payload(payload), pieces }
     }
 
@@ -114,8 +109,9 @@ mod tests {
             member_key: PublicKey([1; 32]),
             authenticator: vec![2; 40].into(),
         });
-        let (payload, entry_bytes) = encode_entry(&commands);
-        let manifest = EntryManifest::new(&payload, entry_bytes, &commands);
+        let (payload, mut repetitions) = encode_entry(&commands);
+        repetitions.retain(|(_, span)| span.bundle != 0);
+        let manifest = EntryManifest::new(&payload, &repetitions);
         (bundles.map(|bundle| (bundle.id, bundle.commands)).into(), payload, manifest)
     }
 
@@ -126,6 +122,26 @@ mod tests {
         assert_eq!(manifest.list_bundles(), [1, 2].into());
         assert_eq!(manifest.assemble_payload(&bundles, payload.len() - 1), None);
         assert_eq!(manifest.assemble_payload(&bundles, payload.len()), Some(payload));
+    }
+
+    #[test]
+    fn refers_to_endorsements_unless_they_name_another_gateway() {
+        let mut commands = decode_bundle(&build_bundle(1, 0..50), None).unwrap();
+        let endorsement = Endorsement {
+            gateway: GatewayId(1),
+            member_key: PublicKey([1; 32]),
+            authenticator: vec![2; 40].into(),
+        };
+        commands.iter_mut().for_each(|it| it.endorsement = Some(endorsement.clone()));
+        let bundle = encode_bundle(1, &commands);
+        let bundles = [(1, [&*bundle.commands, &bundle.endorsements].concat().into())].into();
+        for (sender, is_short) in [(GatewayId(1), true), (GatewayId(2), false)] {
+            let (payload, repetitions) =
+                encode_entry(&decode_bundle(&bundle, Some(sender)).unwrap());
+            let manifest = EntryManifest::new(&payload, &repetitions);
+            assert_eq!(encode(&manifest).len() < 80, is_short);
+            assert_eq!(manifest.assemble_payload(&bundles, usize::MAX), Some(payload));
+        }
     }
 
     #[test]

@@ -43,8 +43,8 @@ impl BroadcastStore {
     /// Keeps a received bundle, if it was broadcast.
     pub fn cache_bundle(&self, bundle: &Bundle) {
         if bundle.id != 0 {
-            // A copy, because a slice would keep the whole receive buffer allocated.
-            self.bundles.insert(bundle.id, Bytes::copy_from_slice(&bundle.commands));
+            self.bundles
+                .insert(bundle.id, [&*bundle.commands, &bundle.endorsements].concat().into());
         }
     }
 
@@ -52,17 +52,17 @@ impl BroadcastStore {
     /// faulty gateway has sent other bytes with its id: no follower could rebuild the entry.
     pub fn cache_proposal(&self, bundle: &Bundle) -> bool {
         self.cache_bundle(bundle);
-        self.bundles.get_bundle(bundle.id).is_some_and(|cached| cached == bundle.commands)
+        self.bundles.get_bundle(bundle.id).is_some_and(|cached| {
+            cached.strip_prefix(&*bundle.commands) == Some(&bundle.endorsements)
+        })
     }
 
     /// Returns the payload of the entry with `commands`, which is about to be proposed.
-    pub fn encode_entry(&self, mut commands: Vec<BundledCommand>) -> Bytes {
-        let (payload, entry_bytes) = encode_entry(&commands);
-        for command in &mut commands {
-            command.span.take_if(|span| !self.bundles.is_recent(span.bundle));
-        }
-        let manifest = (commands.iter().any(|it| it.span.is_some()))
-            .then(|| Arc::new(EntryManifest::new(&payload, entry_bytes, &commands)));
+    pub fn encode_entry(&self, commands: &[BundledCommand]) -> Bytes {
+        let (payload, mut repetitions) = encode_entry(commands);
+        repetitions.retain(|(_, span)| self.bundles.is_recent(span.bundle));
+        let manifest =
+            (!repetitions.is_empty()).then(|| Arc::new(EntryManifest::new(&payload, &repetitions)));
         let mut manifests = self.manifests.lock();
         while manifests.pop_front_if(|(time, ..)| time.elapsed() >= MANIFEST_LIFETIME).is_some() {}
         manifests.extend(manifest.map(|manifest| (Instant::now(), payload.clone(), manifest)));
@@ -74,7 +74,7 @@ impl BroadcastStore {
         let manifests: Vec<_> = payloads.iter().map(|it| self.find_manifest(it)).collect();
         manifests.iter().any(Option::is_some).then(|| {
             let manifests = manifests.into_iter().zip(payloads).map(|(manifest, payload)| {
-                manifest.unwrap_or_else(|| Arc::new(EntryManifest::new(payload, 0, &[])))
+                manifest.unwrap_or_else(|| Arc::new(EntryManifest::new(payload, &[])))
             });
             encode(&manifests.collect::<Vec<_>>()).into()
         })

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use kairn_api::{Caller, proto};
-use kairn_protocol::{GatewayId, MemberId, NetworkId, Principal, PublicKey, StreamId, decode};
+use kairn_protocol::{MemberId, NetworkId, Principal, PublicKey, StreamId, decode};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,
@@ -112,7 +112,9 @@ impl Submitter for MemberCall {
         if self.gateway.skip_endorsement {
             authenticator.clear();
         }
-        Some(Endorsement { gateway: GatewayId::default(), member_key: self.key, authenticator })
+        let own_id = self.gateway.directory.borrow().own_entry.as_ref().map(|(_, info)| info.id);
+        let gateway = own_id.unwrap_or_default();
+        Some(Endorsement { gateway, member_key: self.key, authenticator })
     }
 
     fn create_heartbeat(&self) -> proto::SubmitResponse {

@@ -2,21 +2,15 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kairn_api::Tick;
 use kairn_protocol::{NetworkId, ReplicaId, verify_signatures};
 use tokio::sync::mpsc;
 
 use super::Gateway;
 use crate::{
-    BundleSink, BundledCommand,
-    broadcast::BundleEncoder,
-    forward_commands,
-    link::proto::{Bundle, link_request::Body},
+    BundleSink, BundledCommand, broadcast::BundleEncoder, forward_commands,
+    link::proto::link_request::Body,
 };
-
-/// Bounds the interval that a leader can ask for.
-const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Sends every waiting command again whenever the route changes.
 pub(super) async fn forward_to_leaders(gateway: &Gateway) {
@@ -65,12 +59,11 @@ impl BundleSink for Uplink<'_> {
         if bundle.id != 0 {
             let upstream = self.gateway.upstream.lock();
             for (_, link) in upstream.links.iter().filter(|(id, _)| **id != self.leader) {
-                let copy = Bundle { endorsements: Bytes::new(), ..bundle.clone() };
-                let _ = link.bundles.try_send(Body::Broadcast(copy));
+                let _ = link.bundles.try_send(Body::Broadcast(bundle.clone()));
             }
         }
         permit.send(Body::Proposal(bundle));
-        Some(leader.bundle_interval.min(MAX_BUNDLE_INTERVAL))
+        Some(Duration::ZERO)
     }
 }
 

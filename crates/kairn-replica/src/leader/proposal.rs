@@ -40,8 +40,10 @@ pub(crate) struct ProposalQueue {
 
 #[derive(Default)]
 struct Queues {
-    trades: FairQueue<BundledCommand>,
-    other: FairQueue<BundledCommand>,
+    /// Each command has its number in the order of arrival.
+    trades: FairQueue<(u64, BundledCommand)>,
+    other: FairQueue<(u64, BundledCommand)>,
+    arrival_count: u64,
     last_push: Option<Instant>,
 }
 
@@ -61,9 +63,10 @@ impl ProposalQueue {
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             // The longer the queue, the more retries arrive, and every replica would verify each.
-            if !queue.iter_items(command.signer).any(|queued| *queued == item) {
+            if !queue.iter_items(command.signer).any(|(_, queued)| *queued == item) {
                 let byte_count = command.payload.len() as u64 + ENVELOPE_BYTES;
-                queue.push(command.signer, item, byte_count);
+                queues.arrival_count += 1;
+                queue.push(command.signer, (queues.arrival_count, item), byte_count);
             }
         }
         if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
@@ -95,7 +98,9 @@ impl ProposalQueue {
             true => queues.trades.take_items(trade_bytes, &mut commands),
             false => queues.trades.take_light_items(trade_bytes, &mut commands),
         };
-        (commands, EntryBytes { trades, other })
+        // In this order the entry repeats whole bundles, which makes its manifest short.
+        commands.sort_unstable_by_key(|(arrival_number, _)| *arrival_number);
+        (commands.into_iter().map(|(_, it)| it).collect(), EntryBytes { trades, other })
     }
 }
 
@@ -134,7 +139,7 @@ pub(super) async fn propose_commands(node: &Node) {
             continue;
         }
         let sum = windows.record_proposal(bytes);
-        let proposal = node.consensus.propose(node.broadcast.encode_entry(commands));
+        let proposal = node.consensus.propose(node.broadcast.encode_entry(&commands));
         proposals.push_back(proposal.map(move |it| (it.ok(), sum)));
         last_message = Instant::now();
         let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;

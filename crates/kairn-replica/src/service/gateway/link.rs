@@ -119,7 +119,7 @@ fn propose_bundle(node: &Node, gateway: GatewayId, bundle: &Bundle) -> Result<()
         return Err(to_invalid_argument("a command of the bundle is too large, or not a member's"));
     }
     if !node.broadcast.cache_proposal(bundle) {
-        commands.iter_mut().for_each(|command| command.span = None);
+        commands.iter_mut().for_each(|command| command.spans = [None; 2]);
     }
     node.proposals.push_commands(commands);
     Ok(())
@@ -173,12 +173,10 @@ impl Link {
             let directory = self.directory.borrow();
             [directory.gateways.len(), directory.replicas.len() - 1].map(|it| it.max(1) as u32)
         };
-        let bundles_per_second = tuning.bundles_per_second * node.core_count.div_ceil(2) as u32;
         let mut conditions = get_intake_conditions(node);
         conditions.max_time_ms =
             conditions.max_time_ms.map(|it| it.saturating_add(MAX_STATE_AGE_MS));
         let tick = get_tick(node).map(|tick| tick.to_hint(Instant::now(), BUNDLE_LEAD_TIME));
-        let paced_count = if tick.is_some() { 0 } else { gateway_count };
         ReplicaState {
             tick: tick.unwrap_or_default(),
             apply_latency: *node.relay.apply_latency.lock(),
@@ -187,8 +185,6 @@ impl Link {
             is_serving: *self.is_serving.borrow_and_update(),
             source_token,
             conditions,
-            bundle_interval: (Duration::from_secs(paced_count.into()) / bundles_per_second)
-                .max(Duration::from_millis(tuning.forward_interval_ms)),
             broadcast_bytes_per_second: (tuning.broadcast_bytes_per_second)
                 .saturating_mul(follower_count.into())
                 / u64::from(gateway_count),
