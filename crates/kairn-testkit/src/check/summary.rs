@@ -22,8 +22,7 @@ pub struct MemberSummary {
     /// The non-empty buckets of an HDR histogram, as `(microseconds, count)`.
     pub ack_latencies: Vec<(u64, u64)>,
     pub ack_timeline: AckTimeline,
-    /// Empty unless the run injects faults. Only a local run does, and it stores no summary.
-    #[serde(skip)]
+    /// Empty in a local run without faults.
     pub latency_timeline: LatencyTimeline,
     /// Deposits less withdrawals, from the member's stream.
     pub movements: AssetDigest,

@@ -9,7 +9,7 @@ const COUNT_INTERVAL_MS: u64 = 250;
 
 /// For each `COUNT_INTERVAL_MS`, the trades scheduled in it, as `(latency in ms, count)` in
 /// ascending order. Latencies are rounded up.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyTimeline(Vec<Vec<(u32, u32)>>);
 
 impl LatencyTimeline {

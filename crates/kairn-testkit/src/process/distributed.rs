@@ -177,6 +177,7 @@ async fn play_members(
             ensure!(id.to_index() < plan.scenario.members.len(), "the plan has no member {id}");
             let member = Member::new(id, endpoint, &plan, recorder, None);
             ensure_no_earlier_run(&member, has_signed)?;
+            member.ack_record.lock().latency_timeline = Some(Default::default());
             members.push(member);
         }
         ensure!(!is_schedule_set(client).await?, ALREADY_RUN);
