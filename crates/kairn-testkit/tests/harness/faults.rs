@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use kairn_api::Connector;
 use kairn_protocol::*;
 use kairn_testkit::{simulation::*, *};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const REQUIRED_COUNTS: [&str; 5] =
     ["trades_settled", "rolls", "duplicates", "conflicts", "standing_cash_draws"];
@@ -134,14 +134,18 @@ fn leader_crash_with_three_batches_in_flight_loses_and_repeats_nothing() {
 #[test]
 fn stopping_each_follower_in_turn_barely_delays_acknowledgements() {
     let result = check_faults(4, 14, async |cluster, replicas| {
+        let start = Instant::now();
         for follower in replicas[1..].chunks(1) {
             cluster.restart_replicas(follower, Stop::Kill, sleep(Duration::from_secs(2))).await?;
             cluster.monitor.wait_until_healthy().await?;
         }
+        assert!(start.elapsed() <= Duration::from_secs(11), "the faults outlast the load");
         Ok(())
     });
     // In simulated time, so this bounds round trips and timeouts, not speed.
-    assert!(result.verdict.counts["ack_p99_ms"] <= 50, "{}", result.verdict);
+    assert!(result.report.ack_ms.p99 <= 50.0, "{}", result.report);
+    // This also covers the drain, in which a client without a node first queries its sequence.
+    assert!(result.verdict.counts["ack_max_ms"] <= 100, "{}", result.verdict);
 }
 
 #[test]
