@@ -83,6 +83,8 @@ After a crash, a node holds stored trades whose callers are gone, and the back o
 only after it had caught up. Seed 1356 rejected the new copy for an agreement's limit, which the back office saw. The stored copy waited for the next batch, when the limit
 was free, and settled.
 
-Removing the stored copy when the new one is answered does not work, because it may already be in flight. Tracking every trade in flight would also cover a caller that
-times out without a crash, but costs a hash-table entry per trade. So a new group waits until each group without a caller has its answer. After a restart, that delays
-the first acknowledgement by the catch-up and one round trip. A copy that the back office repeats to a running node can still overtake the first, whose own answer then says so.
+Removing the stored copy when the new one is answered does not work, because it may already be in flight. Tracking every trade in flight costs a hash-table
+entry per trade. So a group that a caller awaits is not sent until each trade without a caller has its answer. After a restart, that delays
+the first acknowledgement by the catch-up and one round trip.
+
+The first fix covered only a crash. A caller that was told `queued` is gone too, and the Python client then repeats the trade by itself, and returns the answer to the repeat.

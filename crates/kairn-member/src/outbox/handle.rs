@@ -56,7 +56,7 @@ pub(crate) struct Outbox {
     log: Arc<tokio::sync::Mutex<Log>>,
     /// Held while a submission waits for room, so that submissions keep their order.
     submission_lock: tokio::sync::Mutex<()>,
-    work_available: Notify,
+    work_available: Arc<Notify>,
     flush_needed: Notify,
     room_available: Notify,
 }
@@ -83,7 +83,7 @@ impl Outbox {
             disk,
             log: Arc::new(log.into()),
             submission_lock: Default::default(),
-            work_available: Notify::new(),
+            work_available: Arc::default(),
             flush_needed: Notify::new(),
             room_available: Notify::new(),
         })
@@ -151,7 +151,8 @@ impl Outbox {
         trades: &[NewTrade],
         holds_conflicts: bool,
     ) -> Result<Submission, MemberError> {
-        let (submission, mut remainder) = Submission::new(trades.len());
+        let (submission, mut remainder) =
+            Submission::new(trades.len(), self.work_available.clone());
         let dates = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
         // Full groups are packed before the lock is taken, which a funding answer needs too.
         let pieces =

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::{
     NewTrade,
     record::{Record, RecordBuffer, StoredChunk},
-    submission::SubmissionPart,
+    submission::{SubmissionPart, count_awaited_trades},
 };
 
 /// The most unsigned trades in the outbox, beyond which [`crate::MemberNode::submit_trades`] waits.
@@ -148,17 +148,12 @@ impl TradeQueue {
     }
 
     /// Returns how many of the oldest chunks, the open one included, fit one group, and their trades.
-    /// Trades whose callers are gone share no group with others.
     fn measure_next_group(&self) -> (usize, usize) {
-        let sealed = self.chunks.iter().map(|Chunk { stored, parts, .. }| {
-            (
-                (stored.group.trade_date, stored.holds_conflicts, parts.is_empty()),
-                stored.trade_count,
-            )
+        let sealed = self.chunks.iter().map(|Chunk { stored, .. }| {
+            ((stored.group.trade_date, stored.holds_conflicts), stored.trade_count)
         });
         let OpenChunk { trades, holds_conflicts, .. } = &self.open;
-        let open =
-            trades.first().map(|first| ((first.trade_date, *holds_conflicts, false), trades.len()));
+        let open = trades.first().map(|first| ((first.trade_date, *holds_conflicts), trades.len()));
         let (mut group_kind, mut chunk_count, mut trade_count) = (None, 0, 0);
         for (kind, count) in sealed.chain(open) {
             if *group_kind.get_or_insert(kind) != kind || trade_count + count > MAX_GROUP_TRADES {
@@ -173,6 +168,12 @@ impl TradeQueue {
     pub fn is_next_group_complete(&self) -> bool {
         let (_, trade_count) = self.measure_next_group();
         trade_count < self.trade_count || trade_count == MAX_GROUP_TRADES
+    }
+
+    /// Returns whether a caller waits for the answer to any trade of the next group.
+    pub fn is_next_group_awaited(&self) -> bool {
+        let parts = self.chunks.iter().map(|chunk| &chunk.parts).chain([&self.open.parts]);
+        parts.take(self.measure_next_group().0).any(|parts| count_awaited_trades(parts) > 0)
     }
 
     /// Merges the oldest chunks into one for a group. Also returns the id of the last stored one.

@@ -16,6 +16,7 @@ use super::{
     command::{Attempt, CommandReply, Effect, OpenCommand},
     queue::TradeQueue,
     record::{Record, RecordBuffer, StoredCommand},
+    submission::count_awaited_trades,
     window::{
         OpenCommands, Sequences, displace_groups, get_partial_group_deadline, has_room_for_group,
         resume_groups,
@@ -127,18 +128,21 @@ impl OutboxState {
     /// Returns when the next group is due, if there is one and the windows have room.
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
-        let next_chunk = self.queue.chunks().front();
-        let is_inherited = next_chunk.is_some_and(|chunk| chunk.is_inherited);
-        // A new group may repeat a trade whose caller is gone. If it overtook that one, the back office
-        // could be told of a rejection, and the earlier copy then be accepted.
-        let is_blocked = next_chunk.is_none_or(|chunk| !chunk.parts.is_empty())
-            && self.open.values().any(|open| open.record_index.is_some() && open.parts.is_empty());
+        let is_inherited = self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited);
         let is_partial = !self.queue.is_next_group_complete();
         let has_room = has_room_for_group(&self.open, &self.sequences, is_partial);
-        (has_room && !self.is_suspended && !is_inherited && !is_blocked).then(|| match is_partial {
+        let is_due = has_room && !self.is_suspended && !is_inherited && !self.may_overtake_copy();
+        is_due.then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
         })
+    }
+
+    /// The next group may repeat a trade whose caller is gone, after a crash or a timeout. If it overtook
+    /// that one, the back office could be told of a rejection, and the earlier copy then be accepted.
+    fn may_overtake_copy(&self) -> bool {
+        self.open.values().any(|open| count_awaited_trades(&open.parts) < open.trade_count)
+            && self.queue.is_next_group_awaited()
     }
 
     /// Signs and sends the groups that are due.

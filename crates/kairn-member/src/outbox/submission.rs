@@ -7,7 +7,7 @@ use std::{
 
 use kairn_protocol::{Rejection, TradeAck, TradeAcks, TradeDate, TradeId, TradeTerms};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::MemberError;
 
@@ -31,8 +31,23 @@ pub struct SubmissionProgress {
 /// The pending results of some trades. Dropping it frees the results, and does not withdraw the trades.
 pub struct Submission {
     progress: Arc<Mutex<SubmissionProgress>>,
+    /// Dropped after `progress`.
+    guard: CallerGuard,
+}
+
+/// Wakes the sender if the caller leaves before its answer, which can make the next group due.
+struct CallerGuard {
     /// Closed when the last [`SubmissionPart`] is dropped.
     parts: watch::Receiver<()>,
+    work_available: Arc<Notify>,
+}
+
+impl Drop for CallerGuard {
+    fn drop(&mut self) {
+        if self.parts.has_changed().is_ok() {
+            self.work_available.notify_one();
+        }
+    }
 }
 
 /// The trades of one submission that are in one group.
@@ -46,7 +61,7 @@ pub(super) struct SubmissionPart {
 }
 
 impl Submission {
-    pub(super) fn new(trade_count: usize) -> (Self, SubmissionPart) {
+    pub(super) fn new(trade_count: usize, work_available: Arc<Notify>) -> (Self, SubmissionPart) {
         let progress = SubmissionProgress { acks: vec![None; trade_count], ..Default::default() };
         let (progress, (_guard, parts)) = (Arc::new(Mutex::new(progress)), watch::channel(()));
         let whole = SubmissionPart {
@@ -55,7 +70,7 @@ impl Submission {
             first_row: 0,
             _guard,
         };
-        (Self { progress, parts }, whole)
+        (Self { progress, guard: CallerGuard { parts, work_available } }, whole)
     }
 
     /// Returns one result per trade, in order.
@@ -70,7 +85,7 @@ impl Submission {
 
     /// Waits until the network has answered for every trade. It is cancel-safe.
     pub async fn wait_until_answered(&mut self) -> Result<(), MemberError> {
-        let _ = self.parts.changed().await;
+        let _ = self.guard.parts.changed().await;
         let progress = self.progress.lock();
         (progress.answered_count == progress.acks.len()).then_some(()).ok_or(MemberError::Stopped)
     }
@@ -93,6 +108,12 @@ impl SubmissionPart {
     pub fn shift_rows(self, row_count: usize) -> Self {
         Self { first_row: self.first_row + row_count, ..self }
     }
+}
+
+/// Returns the number of trades of `parts` whose callers still wait for the answer.
+pub(super) fn count_awaited_trades(parts: &[SubmissionPart]) -> usize {
+    let awaited = parts.iter().filter(|part| part.progress.strong_count() > 0);
+    awaited.map(|part| part.indexes.len()).sum()
 }
 
 /// Hands the `result` of a group to its `parts`, which are in row order.

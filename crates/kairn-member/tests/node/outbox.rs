@@ -121,3 +121,30 @@ async fn resubmission_after_a_crash_does_not_overtake_the_stored_trade() {
         assert_buyer_books(&buyer, 10, 0).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resubmission_after_a_timeout_does_not_overtake_the_queued_trade() {
+    // The first copy is refused, and sent again after a back-off. With one of these delays, the
+    // resubmission would reach the next batch before it.
+    for delay_ms in (0..BATCH_INTERVAL.as_millis() as u64).step_by(100) {
+        let parameters = Parameters { max_batch_trades: 1, ..create_parameters() };
+        let mut fixture = Fixture::start(5, parameters).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let set_limit = async |limit| {
+            let command = Command::SetAgreements(vec![Agreement { submitter: BUYER, limit }]);
+            seller.execute_command(command, None).await.unwrap();
+        };
+        set_limit(AgreementLimit::Value(20)).await;
+        wait_for_batches(&buyer, 1).await;
+        submit_trades(&buyer, 2..3).await;
+        let mut trades = create_trades(BUYER, 0..2);
+        trades[0].terms.amount = 30;
+        drop(buyer.submit_trades(trades[..1].to_vec()).await.unwrap());
+        sleep(Duration::from_millis(delay_ms)).await;
+        let acks = buyer.submit_trades(trades).await.unwrap().wait_for_acks().await.unwrap();
+        assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::AgreementLimitExceeded));
+        set_limit(AgreementLimit::Unlimited).await;
+        wait_for_batches(&buyer, 4).await;
+        assert_buyer_books(&buyer, 20, 0).await;
+    }
+}
