@@ -230,6 +230,12 @@ impl PendingCommands {
         pending.unanswered.take_if(|_| is_authentic);
     }
 
+    /// Returns whether `sequence` is the oldest refused command, and has reached the longest back-off.
+    pub fn is_refusal_lasting(&self, sequence: u64) -> bool {
+        let oldest = self.commands.iter().find_map(|(key, it)| Some((*key, it.refusal?.1)));
+        oldest == Some((sequence, MAX_REFUSAL_BACKOFF))
+    }
+
     pub fn record_final_outcome(&mut self, sequence: u64, outcome: Outcome) {
         let Some(pending) = self.commands.remove(&sequence) else { return };
         self.last_failure = None;

@@ -188,6 +188,12 @@ impl Submitter {
                 continue;
             };
             pending.record_refusal((server, sequence), refusal, is_authentic, Instant::now());
+            // A gateway can repeat an authentic refusal for ever, so the standby gets a copy.
+            if let Some([_, standby]) = self.hedge_pair.filter(|_| is_active && server.is_gateway())
+                && pending.is_refusal_lasting(sequence)
+            {
+                pending.queue_hedge(standby, sequence);
+            }
             if matches!(refusal, Refusal::NoMajority | Refusal::DiskFull) {
                 result = Err(Status::unavailable(refusal.to_string()));
             }
