@@ -9,6 +9,7 @@ use kairn_member::{
     verify_daily_statement, verify_statement_file,
 };
 use kairn_protocol::{Command, DAY_MS, Genesis, TradeDate};
+use kairn_replica::testing::{get_fuzz_seed_count, mutate_bytes};
 
 use crate::{fixture::*, process_fixture::*};
 
@@ -67,6 +68,23 @@ fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
         verify_daily_statement(&relabelled, &other_genesis),
         Err(VerificationError::Proof(_))
     ));
+}
+
+/// A proof with a mutated item must be refused, or certify the same batches.
+fn check_mutated_proofs(statement: &DailyStatement, genesis: &Genesis) {
+    let expected = verify_daily_statement(statement, genesis).unwrap().settlement_digest;
+    let (seed_count, mut refused_count) = (get_fuzz_seed_count(300), 0);
+    for seed in 0..seed_count {
+        let mut mutated = statement.clone();
+        let index = seed as usize % (statement.proof_batches.len() + 1);
+        let item = mutated.proof_batches.get_mut(index).unwrap_or(&mut mutated.proof);
+        *item = hex::encode(mutate_bytes(&hex::decode(&item).unwrap(), seed));
+        match verify_daily_statement(&mutated, genesis) {
+            Ok(report) => assert_eq!(report.settlement_digest, expected, "seed {seed}"),
+            Err(_) => refused_count += 1,
+        }
+    }
+    assert!(refused_count > seed_count * 9 / 10, "only {refused_count} proofs were refused");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -200,4 +218,5 @@ async fn statement_of_a_date_that_the_clock_left_and_returned_to_adds_up_and_ver
         forged.proof_batches.remove(index);
         assert!(verify_daily_statement(&forged, genesis).is_err(), "without item {index}");
     }
+    check_mutated_proofs(&statement, genesis);
 }

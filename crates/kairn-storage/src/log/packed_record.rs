@@ -162,15 +162,20 @@ mod tests {
         assert!(packed_count > 150, "only {packed_count} records were packed");
     }
 
+    /// The checksum is valid, so only a defect of a writer could store such a record.
     #[test]
     fn malformed_record_does_not_panic() {
         let packed = pack(&generate_record(0, 0.001)).unwrap();
+        // The format is at the start, and the literals and row counts are at the end.
         let offsets = (0..150).chain(packed.len() - 300..packed.len());
-        let is_refused = |offset: &usize| {
+        let values = [0, 1, 0x40, 0x41, 0x7f, 0xff];
+        let cases = offsets.flat_map(|offset| values.map(|value| (offset, value)));
+        let is_refused = |&(offset, value): &(usize, u8)| {
             let mut damaged = packed.clone();
-            damaged[*offset] ^= 0xc3;
+            damaged[offset] = value;
             unpack_record(&damaged).is_none()
         };
-        assert!(offsets.filter(is_refused).count() > 10);
+        assert!(cases.filter(is_refused).count() > 100);
+        assert!((0..300).all(|length| unpack_record(&packed[..length]).is_none()));
     }
 }
