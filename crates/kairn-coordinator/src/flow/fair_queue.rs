@@ -2,24 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kairn_protocol::{Principal, limits::SEQUENCE_WINDOW};
+use kairn_protocol::{GatewayId, Principal, limits::SEQUENCE_WINDOW};
 
 const MAX_BYTES: u64 = 256 << 20;
-const MAX_SIGNER_BYTES: u64 = 16 << 20;
-const MAX_SIGNER_ITEMS: usize = 2 * SEQUENCE_WINDOW;
+const MAX_LANE_BYTES: u64 = 16 << 20;
+const MAX_LANE_ITEMS: usize = 2 * SEQUENCE_WINDOW;
 /// A lane is backlogged, and loses what it saved, once this fraction of the most that it can save waits.
 const BACKLOG_DIVISOR: u64 = 4;
 
-/// Each signer's items leave in order. A lane's virtual time counts the bytes that it was served, and
+/// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
+/// so its items must use neither the share nor the capacity of those that arrive by another path.
+pub type LaneId = (Principal, Option<GatewayId>);
+
+/// Each lane's items leave in order. A lane's virtual time counts the bytes that it was served, and
 /// the item that ends earliest goes first. So a signer within its share never waits behind a backlog.
 ///
 /// An item is *light* if it ends by the queue's own virtual time: its signer has been served less than
 /// the backlogged ones.
 #[derive(Debug)]
 pub struct FairQueue<T> {
-    lanes: BTreeMap<Principal, Lane<T>>,
+    lanes: BTreeMap<LaneId, Lane<T>>,
     /// The virtual time at which the first item of each lane ends.
-    ends: BTreeSet<(u64, Principal)>,
+    ends: BTreeSet<(u64, LaneId)>,
     /// The latest start of an item that has left.
     virtual_time: u64,
     byte_count: u64,
@@ -46,15 +50,15 @@ impl<T> FairQueue<T> {
         self.byte_count
     }
 
-    pub fn iter_items(&self, signer: Principal) -> impl Iterator<Item = &T> {
-        self.lanes.get(&signer).into_iter().flat_map(|lane| &lane.items).map(|(item, _)| item)
+    pub fn iter_items(&self, lane_id: LaneId) -> impl Iterator<Item = &T> {
+        self.lanes.get(&lane_id).into_iter().flat_map(|lane| &lane.items).map(|(item, _)| item)
     }
 
     /// Past a bound, the newest items of the longest lane are dropped.
-    pub fn push(&mut self, signer: Principal, item: T, byte_count: u64) {
+    pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
         let create_lane = || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0 };
-        let lane = self.lanes.entry(signer).or_insert_with(create_lane);
-        if lane.byte_count >= MAX_SIGNER_BYTES || lane.items.len() >= MAX_SIGNER_ITEMS {
+        let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
+        if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
             return;
         }
         lane.items.push_back((item, byte_count));
@@ -62,13 +66,13 @@ impl<T> FairQueue<T> {
         let backlog_bytes = self.max_saved_bytes / BACKLOG_DIVISOR;
         let saved_bytes = if lane.byte_count > backlog_bytes { 0 } else { self.max_saved_bytes };
         let (_, first_bytes) = lane.items[0];
-        self.ends.remove(&(lane.virtual_time + first_bytes, signer));
+        self.ends.remove(&(lane.virtual_time + first_bytes, lane_id));
         // A lane that was already backlogged keeps its turn.
         if lane.byte_count - byte_count <= backlog_bytes {
             let earliest_time = self.virtual_time.saturating_sub(saved_bytes);
             lane.virtual_time = lane.virtual_time.max(earliest_time);
         }
-        self.ends.insert((lane.virtual_time + first_bytes, signer));
+        self.ends.insert((lane.virtual_time + first_bytes, lane_id));
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
@@ -88,16 +92,16 @@ impl<T> FairQueue<T> {
     fn take_items_through(&mut self, max_time: u64, target_bytes: u64, items: &mut Vec<T>) -> u64 {
         let mut taken_bytes = 0;
         while taken_bytes < target_bytes
-            && let Some(&(end_time, signer)) = self.ends.first().filter(|it| it.0 <= max_time)
+            && let Some(&(end_time, lane_id)) = self.ends.first().filter(|it| it.0 <= max_time)
         {
             self.ends.pop_first();
-            let lane = self.lanes.get_mut(&signer).expect("a waiting signer has a lane");
+            let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
             let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
             self.virtual_time = self.virtual_time.max(lane.virtual_time);
             lane.virtual_time = end_time;
             lane.byte_count -= byte_count;
             if let Some((_, next_bytes)) = lane.items.front() {
-                self.ends.insert((end_time + next_bytes, signer));
+                self.ends.insert((end_time + next_bytes, lane_id));
             }
             taken_bytes += byte_count;
             items.push(item);
@@ -108,12 +112,12 @@ impl<T> FairQueue<T> {
 
     fn shorten_longest_lane(&mut self) {
         let longest = self.lanes.iter_mut().max_by_key(|(_, lane)| lane.byte_count);
-        let (signer, lane) = longest.expect("a full queue has a lane");
+        let (lane_id, lane) = longest.expect("a full queue has a lane");
         let (_, byte_count) = lane.items.pop_back().expect("the longest lane has items");
         lane.byte_count -= byte_count;
         self.byte_count -= byte_count;
         if lane.items.is_empty() {
-            self.ends.remove(&(lane.virtual_time + byte_count, *signer));
+            self.ends.remove(&(lane.virtual_time + byte_count, *lane_id));
         }
     }
 }
@@ -126,7 +130,7 @@ mod tests {
 
     fn push_items(queue: &mut FairQueue<u16>, member: u16, item_count: usize, byte_count: u64) {
         for _ in 0..item_count {
-            queue.push(Principal::Member(MemberId(member)), member, byte_count);
+            queue.push((Principal::Member(MemberId(member)), None), member, byte_count);
         }
     }
 

@@ -9,6 +9,7 @@ use kairn_coordinator::flow::{
     compute_batch_limit,
 };
 use kairn_gateway::BundledCommand;
+use kairn_protocol::GatewayId;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -54,19 +55,24 @@ impl Queues {
 }
 
 impl ProposalQueue {
-    pub fn push_commands(&self, commands: impl IntoIterator<Item = BundledCommand>) {
+    /// `gateway` is that of the connection, or `None` for a replica.
+    pub fn push_commands(
+        &self,
+        gateway: Option<GatewayId>,
+        commands: impl IntoIterator<Item = BundledCommand>,
+    ) {
         let queues = &mut *self.queues.lock();
         queues.last_push = Some(Instant::now());
         let previous_bytes = queues.count_bytes();
         for item in commands {
-            let command = &item.command;
+            let (command, lane_id) = (&item.command, (item.command.signer, gateway));
             let queue =
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             // The longer the queue, the more retries arrive, and every replica would verify each.
-            if !queue.iter_items(command.signer).any(|(_, queued)| *queued == item) {
+            if !queue.iter_items(lane_id).any(|(_, queued)| *queued == item) {
                 let byte_count = command.payload.len() as u64 + ENVELOPE_BYTES;
                 queues.arrival_count += 1;
-                queue.push(command.signer, (queues.arrival_count, item), byte_count);
+                queue.push(lane_id, (queues.arrival_count, item), byte_count);
             }
         }
         if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {

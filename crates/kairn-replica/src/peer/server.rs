@@ -120,7 +120,7 @@ impl Peer for PeerService {
     ) -> Result<Response<Encoded>, Status> {
         self.receive_bundles(request, |bundle| {
             let commands = decode_bundle(&bundle, None).map_err(to_invalid_argument)?;
-            self.0.proposals.push_commands(commands);
+            self.0.proposals.push_commands(None, commands);
             Ok(())
         })
         .await

@@ -77,7 +77,7 @@ struct OwnQueue<'a>(&'a Node);
 
 impl BundleSink for OwnQueue<'_> {
     async fn send_bundle(&mut self, commands: Vec<BundledCommand>) -> Option<Duration> {
-        self.0.proposals.push_commands(commands);
+        self.0.proposals.push_commands(None, commands);
         Some(Duration::ZERO)
     }
 }

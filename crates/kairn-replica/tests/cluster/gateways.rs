@@ -228,6 +228,24 @@ async fn member_and_gateway_together_can_apply_that_members_command_without_a_si
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_all_signatures_keeps_replicas_equal_when_a_member_and_a_gateway_collude() {
+    let mut fixture = GatewayFixture::start().await;
+    for id in (1..=5).map(ReplicaId) {
+        fixture.network.cluster.kill_replica(id);
+        fixture.network.cluster.get_machine(id).config.verify_all_signatures = true;
+        fixture.network.cluster.start_replica(id);
+        fixture.network.wait_for_status(id, |status| status.is_serving).await;
+    }
+    for tag_count in 1..=5 {
+        let command = fixture.sign_purchase("another key", 100 + tag_count as u64);
+        fixture.send_bundle(command, BUYER, (BUYER, tag_count)).await;
+    }
+    sleep_ms(2_000).await;
+    assert_applied(fixture.submit_purchase(200).await);
+    fixture.check_trade_count(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn endorsement_under_a_replaced_key_counts_on_no_replica() {
     let mut fixture = GatewayFixture::start().await;
     let new_key = derive_key("new key").public_key();

@@ -121,7 +121,11 @@ fn propose_bundle(node: &Node, gateway: GatewayId, bundle: &Bundle) -> Result<()
     if !node.broadcast.cache_proposal(bundle) {
         commands.iter_mut().for_each(|command| command.spans = [None; 2]);
     }
-    node.proposals.push_commands(commands);
+    if node.config.verify_all_signatures {
+        let endorsements = commands.iter_mut().filter_map(|it| it.endorsement.as_mut());
+        endorsements.for_each(|endorsement| endorsement.authenticator.clear());
+    }
+    node.proposals.push_commands(Some(gateway), commands);
     Ok(())
 }
 

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kairn_api::{CommandId, SubscriptionGrant, create_settlement_client, proto};
 use kairn_gateway::{
-    Endorsement, decode_bundle, decode_entry,
+    Endorsement,
+    broadcast::{BroadcastStore, EntryManifest},
+    decode_bundle, decode_entry,
     link::{
         FeedCommand, GatewayDirectory, LinkUpdate, ReplicaState, Subscription,
         proto::{Bundle, FeedRequest, LinkRequest, link_request::Body},
@@ -74,6 +76,39 @@ async fn two_bundles_with_one_id_delay_no_other_command() {
         assert!(start.elapsed() < Duration::from_millis(50), "{:?}", start.elapsed());
     }
     fixture.check_trade_count(11).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands() {
+    let mut fixture = start_without_gateway_process().await;
+    let (bodies, receiver) = tokio::sync::mpsc::unbounded_channel();
+    let requests = UnboundedReceiverStream::new(receiver).map(|it| LinkRequest { body: Some(it) });
+    let mut client = fixture.create_relay_client("gateway", fixture.network.find_leader().await);
+    let _call = client.link(requests).await.unwrap();
+    let member = fixture.network.members[0].clone();
+    member.execute(&Command::ReportReady).await.unwrap();
+    let template =
+        SignedCommand { payload: vec![1; 16 << 10].into(), ..fixture.sign_purchase(BUYER, 100) };
+    let flood = async {
+        for bundle_index in 0..100 {
+            let sequences = (0..100).map(|offset| 100 * (bundle_index + 1) + offset);
+            let forgeries =
+                sequences.map(|sequence| SignedCommand { sequence, ..template.clone() });
+            let commands = encode(&Vec::from_iter(forgeries)).into();
+            bodies.send(Body::Proposal(Bundle { commands, ..Bundle::default() })).unwrap();
+            sleep_ms(2).await;
+        }
+    };
+    let measure_latency = async {
+        sleep_ms(50).await;
+        let start = Instant::now();
+        member.execute(&Command::ReportReady).await.unwrap();
+        start.elapsed()
+    };
+    let ((), latency) = tokio::join!(flood, measure_latency);
+    // It takes 24 ms without the forgeries. Those that are already in the log still apply first.
+    assert!(latency < Duration::from_millis(70), "{latency:?}");
+    fixture.check_trade_count(0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,6 +196,25 @@ async fn decoders_of_mutated_gateway_messages_allocate_little() {
         assert!(allocations.bytes_max < MAX_ALLOCATED_BYTES, "seed {seed}: {allocations:?}");
     }
     assert!(refused_count > seed_count, "only {refused_count} messages were refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn mutated_manifest_gives_the_leaders_payload_or_none() {
+    let fixture = GatewayFixture::start().await;
+    let (store, bundle) = (BroadcastStore::new(1), build_bundle(&fixture, 1));
+    assert!(store.cache_proposal(&bundle));
+    let payload = store.encode_entry(&decode_bundle(&bundle, Some(fixture.info.id)).unwrap());
+    let encoded = store.encode_manifests(std::slice::from_ref(&payload)).unwrap();
+    let bundles = [(bundle.id, store.bundles.get_bundle(bundle.id).unwrap())].into();
+    let assemble_payloads = |encoded: &[u8]| {
+        let manifests = decode::<Vec<EntryManifest>>(encoded).unwrap_or_default();
+        Vec::from_iter(manifests.iter().filter_map(|it| it.assemble_payload(&bundles, 1 << 20)))
+    };
+    assert_eq!(assemble_payloads(&encoded), std::slice::from_ref(&payload));
+    for seed in 0..20 * get_fuzz_seed_count(300) {
+        let payloads = assemble_payloads(&mutate_bytes(&encoded, seed));
+        assert!(payloads.iter().all(|it| *it == payload), "seed {seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
