@@ -177,3 +177,54 @@ with 2 probes. The ledger's model and its restored twin then passed 300 seeds of
 | 424233c | Restores the limit of 60 ms and the hedging tests. | As strict as 0.4.0. |
 | The promise check's `FrozenPositions` | Covered only new trades. | **Weaker; restored** as far as events show: the carried count and cash, and that each retry is carried. |
 | `checker_detects_disks_that_lose_synced_writes` | See the second review. | **Weaker.** |
+
+# Review of the last changes, and of the gateways' authentication
+
+A fourth review, by a model that wrote none of the code, began at c281109. It read the packed log records, the derived `TradeReceived` events and the trade tables;
+the summary of terms; the commit point; the changes to netting; the outbox; the splitting of a submission's body; the statements with gaps and their verifier; the
+manifests with endorsements; and the transport of `kairn-api`, `kairn-http` and `kairn-consensus`. It read the authentication again from the member's tags to the opened page.
+It did not read the console, the command line, the CSV reader, or most of the process harness.
+
+## Findings
+
+Each has a test that failed before its fix.
+
+| finding | before the fix | test |
+|---|---|---|
+| **A rejected trade settled.** A back office that is told `queued` repeats the trade, as the Python client does by itself. The repeat could overtake the first copy, and be rejected, before that copy was accepted. 4a187be covered only a crash. | the rejected trade settled | `resubmission_after_a_timeout_does_not_overtake_the_queued_trade` |
+| A gateway's forgeries in a member's name filled that member's lane at the leader, also when the member did not use the gateway. | 3.6 s for one command, against 56 ms | `gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands` |
+| A gateway that had one authentic refusal of a command could repeat it for ever, and the member stayed. | a timeout | `gateway_that_repeats_an_authentic_refusal_delays_a_trade_by_under_two_seconds` |
+| A member and a gateway together can make replicas disagree. This is **still true by default**; `verify_all_signatures` excludes it. | a restarted replica never rejoined | `verify_all_signatures_keeps_replicas_equal_when_a_member_and_a_gateway_collude` |
+
+- **The outbox.** The first fix lacked a wake-up when a caller left, so a blocked group was neither signed nor stored. `old_disk_sends_no_unsigned_trade_that_was_since_rejected` caught that.
+  Two requests that overlap in time can still overtake each other, and each then gets the answer of its own copy.
+- **The lanes.** A first design kept one share for each member, and served its sources in turn. Forgeries would still have used that share. With a lane for each pair of member and gateway,
+  a member that uses several gateways gets several shares. A burst of forgeries showed only 76 ms, because the client's hedge replaced the dropped command; the test needs a lasting flood.
+- **The refusal.** A log index in each sealed reply would not do: the gateway can collect thousands of refusals while they are true, and hand them out later.
+- **The collusion.** A replica without a valid tag cannot know what the others concluded. A tag under one key for all replicas would let the leader forge. So some replica must verify before the command
+  applies, which costs what the tags [save](signatures.md#result). The switch was not measured separately; it logs what `skip_endorsement` logs.
+
+## What the code assumes of its libraries
+
+| assumption | source | verdict |
+|---|---|---|
+| Single and batched verification agree. | ed25519-zebra 5.0.1, `verify_prehashed` | Holds: a canonical `s`, any decodable `R` and key, and the cofactor. |
+| A short or forged sealed message is an error. | aws-lc-rs 1.20.0, `open_within` | Holds. |
+| A malformed block cannot corrupt memory, also without default features. | lz4_flex 1.0.1, `block/decompress.rs` | Holds: that file has no unsafe code, and returns `OutputTooSmall`. |
+| A set of assets does not depend on the order of a hash table. | fixedbitset 0.5.12 | Holds. `remove` panics beyond the set's length, and gets only members of the set. |
+| A body times out only if the client is silent. | tower-http 0.7.1, `timeout/body.rs` | Not quite: an expired timer wins over data that is ready. A submission leaves its body unread for at most the 5 s of its look-ups and the decoding, against 20 s. |
+| 256 pending resets keep a connection open. | h2 0.4.21, `proto/mod.rs` | The default is 20, as the comment says. |
+
+## Changed tests
+
+| test | change | verdict |
+|---|---|---|
+| `checker_detects_disks_that_lose_synced_writes` | Every disk loses its last 60 ms again. | Restored; as strict as 0.4.0. |
+| `trust.rs`, the restore that loses a counterparty's trade | Needs no snapshot again, since the fork follows the commit point. | Restored. |
+| The schedule's check | Computes each close exactly, also after wrong clocks. | Stricter. |
+| Rejections for an agreement or a suspension | Checked against the state at the command's log position. | Stricter. The amount under a limit is still not recomputed. |
+| A node's own holds and agreements | Excused only without a request key. | Stricter for keyed commands; `RequireMatch` and `SetAgreements` without a key are newly excused. |
+| Runs with lost members or replicas | Only with an explicit count, and the verdict lists what was not checked. | As strict by default. `lost_record_hides_no_violation` is the control. |
+| 8f2b44a, overlapping faults | A second restore is skipped before it takes the lock. | Stricter: only one ever struck, and the others no longer put the faults in series. |
+| `runs.rs`; the probes | With and without gateways; every 200 ms in place of 500. | Stricter. |
+| 1bd0934, `stopping_each_follower_in_turn_barely_delays_acknowledgements` | The p99 of 50 ms covers only the load, which must outlast the faults. No answer may take over 100 ms. | As strict for the faults, and the maximum is new. The drain may now take 100 ms. |
