@@ -289,23 +289,33 @@ fn decode_group(
     table: &mut LookupTable,
 ) -> Result<PreparedGroup, String> {
     let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
+    let id_prefix = TradeId::new(&group.id_prefix);
     for row in group.iter_rows() {
         let row = row.map_err(|_| format!("row {} is not an encoded trade", rows.len()))?;
         if rows.len() == MAX_GROUP_TRADES {
             return Err(format!("the group has more than {MAX_GROUP_TRADES} trades"));
         }
-        rows.push(TradeId::from_parts(&group.id_prefix, row.id_suffix).map(|trade_id| {
-            let key = trade_id.compute_key();
-            let lookup_index = table.insert(group.trade_date, key);
-            let terms_hash = key.summarize_terms(&row.terms);
-            PreparedRow {
-                trade_id,
-                terms: row.terms,
-                terms_hash,
-                is_unmatched: false,
-                lookup_index,
-            }
+        // Moving an id just after its bytes were written would stall the processor.
+        let (trade_id, suffix) = match id_prefix {
+            Some(_) => (id_prefix, row.id_suffix),
+            None => (TradeId::from_parts(&group.id_prefix, row.id_suffix), &[][..]),
+        };
+        let terms = row.terms;
+        let prepared = rows.push_mut(trade_id.map(|trade_id| PreparedRow {
+            trade_id,
+            terms,
+            terms_hash: 0,
+            is_unmatched: false,
+            lookup_index: 0,
         }));
+        if !prepared.as_mut().is_some_and(|row| row.trade_id.append_suffix(suffix)) {
+            *prepared = None;
+        }
+    }
+    for row in rows.iter_mut().flatten() {
+        let key = row.trade_id.compute_key();
+        row.lookup_index = table.insert(group.trade_date, key);
+        row.terms_hash = key.summarize_terms(&row.terms);
     }
     Ok(PreparedGroup { trade_date: group.trade_date, rows, holds_conflicts })
 }

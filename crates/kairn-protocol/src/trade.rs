@@ -143,6 +143,17 @@ impl TradeId {
         crate::is_valid_trade_id(&bytes[..length]).then_some(Self { length: length as u8, bytes })
     }
 
+    /// Appends `suffix` in place. It returns false, and changes nothing, if the id would be invalid.
+    #[inline(always)]
+    pub fn append_suffix(&mut self, suffix: &[u8]) -> bool {
+        let free_bytes = self.bytes[self.length.into()..].get_mut(..suffix.len());
+        let is_valid = suffix.is_empty() || crate::is_valid_trade_id(suffix);
+        let Some(free_bytes) = free_bytes.filter(|_| is_valid) else { return false };
+        free_bytes.copy_from_slice(suffix);
+        self.length += suffix.len() as u8;
+        true
+    }
+
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..usize::from(self.length)]
@@ -237,12 +248,15 @@ pub struct TradeRecord {
 }
 
 impl TradeKey {
+    /// The low bits of an exact summary of terms, which hold the instrument.
+    pub const SUMMARY_INSTRUMENT_BITS: u32 = 18;
+
     /// Returns what a record keeps of the terms from rules 4 on. If the quantity and the amount have
     /// at most 40 bits together, it is those numbers and the instrument, which costs no hash.
     /// Otherwise it is 63 bits of [`Self::hash_terms`] under a set top bit.
     #[inline]
     pub fn summarize_terms(self, terms: &TradeTerms) -> u64 {
-        const INSTRUMENT_BITS: u32 = 18;
+        const INSTRUMENT_BITS: u32 = TradeKey::SUMMARY_INSTRUMENT_BITS;
         const WIDTH_BITS: u32 = 5;
         const SIZE_BITS: u32 = 63 - INSTRUMENT_BITS - WIDTH_BITS;
         let quantity_bits = u64::BITS - terms.quantity.leading_zeros();

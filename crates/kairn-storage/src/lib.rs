@@ -9,13 +9,15 @@ mod error;
 mod files;
 mod format;
 mod history;
+mod id_codec;
 mod log;
 mod packing;
-mod row_format;
 mod snapshot;
 #[cfg(test)]
 mod test_events;
 mod trade_index;
+mod trade_rows;
+mod widths;
 
 pub use error::{Result, StorageError};
 pub use format::{Format, read_value, write_value};

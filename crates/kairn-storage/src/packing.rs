@@ -24,8 +24,14 @@ pub(crate) fn mask_bits(value: u64, width: u32) -> u64 {
 
 /// Writes consecutive little-endian fields.
 pub(crate) struct BitWriter<'a> {
-    /// Starts with the byte that holds `pending`.
     bytes: &'a mut [u8],
+    pub position: WriterPosition,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WriterPosition {
+    /// Of the byte that holds `pending`.
+    offset: usize,
     pending: u64,
     pending_bits: u32,
 }
@@ -33,13 +39,20 @@ pub(crate) struct BitWriter<'a> {
 impl<'a> BitWriter<'a> {
     #[inline]
     pub fn new(bytes: &'a mut [u8]) -> Self {
-        Self { bytes, pending: 0, pending_bits: 0 }
+        Self { bytes, position: WriterPosition::default() }
     }
 
-    /// Returns the number of bytes after the last one that has a written bit.
+    /// Returns the bytes that have a written bit.
     #[inline]
-    pub fn count_free_bytes(&self) -> usize {
-        self.bytes.len() - usize::from(self.pending_bits > 0)
+    pub fn into_bytes(self) -> &'a [u8] {
+        &self.bytes[..self.position.offset + usize::from(self.position.pending_bits > 0)]
+    }
+
+    /// Discards the bits after `position`.
+    #[inline]
+    pub fn rewind(&mut self, position: WriterPosition) {
+        self.position = position;
+        self.write_word(0, 0);
     }
 
     /// `value` must fit `width`, which is at most 64.
@@ -54,13 +67,29 @@ impl<'a> BitWriter<'a> {
         }
     }
 
+    /// Like two calls of [`Self::write_field`], but usually as fast as one.
     #[inline(always)]
-    fn write_word(&mut self, value: u64, width: u32) {
-        let word = self.pending | value << (self.pending_bits % 8);
-        let bit_count = self.pending_bits.wrapping_add(width) % 64;
-        self.bytes[..8].copy_from_slice(&word.to_le_bytes());
-        self.bytes = &mut std::mem::take(&mut self.bytes)[bit_count as usize / 8..];
-        (self.pending, self.pending_bits) = (word >> (bit_count & !7), bit_count % 8);
+    pub fn write_two_fields(&mut self, [low, high]: [u64; 2], [low_bits, high_bits]: [u32; 2]) {
+        if low_bits.wrapping_add(high_bits) <= MAX_FIELD_BITS {
+            self.write_word(low | high.wrapping_shl(low_bits), low_bits.wrapping_add(high_bits));
+        } else {
+            self.write_field(low, low_bits);
+            self.write_field(high, high_bits);
+        }
+    }
+
+    /// `width` is at most 56.
+    #[inline(always)]
+    pub fn write_word(&mut self, value: u64, width: u32) {
+        let WriterPosition { offset, pending, pending_bits } = self.position;
+        let word = pending | value.wrapping_shl(pending_bits);
+        let bit_count = pending_bits.wrapping_add(width);
+        self.bytes[offset..offset.wrapping_add(8)].copy_from_slice(&word.to_le_bytes());
+        self.position = WriterPosition {
+            offset: offset.wrapping_add(bit_count as usize / 8),
+            pending: word.wrapping_shr(bit_count & !7),
+            pending_bits: bit_count % 8,
+        };
     }
 }
 
@@ -81,8 +110,20 @@ impl BitReader<'_> {
         }
     }
 
+    /// Like two calls of [`Self::read_field`], but usually as fast as one.
     #[inline(always)]
-    fn read_word(&mut self, width: u32) -> u64 {
+    pub fn read_two_fields(&mut self, [low_bits, high_bits]: [u32; 2]) -> [u64; 2] {
+        if low_bits.wrapping_add(high_bits) <= MAX_FIELD_BITS {
+            let word = self.read_word(low_bits.wrapping_add(high_bits));
+            [mask_bits(word, low_bits), word.wrapping_shr(low_bits)]
+        } else {
+            [self.read_field(low_bits), self.read_field(high_bits)]
+        }
+    }
+
+    /// `width` is at most 56.
+    #[inline(always)]
+    pub fn read_word(&mut self, width: u32) -> u64 {
         let offset = self.bit_position / 8;
         let word = match self.bytes.get(offset..offset + 8) {
             Some(word) => u64::from_le_bytes(word.try_into().expect("the range has 8 bytes")),
@@ -122,7 +163,7 @@ pub(crate) fn write_truncated<const N: usize>(
     length: usize,
     output: &mut Vec<u8>,
 ) {
-    let end = output.len() + length;
+    let end = output.len().wrapping_add(length);
     output.extend_from_slice(bytes);
     output.truncate(end);
 }
@@ -150,6 +191,14 @@ pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
     let groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x3fff_0000_3fff_0000) >> 2;
     Some((groups & 0x0fff_ffff) | (groups >> 32 << 28))
+}
+
+/// Returns the length of the first two varints of `input`, if it has eight bytes and they hold both.
+#[inline(always)]
+pub(crate) fn measure_two_varints(input: &[u8]) -> Option<usize> {
+    let last_byte_flags = !u64::from_le_bytes(*input.first_chunk()?) & CONTINUATION_BITS;
+    let later_flags = last_byte_flags & last_byte_flags.wrapping_sub(1);
+    (later_flags != 0).then(|| later_flags.trailing_zeros() as usize / 8 + 1)
 }
 
 /// Appends `bytes` after their length.

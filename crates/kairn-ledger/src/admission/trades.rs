@@ -105,7 +105,8 @@ impl Admission {
         let (mut exceptions, mut conflicts) = (Vec::new(), Vec::new());
         let mut submission = Submission {
             submitter,
-            has_rules_4: self.get_active_rules() >= RULES_4,
+            batch_id,
+            active_rules: self.get_active_rules(),
             rejects_padded_ids: group.holds_conflicts,
             directory: &self.directory,
             exposure: Arc::make_mut(&mut self.exposures[submitter.to_index()]),
@@ -191,7 +192,8 @@ fn compute_latest_date(time_ms: u64) -> TradeDate {
 
 /// The state that the rows of one group read and change.
 struct Submission<'a> {
-    has_rules_4: bool,
+    batch_id: BatchId,
+    active_rules: u32,
     /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
     rejects_padded_ids: bool,
     submitter: MemberId,
@@ -208,7 +210,7 @@ impl Submission<'_> {
         self.check_terms(&terms)?;
         let first = self.index.find_first_trade(row.lookup_index);
         let own_trade = match first {
-            Some(_) if self.has_rules_4 => {
+            Some(_) if self.active_rules >= RULES_4 => {
                 self.index.find_member_trade(row.lookup_index, self.submitter)
             }
             _ => first,
@@ -244,7 +246,7 @@ impl Submission<'_> {
             number.batch_id(),
             terms.counterparty,
             terms.amount,
-            self.has_rules_4,
+            self.active_rules >= RULES_4,
         );
         self.index.insert_trade(row.lookup_index, self.create_record(row, number));
         row.is_unmatched = mode == AgreementMode::Matched;
@@ -256,9 +258,12 @@ impl Submission<'_> {
     fn create_record(&self, row: &PreparedRow, number: TradeNumber) -> TradeRecord {
         let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
         // The hash follows the rules that were active when the trade was accepted.
-        let previous_batch = BatchId(number.batch_id().0 - 1);
+        let rules_version = match number.batch_id() {
+            batch_id if batch_id == self.batch_id => self.active_rules,
+            batch_id => self.directory.get_rules_version(BatchId(batch_id.0 - 1)),
+        };
         let get_key = || self.index.get_trade_key(row.lookup_index);
-        let terms_hash = match self.directory.get_rules_version(previous_batch) {
+        let terms_hash = match rules_version {
             RULES_4.. => row.terms_hash,
             FIRST_RULES_VERSION => get_key().hash_terms_by_first_rules(&row.terms),
             _ => get_key().hash_terms(&row.terms),

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use kairn_protocol::{
     LogIndex, MemberId, Outcome, Principal, Receipt, Side, Signature, TradeAcks, TradeRow,
-    TradeTerms, decode_next,
+    decode_next,
 };
 
 use crate::{
     packing::{get_offset, write_varint},
-    row_format::{parse_trade_group, read_trade_row, write_terms},
+    trade_rows::{parse_trade_group, read_trade_row},
 };
 
 /// The indexes of variants of `Event`.
@@ -68,21 +68,22 @@ impl<'a> RecordedGroup<'a> {
     }
 }
 
-/// What a `TradeReceived` event has besides the submitter's row.
+/// A `TradeReceived` event, without its id and its values.
 pub(super) struct Origin {
     pub log_index: LogIndex,
     pub number: u64,
     pub date: u16,
     pub submitter: MemberId,
+    pub submitter_side: Side,
 }
 
-/// Appends the frame of a `TradeReceived`. `terms` are from the submitter's side, and `write_id`
-/// appends the characters of the id.
+/// Appends the frame of a `TradeReceived`. `write_id` appends the characters of the id, and
+/// `write_values` the instrument, the quantity and the amount.
 #[inline(always)]
 pub(super) fn write_received_frame(
     origin: Origin,
-    terms: &TradeTerms,
     write_id: impl FnOnce(&mut Vec<u8>),
+    write_values: impl FnOnce(&mut Vec<u8>),
     output: &mut Vec<u8>,
 ) {
     write_varint(origin.log_index, output);
@@ -95,7 +96,8 @@ pub(super) fn write_received_frame(
     let id_offset = output.len();
     write_id(output);
     output[id_offset - 1] = (output.len() - id_offset) as u8;
-    let side = if terms.side == Side::Buy { Side::Sell } else { Side::Buy };
-    write_terms(&TradeTerms { side, counterparty: origin.submitter, ..*terms }, output);
+    output.push(origin.submitter_side as u8 ^ 1);
+    write_varint(origin.submitter.0.into(), output);
+    write_values(output);
     output[event_offset - 1] = (output.len() - event_offset) as u8;
 }

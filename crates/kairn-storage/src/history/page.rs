@@ -64,6 +64,12 @@ impl<'a> PageWriter<'a> {
         Self { log_index: page.through_index, entry_offset: page.frames.len(), page, max_bytes }
     }
 
+    /// Reserves memory for about `trade_count` more trades.
+    pub fn reserve_trades(&mut self, trade_count: usize) {
+        const TYPICAL_FRAME_BYTES: usize = 72;
+        self.page.frames.reserve((trade_count * TYPICAL_FRAME_BYTES).min(self.max_bytes));
+    }
+
     /// Returns the buffer for the next frame, or `None` if the page is full. The writer must then
     /// be dropped.
     #[inline(always)]

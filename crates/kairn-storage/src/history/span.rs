@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use kairn_protocol::{
-    BatchId, EventBuffer, LogIndex, MemberId, StreamId,
+    BatchId, EventBuffer, LogIndex, MemberId, StreamId, TradeRow,
     limits::{MAX_MEMBERS, MAX_TRADE_ID_BYTES},
     prefetch_line,
 };
@@ -15,8 +15,12 @@ use super::{
     group::{GroupRow, Origin, RecordedGroup, write_received_frame},
     page::{HistoryPage, PageWriter, write_frame},
 };
-use crate::{packing::get_offset, row_format::read_trade_row};
+use crate::{
+    packing::{get_offset, write_truncated},
+    trade_rows::{read_trade_row, write_values},
+};
 
+const _: () = assert!(MAX_MEMBERS <= 1 << 14, "a member's id has at most two bytes");
 /// A read loads the row of the trade that is this many ahead.
 const PREFETCH_TRADES: usize = 8;
 
@@ -253,6 +257,43 @@ impl Span {
         })
     }
 
+    /// Appends the `TradeReceived` frame of the row at the start of `bytes`.
+    #[inline(always)]
+    fn write_trade(&self, group: &Group, ordinal: u32, mut bytes: &[u8], output: &mut Vec<u8>) {
+        let Group { log_index, date, submitter, .. } = *group;
+        let number = group.first_number + u64::from(ordinal - group.ordinals.start);
+        let origin = |submitter_side| Origin { log_index, number, date, submitter, submitter_side };
+        let write_id = |id_suffix: &[u8], output: &mut Vec<u8>| {
+            output.extend_from_slice(self.get_id_prefix(group));
+            output.extend_from_slice(id_suffix);
+        };
+        let row_bytes = bytes;
+        if let Some(TradeRow { id_suffix, terms }) = TradeRow::decode_fast(&mut bytes) {
+            // Such a row has the shortest varints, so its values are copied. A member's id takes
+            // one or two bytes, and a signature follows the rows.
+            let start = id_suffix.len() + 3 + usize::from(terms.counterparty.0 >= 0x80);
+            let length = row_bytes.len() - bytes.len() - start;
+            let values = row_bytes[start..].first_chunk::<16>().expect("a signature is longer");
+            let copy_values = |output: &mut Vec<u8>| write_truncated(values, length, output);
+            write_received_frame(
+                origin(terms.side),
+                |it| write_id(id_suffix, it),
+                copy_values,
+                output,
+            );
+        } else {
+            let (TradeRow { id_suffix, terms }, _) =
+                read_trade_row(&mut bytes).expect("the row was read when it was appended");
+            let encode_values = |output: &mut Vec<u8>| write_values(&terms, output);
+            write_received_frame(
+                origin(terms.side),
+                |it| write_id(id_suffix, it),
+                encode_values,
+                output,
+            );
+        }
+    }
+
     /// Writes and removes the first `trades`, up to `end_ordinal`. Returns `None` if the page is full.
     fn write_received_frames(
         &self,
@@ -269,16 +310,8 @@ impl Span {
                 [0, 32].into_iter().for_each(|offset| prefetch_line(bytes, offset));
                 prefetch_line(self.get_id_prefix(group), 0);
             }
-            let (group, mut bytes) = locate_row(trade);
-            let (row, _) = read_trade_row(&mut bytes).expect("the row was read when appended");
-            let Group { log_index, date, submitter, .. } = *group;
-            let number = group.first_number + u64::from(trade.ordinal - group.ordinals.start);
-            let write_id = |output: &mut Vec<u8>| {
-                output.extend_from_slice(self.get_id_prefix(group));
-                output.extend_from_slice(row.id_suffix);
-            };
-            let origin = Origin { log_index, number, date, submitter };
-            write_received_frame(origin, &row.terms, write_id, writer.begin_frame(log_index)?);
+            let (group, bytes) = locate_row(trade);
+            self.write_trade(group, trade.ordinal, bytes, writer.begin_frame(group.log_index)?);
             *trades = &trades[1..];
         }
         Some(())
@@ -297,6 +330,7 @@ impl Span {
             |it: &ReceivedTrade| self.groups[it.group_index as usize].log_index <= after_index;
         let mut trades = &trades[trades.partition_point(is_earlier)..];
         let mut writer = PageWriter::new(page, max_bytes);
+        writer.reserve_trades(trades.len());
         let mut write_frames = || {
             for event in self.iter_events(stream, after_index) {
                 self.write_received_frames(&mut trades, event.ordinal, &mut writer)?;

@@ -1,115 +1,132 @@
-//! A record whose trade rows are [bit-packed](crate::row_format), which saves a third of their bytes.
+//! A record whose trade ids are [packed](crate::id_codec), which saves a quarter of its bytes.
 //!
-//! It holds the original length, the row format and the rows' bits. Then come pairs of a literal and
-//! a number of rows, and a last literal. Only rows whose bytes a reader reproduces are packed.
+//! It holds the original length, the bits of the rows' ids and sides, and a literal. Then come *runs*
+//! of rows with one alphabet and length of id, each followed by a literal. A run holds the other
+//! fields of its rows unchanged. Rows that fit no alphabet stay in a literal.
 
-use kairn_protocol::{
-    MemberId, Principal, Signature, TradeTerms, decode_next, encode_into,
-    limits::MAX_TRADE_ID_BYTES,
-};
+use std::{ops::Range, sync::LazyLock};
+
+use kairn_protocol::{Principal, Signature, decode_next, limits::MAX_TRADE_ID_BYTES};
 
 use super::MAX_RECORD_BYTES;
 use crate::{
+    id_codec::{IdDecoder, IdEncoder},
     packing::{
-        BitReader, BitWriter, WRITER_SLACK_BYTES, get_offset, read_bytes, read_varint, write_bytes,
-        write_varint,
+        BitReader, BitWriter, get_offset, measure_two_varints, read_bytes, read_varint,
+        write_bytes, write_truncated, write_varint,
     },
-    row_format::{
-        MAX_ROW_BYTES, Row, RowDecoder, RowEncoder, RowStatistics, parse_trade_group,
-        read_trade_row, write_trade_row,
-    },
+    trade_rows::parse_trade_group,
 };
 
 /// The index of the variant `Entry::Commands`.
 const COMMANDS_TAG: u32 = 0;
-/// A sync writes whole pages, so packing fewer rows would seldom save one.
-const MIN_PACKED_ROWS: usize = 512;
-/// Most rows are longer. It only sizes a buffer.
-const TYPICAL_ROW_BYTES: usize = 20;
+/// A sync writes whole pages, so packing a shorter record would seldom save one.
+const MIN_RECORD_BYTES: usize = 24 << 10;
+/// Four characters take 21 bits in the first, which covers ISO 23897, and 24 in the second.
+const ALPHABETS: [&[u8]; 2] = [
+    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_",
+    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ-_abcdefghijklmnopqrstuvwxyz",
+];
+
+static ENCODERS: LazyLock<[IdEncoder; 2]> = LazyLock::new(|| ALPHABETS.map(IdEncoder::new));
 
 /// Returns the part of a record that starts with an encoded [`kairn_protocol::Entry`].
 pub type EntryLocator = fn(&[u8]) -> Option<&[u8]>;
 
-/// Returns the encoded rows of each trade group of the `entry`, each with all bytes after it.
-fn iter_groups(mut entry: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
+/// Returns where the rows of each trade group of `entry` are in `record`.
+fn iter_groups(record: &[u8], mut entry: &[u8]) -> impl Iterator<Item = Range<usize>> {
     let command_count = match decode_next(&mut entry) {
         Ok((COMMANDS_TAG, command_count)) => command_count,
         _ => 0usize,
     };
-    let commands = (0..command_count).map_while(move |_| {
-        let command = entry;
+    let payloads = (0..command_count).map_while(move |_| {
         let (.., payload): (Principal, u64, &[u8]) = decode_next(&mut entry).ok()?;
-        entry.split_off(..size_of::<Signature>())?;
-        Some((command, payload))
+        entry.split_off(..size_of::<Signature>()).map(|_| payload)
     });
-    commands.filter_map(|(command, payload)| {
-        let (.., rows) = parse_trade_group(payload)?;
-        Some((&command[get_offset(command, rows)..], rows.len()))
-    })
+    let groups = payloads.filter_map(parse_trade_group);
+    groups.map(|(.., rows)| get_offset(record, rows)..get_offset(record, rows) + rows.len())
 }
 
-/// Returns `None` if `record` has too few rows.
-pub(super) fn pack_record(record: &[u8], locate_entry: EntryLocator) -> Option<Vec<u8>> {
-    (record.len() >= MIN_PACKED_ROWS * TYPICAL_ROW_BYTES).then_some(())?;
-    let mut rows = Vec::with_capacity(record.len() / TYPICAL_ROW_BYTES);
-    let (mut statistics, mut pairs, mut literal_start) = (RowStatistics::default(), Vec::new(), 0);
-    for (mut input, length) in iter_groups(locate_entry(record)?) {
-        let (start, first_row) = (get_offset(record, input), rows.len());
-        let mut end = start;
-        while end < start + length
-            && let Some((row, true)) = read_trade_row(&mut input)
-            && row.id_suffix.len() <= MAX_TRADE_ID_BYTES
-            && record.len() - input.len() <= start + length
-        {
-            let row = Row::new(row.terms.counterparty.0.into(), [&[], row.id_suffix], &row.terms);
-            statistics.add_row(&row);
-            rows.push(row);
-            end = record.len() - input.len();
-        }
-        write_bytes(&record[literal_start..start], &mut pairs);
-        write_varint((rows.len() - first_row) as u64, &mut pairs);
-        literal_start = end;
-    }
-    (rows.len() >= MIN_PACKED_ROWS).then_some(())?;
-    write_bytes(&record[literal_start..], &mut pairs);
+/// Returns the first 16 bytes of `input`, and the length of the four varints that they start with.
+#[inline(always)]
+fn measure_numbers(input: &[u8]) -> Option<(&[u8; 16], usize)> {
+    let bytes = input.first_chunk()?;
+    let length = measure_two_varints(bytes)?;
+    Some((bytes, length + measure_two_varints(&bytes[length..])?))
+}
 
-    let encoder = RowEncoder::new(&statistics);
-    let head_bits = encoder.get_format().get_head_bits();
-    // Packing that saves nothing is abandoned.
-    let mut bits = vec![0; record.len() + MAX_ROW_BYTES + WRITER_SLACK_BYTES];
-    let mut writer = BitWriter::new(&mut bits);
-    for row in &rows {
-        (writer.count_free_bytes() >= MAX_ROW_BYTES + WRITER_SLACK_BYTES).then_some(())?;
-        let head = encoder.encode_head(row);
-        writer.write_field(head, head_bits);
-        encoder.write_body(row, head, &mut writer);
+#[derive(Clone, Copy, Default)]
+struct Run {
+    alphabet: u8,
+    id_length: u8,
+    row_count: u16,
+    /// Where `row_count` is in the output.
+    count_offset: usize,
+}
+
+/// Returns `None` if `record` is short, or packing saves nothing.
+pub(super) fn pack_record(record: &[u8], locate_entry: EntryLocator) -> Option<Vec<u8>> {
+    (record.len() >= MIN_RECORD_BYTES).then_some(())?;
+    // The bits of a row take fewer bytes than the row. The signature leaves the writer its slack.
+    let (mut bits, mut runs) = (vec![0; record.len()], Vec::with_capacity(record.len() / 2));
+    let (mut writer, encoders) = (BitWriter::new(&mut bits), &*ENCODERS);
+    let (mut run, mut literal_start) = (Run::default(), 0);
+    for Range { start: mut offset, end } in iter_groups(record, locate_entry(record)?) {
+        while let [id_length, remainder @ ..] = &record[offset..]
+            && usize::from(*id_length) <= MAX_TRADE_ID_BYTES
+            && let Some((id, [side @ ..=1, remainder @ ..])) =
+                remainder.split_at_checked((*id_length).into())
+            && let Some((numbers, length)) = measure_numbers(remainder)
+            && record.len() - remainder.len() + length <= end
+        {
+            let start = std::mem::replace(&mut offset, record.len() - remainder.len() + length);
+            let continues_run = start == literal_start
+                && *id_length == run.id_length
+                && run.row_count < u16::MAX
+                && encoders[usize::from(run.alphabet)].write_id(id, &mut writer);
+            if !continues_run {
+                let Some(alphabet) = encoders.iter().position(|it| it.write_id(id, &mut writer))
+                else {
+                    continue;
+                };
+                write_bytes(&record[literal_start..start], &mut runs);
+                let (alphabet, count_offset) = (alphabet as u8, runs.len());
+                run = Run { alphabet, id_length: *id_length, row_count: 0, count_offset };
+                runs.extend_from_slice(&[0, 0, run.alphabet, run.id_length]);
+            }
+            (run.row_count, literal_start) = (run.row_count + 1, offset);
+            runs[run.count_offset..][..2].copy_from_slice(&run.row_count.to_le_bytes());
+            writer.write_word((*side).into(), 1);
+            write_truncated(numbers, length, &mut runs);
+        }
     }
-    let free_bytes = writer.count_free_bytes();
+    write_bytes(&record[literal_start..], &mut runs);
+
     let mut packed = Vec::with_capacity(record.len());
-    encode_into(&(record.len(), encoder.get_format()), &mut packed);
-    write_bytes(&bits[..bits.len() - free_bytes], &mut packed);
-    packed.extend(pairs);
+    write_varint(record.len() as u64, &mut packed);
+    write_bytes(writer.into_bytes(), &mut packed);
+    packed.extend(runs);
     debug_assert!(unpack_record(&packed).is_some_and(|unpacked| unpacked == record));
     (packed.len() < record.len()).then_some(packed)
 }
 
 /// Returns `None` if `packed` is malformed.
 pub(super) fn unpack_record(mut packed: &[u8]) -> Option<Vec<u8>> {
-    let (length @ ..=MAX_RECORD_BYTES, format) = decode_next(&mut packed).ok()? else {
-        return None;
-    };
-    let (decoder, mut id) = (RowDecoder::new(format)?, [0; _]);
+    let length = read_varint(&mut packed).filter(|it| *it <= MAX_RECORD_BYTES as u64)? as usize;
     let mut reader = BitReader { bytes: read_bytes(&mut packed)?, bit_position: 0 };
-    let mut record = Vec::with_capacity(length + MAX_ROW_BYTES);
+    let (decoders, mut id) = (ALPHABETS.map(IdDecoder::new), [0; _]);
+    let mut record = Vec::with_capacity(length);
     record.extend_from_slice(read_bytes(&mut packed)?);
-    while !packed.is_empty() {
-        for _ in 0..read_varint(&mut packed)? {
-            let head = reader.read_field(format.get_head_bits());
-            let (counterparty, terms, id_length) =
-                decoder.read_body(head, &mut reader, &mut id, 0)?;
-            let terms = TradeTerms { counterparty: MemberId(counterparty as u16), ..terms };
-            write_trade_row(&id, [0, id_length], &terms, &mut record)?;
-            (record.len() <= length).then_some(())?;
+    while let Some(&[low, high, alphabet, id_length]) = packed.split_off(..4) {
+        let decoder = decoders.get(usize::from(alphabet))?.as_ref()?;
+        for _ in 0..u16::from_le_bytes([low, high]) {
+            decoder.read_id(&mut reader, id_length.into(), &mut id, 0)?;
+            record.push(id_length);
+            write_truncated::<MAX_TRADE_ID_BYTES>(id.first_chunk()?, id_length.into(), &mut record);
+            record.push(reader.read_word(1) as u8);
+            let (numbers, length) = measure_numbers(packed)?;
+            write_truncated(numbers, length, &mut record);
+            packed = &packed[length..];
         }
         record.extend_from_slice(read_bytes(&mut packed)?);
     }
@@ -125,7 +142,7 @@ mod tests {
     use crate::test_events::Generator;
 
     fn generate_record(seed: u64, irregularity: f64) -> Vec<u8> {
-        let events = Generator::new(seed, irregularity).generate_entries(12, 200).concat();
+        let events = Generator::new(seed, irregularity).generate_entries(16, 200).concat();
         let commands = events.into_iter().filter_map(|(_, event)| match event {
             Event::CommandRecorded(record) => Some(record.command),
             _ => None,
@@ -138,10 +155,10 @@ mod tests {
     }
 
     #[test]
-    fn ordinary_rows_lose_a_quarter_of_their_bytes() {
+    fn ordinary_rows_lose_a_fifth_of_their_bytes() {
         let record = generate_record(0, 0.0);
         let packed = pack(&record).unwrap();
-        assert!(packed.len() * 4 < record.len() * 3, "{} of {}", packed.len(), record.len());
+        assert!(packed.len() * 5 < record.len() * 4, "{} of {}", packed.len(), record.len());
         assert_eq!(unpack_record(&packed), Some(record));
     }
 

@@ -1,125 +1,148 @@
 //! The rows of a run's blocks.
 //!
 //! In format 1 a row is an [`Entry`]. In format 2 it omits the bits of the key that its block and
-//! its fingerprint imply, and the other numbers take only the bits that the run needs.
+//! its fingerprint imply. It holds the distance of its number from the previous row's, and the two
+//! parts of its terms, each in one of four [widths](crate::widths).
 
 use bytes::{Buf, BufMut};
-use kairn_protocol::{MemberId, TradeNumber, TradeRecord};
+use kairn_protocol::{MemberId, TradeKey, TradeNumber, TradeRecord};
 
 use super::entry::{
     ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record, encode_entry,
 };
-use crate::packing::{BitReader, BitWriter, WRITER_SLACK_BYTES, count_bits};
+use crate::{
+    packing::{BitReader, BitWriter, WRITER_SLACK_BYTES, count_bits, mask_bits},
+    widths::{CLASS_BITS, Classifier, WidthHistogram, Widths, are_widths_valid, get_width},
+};
+
+const VALUE_COUNT: usize = 3;
+const CLASSES_BITS: u32 = VALUE_COUNT as u32 * CLASS_BITS;
+/// The low bits of a summary of terms are usually the instrument, which is often small.
+const LOW_TERMS_BITS: u32 = TradeKey::SUMMARY_INSTRUMENT_BITS;
+
+#[inline(always)]
+fn split_record(record: &TradeRecord, previous_number: &mut u64) -> [u64; VALUE_COUNT] {
+    let TradeRecord { number: TradeNumber(number), terms_hash, .. } = *record;
+    let gap = number.wrapping_sub(std::mem::replace(previous_number, number));
+    [gap, mask_bits(terms_hash, LOW_TERMS_BITS), terms_hash >> LOW_TERMS_BITS]
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct RowFormat {
     layout: Layout,
-    min_number: u64,
-    number_bits: u32,
+    /// Precedes the first row of each block.
+    base_number: u64,
     member_bits: u32,
+    widths: [Widths; VALUE_COUNT],
 }
 
 impl RowFormat {
-    /// Returns the narrowest format for `entries`.
-    pub(super) fn from_entries(layout: Layout, entries: &[Entry]) -> Self {
-        let (mut min_number, mut max_number, mut member_union) = (u64::MAX, 0, 0);
-        for TradeRecord { number, buyer, seller, .. } in entries.iter().map(decode_record) {
-            (min_number, max_number) = (min_number.min(number.0), max_number.max(number.0));
-            member_union |= buyer.0 | seller.0;
+    /// Returns a format for any entries whose members' ids have at most the bits of `member_union`.
+    /// It is narrow for those like `sample_blocks`.
+    pub(super) fn new<'a>(
+        layout: Layout,
+        base_number: TradeNumber,
+        member_union: u16,
+        sample_blocks: impl Iterator<Item = impl Iterator<Item = &'a Entry>>,
+    ) -> Self {
+        let mut histograms = [WidthHistogram::default(); VALUE_COUNT];
+        for block in sample_blocks {
+            let mut number = base_number.0;
+            for values in block.map(|entry| split_record(&decode_record(entry), &mut number)) {
+                histograms.iter_mut().zip(values).for_each(|(it, value)| it.add_value(value));
+            }
         }
-        let number_bits = count_bits(max_number - min_number);
-        Self { layout, min_number, number_bits, member_bits: count_bits(member_union.into()) }
+        let max_widths = [u64::BITS, LOW_TERMS_BITS, u64::BITS - LOW_TERMS_BITS];
+        let widths =
+            std::array::from_fn(|index| histograms[index].choose_widths(max_widths[index]));
+        let member_bits = count_bits(member_union.into());
+        Self { layout, base_number: base_number.0, member_bits, widths }
     }
 
     /// Returns the number of bytes that [`Self::encode`] appends.
     pub(super) fn get_encoded_length(layout: Layout) -> usize {
-        if layout.is_packed { size_of::<u64>() + 2 } else { 0 }
+        if layout.is_packed { size_of::<u64>() + 1 + size_of::<[Widths; VALUE_COUNT]>() } else { 0 }
     }
 
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         if self.layout.is_packed {
-            output.put_u64_le(self.min_number);
-            output.extend([self.number_bits as u8, self.member_bits as u8]);
+            output.put_u64_le(self.base_number);
+            output.put_u8(self.member_bits as u8);
+            output.put_slice(self.widths.as_flattened());
         }
     }
 
     /// `input` has [`Self::get_encoded_length`] bytes.
     pub(super) fn decode(layout: Layout, mut input: &[u8]) -> Option<Self> {
-        let (min_number, number_bits, member_bits) = match layout.is_packed {
-            true => (input.get_u64_le(), input.get_u8().into(), input.get_u8().into()),
-            false => (0, 0, 0),
-        };
-        let format = Self { layout, min_number, number_bits, member_bits };
-        (number_bits <= u64::BITS && member_bits <= u16::BITS).then_some(format)
-    }
-
-    fn get_row_bits(&self) -> usize {
-        if !self.layout.is_packed {
-            return 8 * ENTRY_BYTES;
+        let mut format = Self { layout, base_number: 0, member_bits: 0, widths: [[0; _]; _] };
+        if layout.is_packed {
+            (format.base_number, format.member_bits) = (input.get_u64_le(), input.get_u8().into());
+            input.copy_to_slice(format.widths.as_flattened_mut());
         }
-        let key_bits = u128::BITS - self.layout.count_implied_bits();
-        (key_bits + u64::BITS + self.number_bits + 2 * self.member_bits) as usize
+        (format.member_bits <= u16::BITS && are_widths_valid(&format.widths)).then_some(format)
     }
 
-    /// Returns the length of the first `block_count` blocks, which have `row_count` rows.
-    pub(super) fn count_bytes(&self, row_count: usize, block_count: usize) -> usize {
-        // A packed block may end within a byte.
-        row_count * self.get_row_bits() / 8 + block_count * usize::from(self.layout.is_packed)
-    }
-
-    /// Replaces `block` with the `length` bytes of the rows of `entries`.
-    pub(super) fn encode_block(&self, entries: &[Entry], length: usize, block: &mut Vec<u8>) {
-        block.clear();
-        if !self.layout.is_packed {
-            return block.extend_from_slice(entries.as_flattened());
+    /// Returns a function that replaces its second argument with the rows of a block's entries.
+    pub(super) fn create_block_encoder(self) -> impl Fn(&[Entry], &mut Vec<u8>) {
+        let Self { layout, base_number, member_bits, widths } = self;
+        let (classifier, implied_bits) = (Classifier::new(widths), layout.count_implied_bits());
+        move |entries, block| {
+            block.clear();
+            if !layout.is_packed {
+                return block.extend_from_slice(entries.as_flattened());
+            }
+            // The implied bits leave room for the classes.
+            block.resize(size_of_val(entries) + WRITER_SLACK_BYTES, 0);
+            let (mut writer, mut number) = (BitWriter::new(block), base_number);
+            for entry in entries {
+                let (key, record) = (decode_key(entry), decode_record(entry));
+                let values @ [gap, low_terms, high_terms] = split_record(&record, &mut number);
+                let (classes, [gap_bits, low_bits, high_bits]) = classifier.classify_values(values);
+                let members = u64::from(record.seller.0) << member_bits | u64::from(record.buyer.0);
+                writer.write_field((key.0 >> 64) as u64, u64::BITS);
+                writer.write_word(layout.hash_key(key).0 >> implied_bits, u64::BITS - implied_bits);
+                writer
+                    .write_word(members << CLASSES_BITS | classes, 2 * member_bits + CLASSES_BITS);
+                writer.write_two_fields([gap, low_terms], [gap_bits, low_bits]);
+                writer.write_word(high_terms, high_bits);
+            }
+            let length = writer.into_bytes().len();
+            block.truncate(length);
         }
-        block.resize(length + WRITER_SLACK_BYTES, 0);
-        let (mut writer, implied_bits) = (BitWriter::new(block), self.layout.count_implied_bits());
-        for entry in entries {
-            let (key, record) = (decode_key(entry), decode_record(entry));
-            writer.write_field((key.0 >> 64) as u64, u64::BITS);
-            writer
-                .write_field(self.layout.hash_key(key).0 >> implied_bits, u64::BITS - implied_bits);
-            writer.write_field(record.number.0 - self.min_number, self.number_bits);
-            writer.write_field(record.terms_hash, u64::BITS);
-            writer.write_field(record.buyer.0.into(), self.member_bits);
-            writer.write_field(record.seller.0.into(), self.member_bits);
-        }
-        block.truncate(length);
     }
 
-    /// Returns the high half of the key at `row_index` of `block`.
-    #[inline]
-    pub(super) fn read_high_key_bits(&self, block: &[u8], row_index: usize) -> u64 {
-        let offset = if self.layout.is_packed { 0 } else { 64 };
-        let bit_position = row_index * self.get_row_bits() + offset;
-        BitReader { bytes: block, bit_position }.read_field(u64::BITS)
-    }
-
+    /// Returns those of the `row_count` entries of `block` whose key's high half satisfies `filter`.
     /// `block` is that of `shard`. Only format 2 needs its `fingerprints`.
-    pub(super) fn decode_row(
+    #[inline]
+    pub(super) fn decode_block(
         &self,
-        block: &[u8],
-        fingerprints: &[Fingerprint],
+        (block, fingerprints): (&[u8], &[Fingerprint]),
         shard: usize,
-        row_index: usize,
-    ) -> Entry {
-        if !self.layout.is_packed {
-            return block.as_chunks().0[row_index];
-        }
-        let mut reader = BitReader { bytes: block, bit_position: row_index * self.get_row_bits() };
-        let high_bits = reader.read_field(u64::BITS);
-        let hash_bits = reader.read_field(u64::BITS - self.layout.count_implied_bits());
-        let record = TradeRecord {
-            number: TradeNumber(self.min_number.wrapping_add(reader.read_field(self.number_bits))),
-            terms_hash: reader.read_field(u64::BITS),
-            buyer: MemberId(reader.read_field(self.member_bits) as u16),
-            seller: MemberId(reader.read_field(self.member_bits) as u16),
-        };
-        encode_entry(
-            self.layout.restore_key(high_bits, hash_bits, shard, fingerprints[row_index]),
-            &record,
-        )
+        row_count: usize,
+        filter: impl Fn(u64) -> bool,
+    ) -> impl Iterator<Item = Entry> {
+        let Self { layout, base_number: mut number, member_bits, widths } = *self;
+        let mut reader = BitReader { bytes: block, bit_position: 0 };
+        (0..row_count).filter_map(move |index| {
+            if !layout.is_packed {
+                let entry = block.as_chunks::<ENTRY_BYTES>().0[index];
+                return filter((decode_key(&entry).0 >> 64) as u64).then_some(entry);
+            }
+            let high_bits = reader.read_field(u64::BITS);
+            let hash_bits = reader.read_word(u64::BITS - layout.count_implied_bits());
+            let classes = reader.read_word(2 * member_bits + CLASSES_BITS);
+            let mut read_value = |index| reader.read_field(get_width(&widths, classes, index));
+            number = number.wrapping_add(read_value(0));
+            let record = TradeRecord {
+                number: TradeNumber(number),
+                terms_hash: read_value(1) | read_value(2) << LOW_TERMS_BITS,
+                buyer: MemberId(mask_bits(classes >> CLASSES_BITS, member_bits) as u16),
+                seller: MemberId((classes >> CLASSES_BITS >> member_bits) as u16),
+            };
+            let restore_key =
+                || layout.restore_key(high_bits, hash_bits, shard, fingerprints[index]);
+            filter(high_bits).then(|| encode_entry(restore_key(), &record))
+        })
     }
 }
 
@@ -130,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn arbitrary_row_format_is_refused_or_decodes_any_block_reversibly() {
+    fn arbitrary_row_format_is_refused_or_decodes_any_block_to_entries_that_are_stored_exactly() {
         let (mut rng, mut decoded_count) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), 0);
         for _ in 0..3000 {
             let layout = Layout {
@@ -138,18 +161,21 @@ mod tests {
                 run_bits: rng.random_range(Layout::RUN_BITS_RANGE),
                 is_packed: true,
             };
-            let mut encoded = [0; 10];
-            encoded[8..].copy_from_slice(&[rng.random_range(0..80), rng.random_range(0..20)]);
+            let mut encoded = rng.random::<[u8; 8]>().to_vec();
+            encoded.push(rng.random_range(0..20));
+            encoded.extend([(); 12].map(|()| rng.random_range(0..67)));
             let Some(format) = RowFormat::decode(layout, &encoded) else { continue };
             let (mut block, fingerprints) =
                 (rng.random::<[u8; 120]>().to_vec(), rng.random::<[Fingerprint; 3]>());
             let shard = rng.random_range(0..layout.get_shard_count());
-            let decode_block = |block: &[u8]| {
-                [0, 1, 2].map(|row| format.decode_row(block, &fingerprints, shard, row))
+            let decode_block = |format: RowFormat, block: &[u8]| -> Vec<_> {
+                format.decode_block((block, &fingerprints), shard, 3, |_| true).collect()
             };
-            let entries = decode_block(&block);
-            format.encode_block(&entries, format.count_bytes(3, 1), &mut block);
-            assert_eq!(decode_block(&block), entries);
+            let entries = decode_block(format, &block);
+            let sample = [entries[..rng.random_range(0..=3)].iter()].into_iter();
+            let format = RowFormat::new(layout, TradeNumber(rng.random()), u16::MAX, sample);
+            format.create_block_encoder()(&entries, &mut block);
+            assert_eq!(decode_block(format, &block), entries);
             decoded_count += 1;
         }
         assert!((1000..2900).contains(&decoded_count));

@@ -11,13 +11,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     block::RowFormat,
-    entry::{Entry, Fingerprint, Layout, decode_key, decode_record},
+    entry::{ENTRY_BYTES, Entry, Fingerprint, Layout, decode_key, decode_record},
 };
 use crate::{FileWriter, Format, Result, SnapshotStore, StoredFile};
 
 const FORMAT: Format = Format { magic: *b"KAIRNIDX", version: 2 };
 const HEADER_BYTES: usize = Format::get_header_length(5);
 const CHECKSUM_BYTES: usize = 8;
+/// The widths of a run's rows are chosen from this many blocks.
+const SAMPLE_BLOCK_COUNT: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -69,11 +71,16 @@ impl Header {
         size_of::<u32>() * (self.layout.get_shard_count() + 1)
     }
 
-    /// Returns the length of a run's block boundaries, fingerprints, row format and their checksum.
+    /// Returns the offset in a run's summary at which its block boundaries and fingerprints end.
+    fn get_fingerprints_end(&self) -> usize {
+        self.get_boundary_bytes() + size_of::<Fingerprint>() * self.layout.get_run_length()
+    }
+
+    /// Includes the checksum. Only format 2 has block offsets and a row format.
     fn get_summary_bytes(&self) -> usize {
-        let fingerprint_bytes = size_of::<Fingerprint>() * self.layout.get_run_length();
-        self.get_boundary_bytes()
-            + fingerprint_bytes
+        let offset_bytes = if self.layout.is_packed { self.get_boundary_bytes() } else { 0 };
+        self.get_fingerprints_end()
+            + offset_bytes
             + RowFormat::get_encoded_length(self.layout)
             + CHECKSUM_BYTES
     }
@@ -128,6 +135,8 @@ pub(super) struct Run {
     pub stored: StoredFile,
     /// The block of shard `s` holds the entries `boundaries[s]..boundaries[s + 1]`.
     boundaries: Vec<u32>,
+    /// Where each block starts, and the last one ends, after the summary.
+    block_offsets: Vec<u32>,
     row_format: RowFormat,
 }
 
@@ -142,7 +151,13 @@ impl Run {
         let layout = header.layout;
         let hash_entry = |entry| layout.hash_key(decode_key(entry));
         let mut boundaries = vec![0u32; layout.get_shard_count() + 1];
-        entries.iter().for_each(|entry| boundaries[layout.get_shard(hash_entry(entry)) + 1] += 1);
+        let mut member_union = 0;
+        for entry in entries {
+            prefetch_line(entry, 1024);
+            boundaries[layout.get_shard(hash_entry(entry)) + 1] += 1;
+            let TradeRecord { buyer, seller, .. } = decode_record(entry);
+            member_union |= buyer.0 | seller.0;
+        }
         for shard in 0..layout.get_shard_count() {
             boundaries[shard + 1] += boundaries[shard];
         }
@@ -162,49 +177,72 @@ impl Run {
         summary.reserve(header.get_summary_bytes());
         boundaries.iter().for_each(|boundary| summary.put_u32_le(*boundary));
         sorted.iter().for_each(|(_, fingerprint)| summary.extend_from_slice(fingerprint));
-        let row_format = RowFormat::from_entries(layout, entries);
+        let (fingerprints, _) =
+            summary[header.get_boundary_bytes()..].as_chunks::<{ size_of::<Fingerprint>() }>();
+        let ranges = boundaries.array_windows().map(|[start, end]| *start as usize..*end as usize);
+        let iter_entries = |range: Range<usize>| {
+            sorted[range].iter().map(|(position, _)| &entries[*position as usize])
+        };
+        let sample = ranges.clone().take(SAMPLE_BLOCK_COUNT).map(iter_entries);
+        let row_format =
+            RowFormat::new(layout, decode_record(&entries[0]).number, member_union, sample);
+        let encode_block = row_format.create_block_encoder();
+
+        // The summary precedes the blocks, and holds their offsets.
+        let (mut blocks, mut block_offsets) = (Vec::with_capacity(size_of_val(entries)), vec![0]);
+        let (mut block_entries, mut block) = (Vec::new(), Vec::new());
+        for range in ranges {
+            block_entries.clear();
+            block_entries.extend(iter_entries(range.clone()));
+            for entry in iter_entries(range.end..sorted.len()).take(super::PREFETCH_KEYS) {
+                [0, entry.len() - 1].into_iter().for_each(|offset| prefetch_line(entry, offset));
+            }
+            encode_block(&block_entries, &mut block);
+            let offset = HEADER_BYTES + header.get_summary_bytes() + blocks.len();
+            blocks.extend_from_slice(&block);
+            if layout.is_packed {
+                block.extend_from_slice(fingerprints[range].as_flattened());
+            }
+            blocks.extend(header.compute_checksum(&block, offset));
+            block_offsets.push(blocks.len() as u32);
+        }
+        if layout.is_packed {
+            block_offsets.iter().for_each(|offset| summary.put_u32_le(*offset));
+        }
         row_format.encode(summary);
         summary.extend(header.compute_checksum(summary, HEADER_BYTES));
         let mut writer = header.create_file(store)?;
         writer.append(summary)?;
-        let mut offset = HEADER_BYTES + summary.len();
-        let (fingerprints, _) =
-            summary[header.get_boundary_bytes()..].as_chunks::<{ size_of::<Fingerprint>() }>();
-        let (mut block_entries, mut block) = (Vec::new(), Vec::new());
-        for (shard, bounds) in boundaries.array_windows().enumerate() {
-            let [start, end] = bounds.map(|boundary| boundary as usize);
-            block_entries.clear();
-            block_entries
-                .extend(sorted[start..end].iter().map(|(position, _)| entries[*position as usize]));
-            for (position, _) in sorted[end..].iter().take(super::PREFETCH_KEYS) {
-                let entry = &entries[*position as usize];
-                [0, entry.len() - 1].into_iter().for_each(|offset| prefetch_line(entry, offset));
-            }
-            let length =
-                row_format.count_bytes(end, shard + 1) - row_format.count_bytes(start, shard);
-            row_format.encode_block(&block_entries, length, &mut block);
-            writer.append(&block)?;
-            if layout.is_packed {
-                block.extend_from_slice(fingerprints[start..end].as_flattened());
-            }
-            writer.append(&header.compute_checksum(&block, offset))?;
-            offset += length + CHECKSUM_BYTES;
-        }
-        Ok(Self { header, stored: writer.finish()?, boundaries, row_format })
+        writer.append(&blocks)?;
+        block_offsets.shrink_to_fit();
+        Ok(Self { header, stored: writer.finish()?, boundaries, block_offsets, row_format })
     }
 
     /// Reads only the run's summary, into `summary`.
     pub(super) fn open(header: Header, stored: StoredFile, summary: &mut Vec<u8>) -> Result<Self> {
         let length = header.get_summary_bytes() - CHECKSUM_BYTES;
         header.read_checked(&stored, [(HEADER_BYTES, length), (0, 0)], summary)?;
-        let (words, _) = summary[..header.get_boundary_bytes()].as_chunks();
-        let boundaries: Vec<_> = words.iter().copied().map(u32::from_le_bytes).collect();
+        let read_words = |offset: usize| -> Vec<_> {
+            let (words, _) = summary[offset..][..header.get_boundary_bytes()].as_chunks();
+            words.iter().copied().map(u32::from_le_bytes).collect()
+        };
+        let boundaries = read_words(0);
+        let block_offsets = if header.layout.is_packed {
+            read_words(header.get_fingerprints_end())
+        } else {
+            let get_offset = |(shard, boundary): (usize, &u32)| {
+                (*boundary as usize * ENTRY_BYTES + shard * CHECKSUM_BYTES) as u32
+            };
+            boundaries.iter().enumerate().map(get_offset).collect()
+        };
         let is_valid = boundaries.first() == Some(&0)
             && boundaries.last() == Some(&(header.count_entries() as u32))
-            && boundaries.is_sorted();
+            && boundaries.is_sorted()
+            && block_offsets
+                .is_sorted_by(|start, end| *start as usize + CHECKSUM_BYTES <= *end as usize);
         let row_format = &summary[length - RowFormat::get_encoded_length(header.layout)..];
         match RowFormat::decode(header.layout, row_format).filter(|_| is_valid) {
-            Some(row_format) => Ok(Self { header, stored, boundaries, row_format }),
+            Some(row_format) => Ok(Self { header, stored, boundaries, block_offsets, row_format }),
             None => {
                 Err(stored.file.build_corruption_error("invalid block boundaries or row format"))
             }
@@ -227,15 +265,14 @@ impl Run {
     /// Returns the offset and the length of a block's rows, and of the fingerprints that they need.
     fn locate_block(&self, shard: usize) -> [(usize, usize); 2] {
         let range = self.get_block_range(shard);
-        let start = self.row_format.count_bytes(range.start, shard);
-        let offset =
-            HEADER_BYTES + self.header.get_summary_bytes() + start + shard * CHECKSUM_BYTES;
+        let [start, end] = [shard, shard + 1].map(|it| self.block_offsets[it] as usize);
+        let offset = HEADER_BYTES + self.header.get_summary_bytes() + start;
         let fingerprint_bytes =
             if self.header.layout.is_packed { size_of::<Fingerprint>() } else { 0 };
         let fingerprint_offset =
             HEADER_BYTES + self.header.get_boundary_bytes() + range.start * fingerprint_bytes;
         [
-            (offset, self.row_format.count_bytes(range.end, shard + 1) - start),
+            (offset, end - start - CHECKSUM_BYTES),
             (fingerprint_offset, range.len() * fingerprint_bytes),
         ]
     }
@@ -265,10 +302,10 @@ impl Run {
     ) -> Result<Option<TradeRecord>> {
         let (layout, format) = (self.header.layout, self.row_format);
         let shard = layout.get_shard(layout.hash_key(key));
-        let (rows, fingerprints) = self.read_block(shard, buffer)?;
-        let mut entries = (0..self.get_block_range(shard).len())
-            .filter(|index| format.read_high_key_bits(rows, *index) == (key.0 >> 64) as u64)
-            .map(|index| format.decode_row(rows, fingerprints, shard, index));
+        let (block, row_count) =
+            (self.read_block(shard, buffer)?, self.get_block_range(shard).len());
+        let mut entries =
+            format.decode_block(block, shard, row_count, |it| it == (key.0 >> 64) as u64);
         Ok(entries.find(|entry| decode_key(entry) == key).as_ref().map(decode_record))
     }
 
@@ -280,9 +317,9 @@ impl Run {
         self.header.read_checked(&self.stored, [(HEADER_BYTES, length), (0, 0)], &mut summary)?;
         for shard in 0..layout.get_shard_count() {
             let fingerprints = self.get_fingerprints(&summary, shard);
-            let (rows, _) = self.read_block(shard, &mut buffer)?;
-            for (index, fingerprint) in fingerprints.iter().enumerate() {
-                let entry = &self.row_format.decode_row(rows, fingerprints, shard, index);
+            let block = self.read_block(shard, &mut buffer)?;
+            let entries = self.row_format.decode_block(block, shard, fingerprints.len(), |_| true);
+            for (ref entry, fingerprint) in entries.zip(fingerprints) {
                 let hash = layout.hash_key(decode_key(entry));
                 if layout.get_shard(hash) != shard || hash.get_fingerprint() != *fingerprint {
                     let reason =

@@ -307,9 +307,11 @@ fn each_purge_removes_a_bounded_number_of_surplus_segments() {
     assert_eq!(file_counts, [10, 7, 4, 3]);
 }
 
-/// Returns an entry with one group of 1,000 trades.
+/// Returns an entry with one group of 1,200 trades.
 fn build_trade_record(sequence: u64) -> Vec<u8> {
-    let trade_ids: Vec<_> = (0..1000).map(|row| format!("{:016X}", row * sequence * 977)).collect();
+    // Ids with a common prefix would make the record too short to be packed.
+    let generate_id = |row: u64| format!("{:016X}", (row * sequence).wrapping_mul(u64::MAX / 977));
+    let trade_ids: Vec<_> = (0..1200).map(generate_id).collect();
     let (side, counterparty, instrument) = (Side::Buy, MemberId(1), AssetId(9));
     let terms = TradeTerms { side, counterparty, instrument, quantity: 500, amount: sequence };
     let group = TradeGroup::pack(TradeDate(1), trade_ids.iter().map(|it| (it.as_bytes(), terms)));

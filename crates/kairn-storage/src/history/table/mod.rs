@@ -10,14 +10,16 @@
 mod pack;
 mod read;
 mod residual;
+mod row_format;
 #[cfg(test)]
 mod tests;
 
 use kairn_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
+use self::row_format::RowFormat;
 pub(super) use self::{pack::pack_trades, read::TableReader, residual::write_residual};
-use crate::{packing::count_bits, row_format::RowFormat};
+use crate::packing::count_bits;
 
 const CHECKSUM_BYTES: usize = 8;
 
@@ -26,8 +28,7 @@ struct Directory<'a> {
     runs: Vec<Run>,
     /// The first member of each band, and the end of the last band.
     band_bounds: Vec<u16>,
-    /// That of the rows which each band submitted. A row's first value is the distance of its
-    /// ordinal from that of the tile's previous row.
+    /// That of the rows which each band submitted.
     #[serde(borrow)]
     row_formats: Vec<RowFormat<'a>>,
     /// The start of each tile, by the submitter's band and then the receiver's, and the end of the

@@ -8,14 +8,16 @@ use std::sync::Arc;
 use kairn_protocol::{MemberId, encode, prefetch_line};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Directory, Run, get_member_bits};
+use super::{
+    Directory, Run, get_member_bits,
+    row_format::{MAX_BODY_BYTES, Row, RowEncoder, RowStatistics},
+};
 use crate::{
     history::{
         group::GroupRow,
         span::{Group, Span},
     },
     packing::{BitWriter, WRITER_SLACK_BYTES, count_bits, write_varint},
-    row_format::{MAX_ROW_BYTES, Row, RowEncoder, RowStatistics},
 };
 
 /// The mean number of trades in a tile. Smaller tiles mean fewer trades of others in a member's read,
@@ -205,23 +207,21 @@ impl<'a> Packer<'a> {
         let receiver_shift = date_shift + self.date_bits;
         let submitter_shift = receiver_shift + receiver_bits;
         let (key_bits, first_receiver) = (submitter_shift + submitter_bits, band_bounds[bands[1]]);
-        for (buffer, row_bytes) in [(&mut *key_buffer, 8), (&mut *body_buffer, MAX_ROW_BYTES)] {
+        for (buffer, row_bytes) in [(&mut *key_buffer, 8), (&mut *body_buffer, MAX_BODY_BYTES)] {
             buffer.resize(buffer.len().max(rows.len() * row_bytes + WRITER_SLACK_BYTES), 0);
         }
         let (mut keys, mut bodies) = (BitWriter::new(key_buffer), BitWriter::new(body_buffer));
         for (row, submitter, date) in rows.iter() {
-            let head = encoder.encode_head(row);
+            let head = encoder.write_body(row, &mut bodies);
             let key = u64::from(*submitter).wrapping_shl(submitter_shift)
                 | u64::from(row.counterparty.0 - first_receiver).wrapping_shl(receiver_shift)
                 | u64::from(*date).wrapping_shl(date_shift);
-            keys.write_field(key | head, key_bits);
-            encoder.write_body(row, head, &mut bodies);
+            keys.write_word(key | head, key_bits);
         }
-        let (start, free_counts) = (output.len(), [keys, bodies].map(|it| it.count_free_bytes()));
+        let start = output.len();
         write_varint(rows.len() as u64, output);
-        for (buffer, free_count) in [key_buffer, body_buffer].into_iter().zip(free_counts) {
-            output.extend_from_slice(&buffer[..buffer.len() - free_count]);
-        }
+        output.extend_from_slice(keys.into_bytes());
+        output.extend_from_slice(bodies.into_bytes());
         let tile_index = self.tile_offsets.len() as u64 - 1;
         output.extend(xxh3_64_with_seed(&output[start..], tile_index).to_le_bytes());
         rows.clear();

@@ -8,19 +8,20 @@ use kairn_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{CHECKSUM_BYTES, Directory, get_member_bits};
+use super::{CHECKSUM_BYTES, Directory, get_member_bits, row_format::RowDecoder};
 use crate::{
     HistoryPage,
     history::{
         group::{Origin, write_received_frame},
         page::{PageWriter, write_frame},
     },
-    packing::{BitReader, mask_bits, read_bytes, read_varint, write_truncated},
-    row_format::{IdBuffer, RowDecoder, write_trade_row},
+    id_codec::IdBuffer,
+    packing::{BitReader, count_bits, mask_bits, read_bytes, read_varint, write_truncated},
+    trade_rows::{write_trade_row, write_values},
 };
 
 /// A trade of the reader's member, of which only the key and the ordinal are decoded.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct RowPosition {
     ordinal: u32,
     /// The row's head, and then its date.
@@ -30,30 +31,36 @@ struct RowPosition {
     submitter: u16,
     /// The submitter's band.
     band: u16,
-    /// The receiver, for a trade that the member submitted.
-    receiver: u16,
+    receiver: MemberId,
 }
 
-/// A member's trades, of which the first `count` are valid.
-#[derive(Default)]
-struct RowList {
-    rows: Vec<RowPosition>,
-    count: usize,
-}
+/// A row's key, its ordinal and the bit position of its body.
+type ScannedRow = (u64, u32, usize);
 
-impl RowList {
-    /// Returns the rows from `first_ordinal` on, in order.
-    fn into_sorted(mut self, first_ordinal: u32) -> Vec<RowPosition> {
-        self.rows.truncate(self.count);
-        if first_ordinal > 0 {
-            self.rows.retain(|row| row.ordinal >= first_ordinal);
-        }
-        // Sorting words is several times faster than sorting the rows.
-        let keys = (0..).zip(&self.rows).map(|(index, row)| u64::from(row.ordinal) << 32 | index);
-        let mut keys: Vec<_> = keys.collect();
-        keys.sort_unstable();
-        keys.into_iter().map(|key| self.rows[key as u32 as usize]).collect()
+/// Returns `rows` in order of their ordinals.
+fn sort_rows(mut rows: Vec<RowPosition>) -> Vec<RowPosition> {
+    let max_ordinal = rows.iter().map(|row| row.ordinal).max().unwrap_or(0);
+    let digit_bits = count_bits(max_ordinal.into()).div_ceil(2);
+    if digit_bits > count_bits(rows.len() as u64) + 2 {
+        rows.sort_unstable_by_key(|row| row.ordinal);
+        return rows;
     }
+    // A radix sort in two passes is several times faster than a comparison sort.
+    let (mut input, mut output) = (rows.clone(), rows);
+    for shift in [0, digit_bits] {
+        let get_digit =
+            |row: &RowPosition| mask_bits((row.ordinal >> shift).into(), digit_bits) as usize;
+        let mut cursors = vec![0usize; 1 << digit_bits];
+        input.iter().for_each(|row| cursors[get_digit(row)] += 1);
+        cursors.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for row in &input {
+            let cursor = &mut cursors[get_digit(row)];
+            output[*cursor] = *row;
+            *cursor += 1;
+        }
+        std::mem::swap(&mut input, &mut output);
+    }
+    input
 }
 
 pub(in crate::history) struct TableReader<'a> {
@@ -128,19 +135,27 @@ impl<'a> TableReader<'a> {
 
     /// Returns the member's submitted and received trades after `after_index`, each in order.
     fn find_rows(&self, after_index: LogIndex) -> Option<[Vec<RowPosition>; 2]> {
-        let (mut lists, mut offset) = (<[RowList; 2]>::default(), 0);
+        let first_run = self.directory.runs.iter().find(|run| run.log_index > after_index);
+        let first_ordinal = first_run.map_or(u32::MAX, |run| run.first_ordinal);
+        let (mut lists, mut buffer, mut offset) = (<[Vec<_>; 2]>::default(), Vec::new(), 0);
         for index in self.iter_tile_ranges().flatten() {
             let length = self.get_tile_offset(index + 1) - self.get_tile_offset(index);
             if length > 0 {
-                self.scan_tile(index, offset..offset + length, &mut lists)?;
+                self.scan_tile(index, offset..offset + length, &mut buffer, &mut lists)?;
             }
             offset += length;
         }
-        let first_run = self.directory.runs.iter().find(|run| run.log_index > after_index);
-        Some(lists.map(|list| list.into_sorted(first_run.map_or(u32::MAX, |it| it.first_ordinal))))
+        lists.iter_mut().for_each(|rows| rows.retain(|row| row.ordinal >= first_ordinal));
+        Some(lists.map(sort_rows))
     }
 
-    fn scan_tile(&self, index: usize, range: Range<usize>, lists: &mut [RowList; 2]) -> Option<()> {
+    fn scan_tile(
+        &self,
+        index: usize,
+        range: Range<usize>,
+        buffer: &mut Vec<ScannedRow>,
+        lists: &mut [Vec<RowPosition>; 2],
+    ) -> Option<()> {
         let (band_bounds, (member, member_band)) = (&self.directory.band_bounds, self.member?);
         let (mut bytes, checksum) =
             self.tiles.get(range.clone())?.split_last_chunk::<CHECKSUM_BYTES>()?;
@@ -156,28 +171,34 @@ impl<'a> TableReader<'a> {
         let receiver_shift = decoder.format.get_head_bits() + u32::from(self.directory.date_bits);
         let key_bits = receiver_shift + receiver_bits + submitter_bits;
         let body_offset = key_offset + (row_count * key_bits as usize).div_ceil(8);
+        let submitter_shift = receiver_shift + receiver_bits;
+        let fields = [(submitter_shift, submitter_bits), (receiver_shift, receiver_bits)];
+        buffer.resize(buffer.len().max(row_count), ScannedRow::default());
         // The member is the submitter in the first list, and the receiver in the second.
-        for (role, list) in lists.iter_mut().enumerate().filter(|it| bands[it.0] == member_band) {
+        for role in (0..2).filter(|role| bands[*role] == member_band) {
+            let (shift, width) = fields[role];
+            let mask = mask_bits(u64::MAX, width) << shift;
+            let expected = u64::from(member - first_members[role]) << shift;
             let mut keys = BitReader { bytes: self.tiles, bit_position: 8 * key_offset };
             let mut bodies = BitReader { bytes: self.tiles, bit_position: 8 * body_offset };
-            list.rows.resize(list.rows.len().max(list.count + row_count), RowPosition::default());
-            let (rows, mut count, mut ordinal) = (&mut list.rows[..], list.count, 0u32);
+            let (matches, mut count, mut ordinal) = (&mut buffer[..], 0usize, 0u32);
             for _ in 0..row_count {
-                let (key, bit_position) = (keys.read_field(key_bits), bodies.bit_position);
-                ordinal = ordinal.wrapping_add(decoder.skip_body(key, &mut bodies) as u32);
-                let parties = key.wrapping_shr(receiver_shift);
-                let submitter =
-                    first_members[0].wrapping_add(parties.wrapping_shr(receiver_bits) as u16);
-                let receiver =
-                    first_members[1].wrapping_add(mask_bits(parties, receiver_bits) as u16);
-                let (head, band) = (key as u32, bands[0] as u16);
+                let (key, bit_position) = (keys.read_word(key_bits), bodies.bit_position);
+                ordinal = ordinal.wrapping_add(decoder.skip_body(key, &mut bodies));
                 // The next row overwrites that of another member, so there is no branch.
-                rows[count] =
-                    RowPosition { ordinal, head, bit_position, submitter, band, receiver };
-                count = count.wrapping_add(usize::from([submitter, receiver][role] == member));
+                matches[count] = (key, ordinal, bit_position);
+                count = count.wrapping_add(usize::from(key & mask == expected));
             }
-            list.count = count;
             (bodies.bit_position <= 8 * end_offset).then_some(())?;
+            lists[role].extend(matches[..count].iter().map(|&(key, ordinal, bit_position)| {
+                let get_party = |role: usize| {
+                    let offset = mask_bits(key.wrapping_shr(fields[role].0), fields[role].1);
+                    first_members[role].wrapping_add(offset as u16)
+                };
+                let (submitter, receiver) = (get_party(0), MemberId(get_party(1)));
+                let (head, band) = (key as u32, bands[0] as u16);
+                RowPosition { ordinal, head, bit_position, submitter, band, receiver }
+            }));
         }
         Some(())
     }
@@ -189,9 +210,7 @@ impl<'a> TableReader<'a> {
         *id.first_chunk_mut::<MAX_TRADE_ID_BYTES>()? = *self.prefixes[start..].first_chunk()?;
         let mut reader = BitReader { bytes: self.tiles, bit_position: row.bit_position };
         let decoder = &self.decoders[usize::from(row.band)];
-        let (_, terms, length) =
-            decoder.read_body(row.head.into(), &mut reader, id, end - start)?;
-        Some((TradeTerms { counterparty: MemberId(row.receiver), ..terms }, length))
+        decoder.read_body((row.head.into(), row.receiver), &mut reader, id, end - start)
     }
 
     /// Writes and removes the first `rows`, up to `end_ordinal`. Returns false if the page is full.
@@ -217,9 +236,11 @@ impl<'a> TableReader<'a> {
                 number: run.first_number.wrapping_add((row.ordinal - run.first_ordinal).into()),
                 date: min_date.wrapping_add(date as u16),
                 submitter: MemberId(row.submitter),
+                submitter_side: terms.side,
             };
             let id = id.first_chunk::<MAX_TRADE_ID_BYTES>()?;
-            write_received_frame(origin, &terms, |it| write_truncated(id, id_length, it), output);
+            let write_id = |output: &mut Vec<u8>| write_truncated(id, id_length, output);
+            write_received_frame(origin, write_id, |it| write_values(&terms, it), output);
             *rows = &rows[1..];
         }
         Some(true)
@@ -265,6 +286,7 @@ impl<'a> TableReader<'a> {
         let [submitted, received] = self.find_rows(after_index)?;
         let (mut submitted, mut received) = (&submitted[..], (&received[..], 0));
         let mut writer = PageWriter::new(page, max_bytes);
+        writer.reserve_trades(received.0.len() + submitted.len() / 2);
         let (mut log_index, mut ordinal, mut event) = (0u64, 0u64, Vec::new());
         while !residual.is_empty() {
             log_index = log_index.checked_add(read_varint(&mut residual)?)?;
