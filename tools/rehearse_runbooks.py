@@ -99,7 +99,6 @@ class Rehearsal:
         network.provision_ledger()
         for replica_id in self.replica_ids:
             network.set_option(f"replicas/{replica_id}", "snapshot_interval_batches", "3")
-            network.set_option(f"replicas/{replica_id}", "prefault_bytes", "0")
         self.start_replicas(*self.replica_ids)
         clients = {}
         for bic in MEMBERS:

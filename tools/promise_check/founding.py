@@ -33,7 +33,6 @@ REPLICA_CONFIG = """data_directory = "data"
 lost_replicas = []
 [tuning]
 snapshot_interval_batches = 5
-prefault_bytes = 16777216
 """
 
 

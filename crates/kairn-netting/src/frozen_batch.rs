@@ -55,6 +55,11 @@ impl FrozenBatch {
         &self.trades.netted
     }
 
+    /// Returns the trades, for the reuse of their buffer, unless an amended batch shares them.
+    pub fn into_trades(self) -> Option<Vec<Trade>> {
+        std::sync::Arc::into_inner(self.trades.netted)
+    }
+
     pub fn member_count(&self) -> usize {
         self.cash_totals.len()
     }

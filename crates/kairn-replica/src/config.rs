@@ -74,13 +74,12 @@ pub struct Tuning {
     pub local_history_batches: u64,
     /// The rate at which stored history, and again the snapshot, is read to find damage.
     pub scrub_bytes_per_second: u64,
-    /// The most heap memory that is touched ahead of use, so that a first large batch does not wait
-    /// for page faults. It also limits, per core, the free memory kept resident for the next batch.
-    pub prefault_bytes: u64,
-    /// The heap memory that is touched whatever the network's size. It is 0 because only rates far
-    /// above the association's peak need it; set it to 300 bytes for each trade of such a batch. See
-    /// `journal/memory.md`.
-    pub min_prefault_bytes: u64,
+    /// Has no effect. It is read so that the files of release 0.4.0 load.
+    #[serde(rename = "prefault_bytes", skip_serializing)]
+    pub obsolete_prefault_bytes: u64,
+    /// Has no effect either.
+    #[serde(rename = "min_prefault_bytes", skip_serializing)]
+    pub obsolete_min_prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
 }
@@ -99,8 +98,8 @@ impl Default for Tuning {
             min_free_disk_bytes: 1 << 30,
             local_history_batches: 8_640,
             scrub_bytes_per_second: 4 << 20,
-            prefault_bytes: 512 << 20,
-            min_prefault_bytes: 0,
+            obsolete_prefault_bytes: 0,
+            obsolete_min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
     }
@@ -184,5 +183,23 @@ impl Validate for ReplicaConfig {
             }
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn obsolete_keys_of_release_0_4_load_and_are_not_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("replica.toml");
+        let text = "id = 1\nnetwork_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\n\
+            listen_address = '127.0.0.1:7400'\nallow_lost_majority = false\n\
+            [tuning]\nprefault_bytes = 536870912\nmin_prefault_bytes = 0\n";
+        std::fs::write(&path, text).unwrap();
+        kairn_api::save_toml(&path, &ReplicaConfig::load(&path).unwrap()).unwrap();
+        let written = std::fs::read_to_string(&path).unwrap();
+        assert!(!written.contains("prefault") && !written.contains("majority"), "{written}");
     }
 }

@@ -233,7 +233,6 @@ pub(crate) async fn run_replica_with_console(
     spawn_background("scrub-snapshot", durability::scrub_snapshots(node.clone()).boxed());
     if node.environment.threading == Threading::Threads {
         spawn_background("prefault", memory::prefault_heap(node.clone()).boxed());
-        spawn_background("headroom", memory::maintain_headroom(node.clone()).boxed());
     }
 
     if let Some(client_runtime) = client_runtime {

@@ -232,6 +232,7 @@ impl Settlement {
         events: &mut EventBuffer,
     ) {
         let collecting = Arc::make_mut(&mut self.collecting);
+        collecting.reserve_trades(group.rows.len(), &mut self.spare_list.0);
         let mut changes_matches =
             !acks.exceptions.is_empty() && !self.instructions.unmatched.is_empty();
         for (row, ack) in group.rows.iter().zip(acks.iter()) {

@@ -92,6 +92,11 @@ impl Frozen {
         (frozen, positions)
     }
 
+    /// Returns the batch's trades, unless another netted batch shares them.
+    pub fn into_trade_list(self) -> Option<TradeList> {
+        Some(TradeList { trades: self.netted.into_trades()?, submitters: self.submitters })
+    }
+
     /// Returns whether `member`, which got the funding call, is a party to any trade.
     pub fn has_trades(&self, member: MemberId) -> bool {
         self.netted.has_trades(member)
@@ -158,8 +163,6 @@ impl Settlement {
             None => carried_calls = self.carry_backlog(),
         }
         let list = prepared.retried.concatenate(new_trades);
-        // The next batch is likely to be as large, and growth would copy it several times.
-        self.collecting = Arc::new(TradeList::with_capacity(new_count * 9 / 8));
         let parallelism = self.options.choose_parallelism(list.trades.len());
         let member_count = self.members.len();
         let (mut frozen, positions) = Frozen::new(

@@ -120,6 +120,8 @@ pub struct Settlement {
     /// In place of the outcome of a group with conflicts: the indexes of the exceptions that held a trade.
     held_conflicts: BTreeMap<Principal, Arc<SequenceWindow<Arc<[u16]>>>>,
     collecting: Arc<TradeList>,
+    /// The buffers of the last settled batch, whose pages are mapped already.
+    spare_list: Cache<TradeList>,
     /// By member, the hash of its trades in `collecting` that arrived under rules 4. It grows on demand.
     trade_hashers: Vec<BlockHasher>,
     prepared_freeze: Cache<PreparedFreeze>,
@@ -153,6 +155,7 @@ impl Settlement {
             outcomes: BTreeMap::new(),
             held_conflicts: BTreeMap::new(),
             collecting: Arc::default(),
+            spare_list: Cache::default(),
             trade_hashers: Vec::new(),
             prepared_freeze: Cache::default(),
             open_batches: VecDeque::new(),
@@ -220,7 +223,7 @@ impl Settlement {
         }
         let result = publish(output, events);
         if let Some(batch) = settled_batch {
-            self.complete_settlement(&batch);
+            self.complete_settlement(batch);
         }
         Ok(result)
     }

@@ -54,10 +54,15 @@ impl Settlement {
     }
 
     /// The part of a `Settle` that no event depends on.
-    pub(super) fn complete_settlement(&mut self, batch: &ClosedBatch) {
-        self.apply_transfers(batch);
-        self.roll_trades(batch);
-        self.record_transfers(batch);
+    pub(super) fn complete_settlement(&mut self, batch: ClosedBatch) {
+        self.apply_transfers(&batch);
+        self.roll_trades(&batch);
+        self.record_transfers(&batch);
+        // The rest of the batch may refer to its trades.
+        let frozen = Arc::clone(&batch.frozen);
+        drop(batch);
+        let frozen = Arc::into_inner(frozen).filter(|frozen| frozen.retried_count == 0);
+        self.spare_list.0 = frozen.and_then(|frozen| frozen.into_trade_list()?.recycle_buffers());
     }
 
     fn apply_transfers(&mut self, batch: &ClosedBatch) {

@@ -148,6 +148,7 @@ impl Settlement {
             register,
             outcomes,
             collecting,
+            spare_list: Default::default(),
             prepared_freeze: Default::default(),
             open_batches,
             closed_batch: None,

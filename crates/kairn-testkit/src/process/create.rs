@@ -21,10 +21,6 @@ use crate::{
 
 const DEFAULT_REPLICA_PORT: u16 = 7400;
 const DEFAULT_GATEWAY_PORT: u16 = 7600;
-/// A replica's memory for each trade of a batch.
-const HEAP_BYTES_PER_TRADE: u64 = 300;
-/// About what one core fills. An offered rate above its capacity needs no more.
-const MAX_HEAP_BYTES_PER_CORE: u64 = 512 << 20;
 
 /// Where the nodes of a new network listen.
 #[derive(Clone, Debug, Default)]
@@ -40,7 +36,6 @@ pub struct Topology {
     console_addresses: Vec<SocketAddr>,
     /// The first contents of each replica's fault control file, if the replicas poll one.
     faults: Option<Faults>,
-    cores_per_replica: Option<usize>,
 }
 
 impl Topology {
@@ -109,7 +104,6 @@ impl Topology {
             ports::choose_first_port(),
         )?;
         topology.console_addresses.truncate(options.has_console.into());
-        topology.cores_per_replica = options.cores_per_replica;
         Ok(if options.faults.is_empty() { topology } else { topology.with_fault_injection() })
     }
 }
@@ -198,7 +192,7 @@ impl Topology {
         };
         let network = NetworkConfig { genesis, replicas };
         for replica in &network.replicas {
-            self.write_replica(layout, &network, replica, plan)?;
+            self.write_replica(layout, &network, replica)?;
         }
         let members = plan.scenario.members.par_iter().enumerate().map(|(index, member)| {
             write_member(layout, &network, member, self.member_addresses.get(index).copied())
@@ -225,7 +219,6 @@ impl Topology {
         layout: &NetworkLayout,
         network: &NetworkConfig,
         replica: &ReplicaInfo,
-        plan: &RunPlan,
     ) -> Result<()> {
         let listen_address = self.get_listen_address(&replica.address);
         let mut config = ReplicaConfig::new(
@@ -235,13 +228,6 @@ impl Topology {
             DATA_DIRECTORY,
             listen_address,
         );
-        let spec = plan.get_workload().map(|workload| workload.get_spec());
-        let batch_trade_count = spec.map_or(0, |spec| spec.rate * spec.batch_interval_ms / 1000);
-        let max_heap_bytes = MAX_HEAP_BYTES_PER_CORE * self.cores_per_replica.unwrap_or(8) as u64;
-        let heap_bytes = max_heap_bytes.min(batch_trade_count * HEAP_BYTES_PER_TRADE);
-        if heap_bytes > config.tuning.prefault_bytes {
-            config.tuning.min_prefault_bytes = heap_bytes;
-        }
         let console_address = self.console_addresses.get(replica.id.to_index() - 1);
         config.console = console_address.map(|&listen_address| ConsoleConfig {
             listen_address,
