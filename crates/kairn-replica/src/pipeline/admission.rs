@@ -80,6 +80,9 @@ impl AdmissionStage {
         entry: Option<(PreparedEntry, PartialLookup)>,
     ) -> Result<(), ReplicaError> {
         let (node, index) = (&self.node, point.get_index());
+        // The genesis state has index 0 too, like the log's first entry.
+        let last_index = node.admission_progress.borrow().index;
+        assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
         let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
