@@ -32,3 +32,16 @@ The rule that limited a fast leader to one `Freeze` per interval is no longer ne
 Release 0.4.0 reports no clock. **Wrong guess:** that its HTTP `date` header would do; the server turns that off.
 Until a majority is upgraded, an upgraded leader uses its own clock only within a minute of the
 ledger's. Otherwise it continues by its monotonic clock, and hands over after two seconds. A 0.4.0 leader still uses its own clock.
+
+## A postponement that a `Freeze` undid
+
+A test of the web pages set the next close a year ahead, and once saw 120 more batches settle. The leader had proposed a `Freeze` before it applied the
+`SetSchedule`. The ledger took that `Freeze` as a year early, which is what a wrong clock leaves behind, and returned the schedule to the present.
+The operator's command was acknowledged and had no effect. Release 0.4.0 has the same race.
+
+| option | why or why not |
+|---|---|
+| The leader proposes no `Freeze` while an operator's command is in the log and not applied | It needs the contents of entries that are not yet decoded, and puts safety into the scheduler. |
+| The ledger ignores a `Freeze` before a close that the operator set | Chosen. A leader that has applied the command never proposes one, so nothing else is lost. It needs rules 4. |
+
+The auditor still accepts such a `Freeze`. The simulation missed the race because its workload never moves the schedule.

@@ -103,6 +103,10 @@ impl Admission {
         let [previous_rules, rules_version] =
             [state.last_frozen, batch_id].map(|it| self.directory.get_rules_version(it));
         let (has_rules_4, interval_ms) = (rules_version >= RULES_4, parameters.batch_interval_ms);
+        // The leader proposed this entry before it applied the `SetSchedule` that postponed the close.
+        if has_rules_4 && self.pipeline.max_collection_ms.is_none() && time_ms < close_time_ms {
+            return None;
+        }
         let tolerance_ms = if has_rules_4 {
             interval_ms.max(EARLY_FREEZE_TOLERANCE_MS)
         } else {

@@ -67,6 +67,6 @@ fn rewind_corrects_a_genesis_time_that_is_ahead() {
     let mut network = Network::from_genesis(genesis, 2, 1, Default::default());
     assert_eq!(submit_on(&mut network, 0, "T1"), TOO_OLD);
     network.operate(Command::RewindClock);
-    run_batch_at(&mut network, START_MS);
+    run_batch_at(&mut network, START_MS + 10_000);
     assert!(matches!(submit_on(&mut network, 0, "T1"), TradeAck::Accepted(_)));
 }

@@ -23,6 +23,17 @@ fn assert_ignored(network: &mut Network, entry: Entry) {
 }
 
 #[test]
+fn freeze_that_was_proposed_before_a_postponement_changes_nothing() {
+    for delay_ms in [1, 365 * DAY_MS] {
+        let mut network = freeze_funded_trade(Default::default());
+        let time_ms = network.get_pipeline().next_close_ms.unwrap();
+        network.operate(Command::SetSchedule { first_close_ms: time_ms + delay_ms });
+        assert_ignored(&mut network, Entry::Freeze { batch_id: BatchId(2), time_ms });
+        assert!(network.freeze_at(time_ms + delay_ms));
+    }
+}
+
+#[test]
 fn control_entries_in_the_wrong_phase_change_nothing() {
     let mut network = freeze_funded_trade(Default::default());
     for batch in [0, 1, 3, u64::MAX] {
