@@ -169,9 +169,10 @@ impl Member {
                 let result = start.await;
                 if let Ok(node) = &result
                     && needs_promotion
+                    && let Err(MemberError::Stopped) = node.promote().await
                 {
-                    // It fails only if the node stops, which `wait_for_failure` reports.
-                    let _ = node.promote().await;
+                    // The node is still a standby, so the back office must not use it.
+                    return Err(node.wait_for_failure().await);
                 }
                 let may_retry = result.is_err() && environment.threading == Threading::Threads;
                 if !may_retry || poller.wait_for_retry().await.is_err() {
