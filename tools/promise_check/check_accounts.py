@@ -48,6 +48,24 @@ def check_balances(history: History, report: Report) -> None:
                 check("Balances", "the sum of a prefix of the events", has_existed, read)
 
 
+def check_conservation(history: History, report: Report) -> None:
+    record, check = history.record, report.check_rule
+    totals = Counter[str]()
+    for balances in record.final_balances.values():
+        totals.update({item.asset: item.balance for item in balances.holdings})
+    is_conserved = totals == Counter(record.supplies)
+    check("Conservation", "the sum of the balances", is_conserved, totals, record.supplies)
+    movements = Counter(record.movements)
+    movements.subtract(
+        (bic, event.asset, event.amount if isinstance(event, Deposited) else -event.amount)
+        for bic, member in history.members.items()
+        for event in member.events
+        if isinstance(event, (Deposited, Withdrawn))
+    )
+    for movement, surplus_count in movements.items():
+        check("Conservation", "one movement per event", surplus_count == 0, movement, surplus_count)
+
+
 def sum_standing_caps(history: History, bic: str, time: float) -> int:
     """Return the most cash that the member's standing cap can have supplied by `time`."""
     account = (bic, CURRENCY)

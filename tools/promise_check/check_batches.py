@@ -132,7 +132,16 @@ def check_replica_reads(history: History, report: Report) -> None:
             signer_count = len(set(read.signers) & set(previous.next_signers))
             has_majority = 2 * signer_count > len(previous.next_signers)
             check("OrderedFinality", "a majority of signers", has_majority, read, previous)
+    abandoned_disks = record.list_intervals("abandoned_disk")
     for status in record.status_reads:
+        # A replica that does not serve still reports what its own disk holds.
+        if not status.is_serving and any(
+            status.replica in item.replicas
+            and item.start <= status.end
+            and status.start <= item.end
+            for item in abandoned_disks
+        ):
+            continue
         if record.is_durable(status.end) and (digest := history.digests.get(status.last_settled)):
             is_equal = status.settlement_digest == digest
             check("OrderedFinality", "no divergent replica", is_equal, status, digest)

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 
 from .history import History, get_terms
-from .record import is_date_rejection
+from .record import is_date_rejection, is_suspension_rejection
 from .report import Report
 
 
@@ -31,6 +31,9 @@ def check_answers(history: History, report: Report) -> None:
                 check("TradeDurability", "a stored trade", is_kept and has_equal_terms, evidence)
             elif is_date_rejection(result):
                 check("Rejections", "wrong clocks", is_clock_wrong, evidence)
+            elif is_suspension_rejection(result):
+                is_suspended = record.overlaps_interval("suspension", *times)
+                check("Rejections", "a suspension", is_suspended, evidence)
             else:
                 check("Rejections", "other terms", bool(stored) and not has_equal_terms, evidence)
             if result.status == "accepted":
@@ -65,6 +68,17 @@ def check_accepted_trades(history: History, report: Report) -> None:
                 is_matched = send_time <= history.get_settlement_time(trade.trade_id)
                 check("Matching", "an earlier own submission", is_matched, trade, send_time)
     report.totals.update(f"{status} trades" for status, _ in history.outcomes.values())
+
+
+def check_suspensions(history: History, report: Report) -> None:
+    for suspension in history.record.suspensions:
+        member = history.members[suspension.member]
+        for batch_id in suspension.batch_ids:
+            evidence = (suspension, batch_id)
+            has_new_trades = bool(member.new_numbers[batch_id])
+            report.check_rule("Suspension", "no new trade", not has_new_trades, evidence)
+            has_settled = bool(member.settled_numbers.get(batch_id))
+            report.check_rule("Suspension", "no settled trade", not has_settled, evidence)
 
 
 def check_holds(history: History, report: Report) -> None:

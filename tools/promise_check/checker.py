@@ -63,6 +63,7 @@ def check_record(record: Record) -> Report:
     for check in (
         check_trades.check_answers,
         check_trades.check_accepted_trades,
+        check_trades.check_suspensions,
         check_trades.check_holds,
         check_trades.check_cancellations,
         check_trades.check_trade_reads,
@@ -73,6 +74,7 @@ def check_record(record: Record) -> Report:
         check_batches.check_exclusion,
         check_batches.check_clocks,
         check_accounts.check_balances,
+        check_accounts.check_conservation,
         check_accounts.check_cash_caps,
         check_accounts.check_funding_stops,
         check_accounts.check_commands,

@@ -22,6 +22,8 @@ MEMBERS = {
     STOPPING_MEMBER: MemberSettings(),
 }
 STANDBY_MEMBERS = (DEALER, DAILY_LIMIT_MEMBER, STOPPING_MEMBER)
+# Neither gives the other an agreement.
+UNRELATED_MEMBERS = (DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER)
 FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", "XS0000000025")
 # Nobody holds it until the faults have ended.
 UNFUNDED_ISIN = "GB0002634946"
@@ -60,9 +62,10 @@ def create_replica(network: RoutedNetwork, node: str, address: str) -> str:
 
 
 def create_gateway(network: RoutedNetwork, node: str, address: str) -> None:
-    options = [f"--public-key={generate_key(network, node)}", f"--id={get_node_id(node)}"]
+    options = [f"--public-key={generate_key(network, node)}", f"--address={address}"]
+    network.gateway_options[node] = [f"--id={get_node_id(node)}", *options]
     network.get_config_path(node).write_text(format_server_config(address))
-    network.run_command("operator", "add-gateway", *options, "--address", address)
+    network.run_command("operator", "add-gateway", *network.gateway_options[node])
     network.start_nodes(node)
 
 

@@ -40,6 +40,8 @@ class RoutedNetwork(LocalNetwork):
         super().__init__(directory, executable)
         self.replicas: list[str] = []
         self.gateways: list[str] = []
+        # The options of `kairn operator add-gateway`, by node.
+        self.gateway_options: dict[str, list[str]] = {}
         self._hosts: dict[str, str] = {}
         self._namespace_holders: dict[str, subprocess.Popen[bytes]] = {}
         self._process_lock = threading.Lock()
@@ -102,6 +104,17 @@ class RoutedNetwork(LocalNetwork):
         finally:
             run_ip_commands(f"rule del {rule}" for rule in rules)
 
+    @contextmanager
+    def limit_bandwidth(self, node: str, megabits_per_second: int) -> Iterator[None]:
+        """Limit what the node sends."""
+        command = [*self._get_namespace_prefix(node), "tc", "qdisc"]
+        limit = f"tbf rate {megabits_per_second}mbit burst 32k latency 200ms"
+        subprocess.run([*command, *f"add dev eth0 root {limit}".split()], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run([*command, "del", "dev", "eth0", "root"], check=True)
+
     def get_config_path(self, node: str) -> Path:
         return self.directory / "network" / node / f"{node.partition('s/')[0]}.toml"
 
@@ -153,6 +166,11 @@ class RoutedNetwork(LocalNetwork):
             process.kill()
         for process in processes:
             process.wait()
+
+    def terminate_node(self, node: str) -> None:
+        process = self.detach_process(node)
+        process.terminate()
+        check_equal(f"the exit code of {node} after SIGTERM", process.wait(TIMEOUT_SECONDS), 0)
 
     def check_nodes_running(self) -> None:
         with self._process_lock:

@@ -4,6 +4,8 @@ import json
 import random
 import time
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 
 from local_network import check_equal
 
@@ -60,6 +62,18 @@ def read_books(recorder: Recorder, generator: random.Random) -> None:
         record.balance_reads.append(BalanceRead(bic, record.get_time(), balances))
 
 
+def read_foreign_trade(recorder: Recorder, generator: random.Random) -> None:
+    time.sleep(0.3)
+    if submissions := [item for item in recorder.record.submissions[-30:] if item.results]:
+        trade = generator.choice(submissions).trades[0]
+        bic = generator.choice([bic for bic in MEMBERS if bic not in (trade.buyer, trade.seller)])
+        with suppress(KairnError):
+            details = None
+            with suppress(NotFoundError):
+                details = recorder.get_client(bic).get_trade(trade.trade_id, trade.trade_date)
+            recorder.record.add_observation("Privacy", f"a look-up by {bic}", details, None)
+
+
 def read_batch(recorder: Recorder, replica: int, batch_id: int) -> bool:
     """Return whether the replica has the batch's certificate."""
     result = recorder.network.try_command(
@@ -91,6 +105,7 @@ def read_statuses(recorder: Recorder) -> list[StatusRead]:
             status["pipeline"]["last_frozen"],
             status["pipeline"]["last_settled"],
             status["settled_digest"],
+            status["is_serving"],
         )
         for replica in recorder.network.get_status()["replicas"]
         if (status := replica["status"])
@@ -142,8 +157,19 @@ def read_final_books(recorder: Recorder, bic: str) -> None:
     record.add_observation("Audit", subject, result.returncode, 0)
 
 
+def read_final_supply(recorder: Recorder) -> None:
+    record, network = recorder.record, recorder.network
+    for issuer in ("central-bank", "depository"):
+        supply = network.run_command("supply", f"--as={issuer}")
+        record.supplies.update((item["asset"], int(item["supply"])) for item in supply["assets"])
+        for line in network.try_command("movements", f"--as={issuer}").stdout.splitlines():
+            for item in json.loads(line)["movements"]:
+                sign = 1 if item["kind"] == "deposit" else -1
+                record.movements.append((item["member"], item["asset"], sign * int(item["amount"])))
+
+
 def read_final_history(recorder: Recorder) -> None:
-    """Run the audit, and read every batch from every replica."""
+    """Run the audit, read every batch from every replica, and audit each local replica's files."""
     record, network = recorder.record, recorder.network
     audit = network.run_command("audit")
     record.audit_totals = {name: audit[name] for name in ("accepted", "cancelled", "pending")}
@@ -154,5 +180,13 @@ def read_final_history(recorder: Recorder) -> None:
         for batch_id in range(1, audit["batch_count"] + 1):
             is_present = read_batch(recorder, get_node_id(node), batch_id)
             record.add_observation("History", f"batch {batch_id} on {node}", is_present, True)
+        if (directory := network.get_path(node, "data")).exists():
+            network.wait_for_check(partial(audit_directory, directory))
+
+    def audit_directory(directory: Path) -> None:
+        """It fails until the replica's scrub has found and repaired any damaged chunk."""
+        accepted_count = network.run_command("audit", "--directory", directory)["accepted"]
+        subject = f"the accepted trades in {directory}"
+        record.add_observation("History", subject, accepted_count, audit["accepted"])
 
     map_concurrently(read_batches, network.replicas)

@@ -12,7 +12,9 @@ BATCH_INTERVAL_MS = 1000
 
 # "refused" is an error of the node, which says nothing about the ledger.
 Outcome = Literal["applied", "rejected", "refused", "unknown"]
-IntervalKind = Literal["data_loss", "no_majority", "isolation", "wrong_majority_clock"]
+IntervalKind = Literal[
+    "data_loss", "no_majority", "isolation", "wrong_majority_clock", "suspension", "abandoned_disk"
+]
 
 
 @dataclass
@@ -80,6 +82,7 @@ class StatusRead:
     last_frozen: int
     last_settled: int
     settlement_digest: str
+    is_serving: bool = True
 
 
 @dataclass
@@ -106,6 +109,13 @@ class Interval:
     start: float
     end: float = math.inf
     replicas: list[int] = field(default_factory=list)
+
+
+@dataclass
+class Suspension:
+    member: str
+    # The batches that both collected their trades and closed their funding during it.
+    batch_ids: range
 
 
 @dataclass
@@ -142,8 +152,12 @@ class Record:
     status_reads: list[StatusRead] = field(default_factory=list)
     batch_reads: list[BatchRead] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
+    suspensions: list[Suspension] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     audit_totals: dict[str, int] = field(default_factory=dict)
+    # What the issuers read after the run. A movement is a member, an asset and a signed amount.
+    supplies: dict[str, int] = field(default_factory=dict)
+    movements: list[tuple[str, str, int]] = field(default_factory=list)
 
     def get_time(self) -> float:
         return time.monotonic() - self.monotonic_start_time
@@ -170,3 +184,7 @@ class Record:
 
 def is_date_rejection(result: TradeResult) -> bool:
     return result.status == "rejected" and "window" in (result.reason or "")
+
+
+def is_suspension_rejection(result: TradeResult) -> bool:
+    return result.status == "rejected" and "suspended" in (result.reason or "")

@@ -19,7 +19,14 @@ from kairn import ApiError, KairnError, MemberClient, NodeStatus, RejectedError,
 
 from .founding import MEMBERS
 from .network import RoutedNetwork
-from .record import CURRENCY, Command, Record, Submission, is_date_rejection
+from .record import (
+    CURRENCY,
+    Command,
+    Record,
+    Submission,
+    is_date_rejection,
+    is_suspension_rejection,
+)
 
 REQUEST_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.2
@@ -103,21 +110,27 @@ class Recorder:
         sequences = [list(requests) for requests in list(self._requests.values())]
         map_concurrently(repeat_sequence, sequences, REPLAY_THREAD_PREFIX)
 
-    def submit_trades(self, bic: str, trades: list[Trade]) -> list[TradeResult]:
-        """Submit until each trade has an answer, other than a rejection of its date."""
+    def attempt_submission(self, bic: str, trades: list[Trade]) -> Submission:
+        submission = Submission(bic, trades, self.record.get_time())
+        self.record.submissions.append(submission)
+        results = self.get_client(bic).submit_trades(trades)
+        submission.end, submission.results = self.record.get_time(), results
+        return submission
 
-        def attempt_submission() -> list[TradeResult]:
+    def submit_trades(self, bic: str, trades: list[Trade]) -> list[TradeResult]:
+        """Submit until each trade has an answer, and none is rejected for a date or suspension."""
+
+        def get_final_results() -> list[TradeResult]:
             self._wait_until_online()
-            submission = Submission(bic, trades, self.record.get_time())
-            self.record.submissions.append(submission)
-            results = self.get_client(bic).submit_trades(trades)
-            submission.end, submission.results = self.record.get_time(), results
+            submission = self.attempt_submission(bic, trades)
+            results = submission.results or []
             check_equal("rejected dates", sum(map(is_date_rejection, results)), 0)
+            check_equal("suspended parties", sum(map(is_suspension_rejection, results)), 0)
             repeat_request = partial(self.submit_trades, bic, trades)
             self._requests[threading.get_ident()].append((submission.end, repeat_request))
             return results
 
-        return self.retry_call(f"a submission of {bic}", attempt_submission)
+        return self.retry_call(f"a submission of {bic}", get_final_results)
 
     def build_command(self, bic: str, action: str, subject: str = "", amount: int = 0) -> Command:
         """Add the command's number to a non-zero `amount`, which must be a multiple of 100,000."""

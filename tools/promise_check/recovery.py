@@ -8,18 +8,19 @@ from contextlib import suppress
 
 from local_network import check_equal
 
-from .faults import Injector, list_links_between
 from .founding import MEMBERS, STANDBY_MEMBERS, list_member_nodes
-from .network import get_node_id
+from .injector import Injector, list_links_between
+from .network import RoutedNetwork, get_node_id
 from .record import Interval
 from .recorder import REQUEST_TIMEOUT_SECONDS, Recorder, map_concurrently
 
-MEMBER_EXIT_TIMEOUT_SECONDS = 30
+EXIT_TIMEOUT_SECONDS = 30
 # How long the load continues on the history that will be lost.
 LOSS_SECONDS = 2.5
 
 
-def restore_backup(injector: Injector) -> None:
+def restore_backup(injector: Injector, saved_node: str | None = None) -> None:
+    """Keep an image of the abandoned disk of `saved_node`."""
     network = injector.network
     interval = injector.record.begin_interval("data_loss")
     shutil.rmtree(network.directory / "backup", ignore_errors=True)
@@ -28,6 +29,9 @@ def restore_backup(injector: Injector) -> None:
     interval.start = injector.record.get_time()
     network.run_command("backup", "backup")
     time.sleep(LOSS_SECONDS)
+    if saved_node:
+        network.wait_for_batches(2)
+        network.save_disk_image(saved_node)
 
     def restore_replica(node: str) -> None:
         network.erase_disk(node)
@@ -39,6 +43,37 @@ def restore_backup(injector: Injector) -> None:
 
     crash_replicas(injector.recorder)
     recover_network(injector.recorder, interval, restore_replica)
+
+
+def return_replica_after_restore(injector: Injector) -> None:
+    """A replica whose disk holds abandoned batches must stop."""
+    network, record = injector.network, injector.record
+    node = injector.generator.choice(network.replicas)
+    restore_backup(injector, node)
+    # After enough batches, the others offer it a snapshot instead of their log.
+    network.wait_for_batches(injector.generator.choice((0, 12)))
+    interval = record.begin_interval("abandoned_disk")
+    interval.replicas = [get_node_id(node)]
+    with network.crash_and_restart(node):
+        network.restore_disk_image(node)
+    has_stopped = has_stopped_with(network, node, network.detach_process(node), "abandoned entries")
+    record.add_observation("Restore", f"whether {node} stopped", has_stopped, True)
+    interval.end = record.get_time()
+    network.erase_disk(node)
+    network.start_nodes(node)
+    network.wait_for_all_replicas()
+
+
+def has_stopped_with(
+    network: RoutedNetwork, node: str, process: subprocess.Popen[bytes], message: str
+) -> bool:
+    """Return whether `process` exits by itself and logs `message`. Otherwise kill it."""
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(EXIT_TIMEOUT_SECONDS)
+    has_exited = process.poll() is not None
+    process.kill()
+    process.wait()
+    return has_exited and message in network.get_path(node, "node.log").read_text()[-3000:]
 
 
 def lose_majority_of_disks(injector: Injector) -> None:
@@ -110,10 +145,7 @@ def recover_network(
     def rebuild_node(node: str) -> None:
         process = processes[node]
         if verified_batches[node] > last_closed:
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(MEMBER_EXIT_TIMEOUT_SECONDS)
-            log = network.get_path(node, "node.log").read_text()[-3000:]
-            has_stopped = process.poll() is not None and "the cluster has gone back" in log
+            has_stopped = has_stopped_with(network, node, process, "the cluster has gone back")
             subject = f"whether {node} stopped with a certificate that the cluster lost"
             record.add_observation("Restore", subject, has_stopped, True)
         process.kill()

@@ -23,14 +23,6 @@ from pathlib import Path
 from . import readers
 from .arguments import parse_arguments
 from .checker import check_record
-from .faults import (
-    GATEWAY_FAULTS,
-    GATEWAY_PROCESS_FAULTS,
-    MEMBER_FAULTS,
-    REPLICA_FAULTS,
-    Fault,
-    Injector,
-)
 from .founding import (
     MEMBERS,
     create_genesis,
@@ -38,21 +30,43 @@ from .founding import (
     found_remote_network,
     list_member_nodes,
 )
+from .gateway_faults import GATEWAY_FAULTS, GATEWAY_PROCESS_FAULTS
+from .injector import Fault, Injector
+from .member_faults import (
+    MEMBER_FAULTS,
+    MEMBER_PROCESS_FAULTS,
+    crash_every_node,
+    fail_over_to_standbys,
+)
 from .network import RoutedNetwork
 from .recorder import Recorder, map_concurrently
-from .recovery import lose_majority_after_deposing_leader, lose_majority_of_disks, restore_backup
+from .recovery import (
+    lose_majority_after_deposing_leader,
+    lose_majority_of_disks,
+    restore_backup,
+    return_replica_after_restore,
+)
+from .replica_faults import (
+    REPLICA_FAULTS,
+    crash_all_replicas,
+    damage_replica_files,
+    erase_replica_disks,
+    replace_replica,
+)
 from .workload import Workload, end_shortages, list_steps, open_account
 
 # Each sequence has the longest delay before one of its faults, so that all last about equally long.
-FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 5.0), (GATEWAY_FAULTS, 8.0))
+FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 3.0), (GATEWAY_FAULTS, 8.0))
 # Each starts as soon as the runbook of the one before has ended.
 CONSECUTIVE_FAULTS: list[Fault] = [
-    Injector.replace_replica,
+    replace_replica,
     restore_backup,
     lose_majority_after_deposing_leader,
-    Injector.fail_over_to_standbys,
-    Injector.erase_replica_disks,
-    Injector.crash_all_replicas,
+    fail_over_to_standbys,
+    erase_replica_disks,
+    crash_all_replicas,
+    crash_every_node,
+    damage_replica_files,
 ]
 
 
@@ -111,6 +125,7 @@ class Run:
             map_concurrently(recorder.wait_for_node, list_member_nodes(bic))
         map_concurrently(partial(open_account, recorder), MEMBERS)
         samplers = [readers.read_books] * 3 + [readers.read_replicas] * 2
+        samplers.append(readers.read_foreign_trade)
         stop_readers = self._start_loops(
             [
                 *(partial(readers.read_events, recorder, bic) for bic in MEMBERS),
@@ -135,6 +150,7 @@ class Run:
         recorder.print_step("reading the final state")
         history_thread = self._start_thread(partial(readers.read_final_history, recorder))
         map_concurrently(partial(readers.read_final_books, recorder), MEMBERS)
+        readers.read_final_supply(recorder)
         history_thread.join()
         stop_readers()
         recorder.network.check_nodes_running()
@@ -158,7 +174,7 @@ class Run:
     def _inject_every_fault(self) -> None:
         """Run the sequences concurrently in three parts, with a loss of data between the parts."""
         generator = self._generator
-        losses = generator.sample([restore_backup, lose_majority_of_disks], 2)
+        losses = generator.sample([return_replica_after_restore, lose_majority_of_disks], 2)
         sequences = [
             (generator.sample(faults, len(faults)), delay) for faults, delay in FAULT_SEQUENCES
         ]
@@ -181,7 +197,7 @@ class Run:
 class RemoteRun(Run):
     """Runs only the members and the gateways. Others run the replicas, and inject their faults."""
 
-    untested_promises = ("MinorityRefusal",)
+    untested_promises = ("MinorityRefusal", "Outbox")
 
     def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
         super().__init__(recorder, arguments)
@@ -196,7 +212,7 @@ class RemoteRun(Run):
             shuffled_faults = itertools.cycle(injector.generator.sample(faults, len(faults)))
             return lambda: self._inject_faults(injector, [next(shuffled_faults)], max_delay)
 
-        steps = [build_step(MEMBER_FAULTS, 5.0), build_step(GATEWAY_PROCESS_FAULTS, 8.0)]
+        steps = [build_step(MEMBER_PROCESS_FAULTS, 5.0), build_step(GATEWAY_PROCESS_FAULTS, 8.0)]
         stop_faults = self._start_loops(steps)
         time.sleep(max(0.0, deadline - time.monotonic()))
         stop_faults()

@@ -33,6 +33,7 @@ from .record import (
     Record,
     StatusRead,
     Submission,
+    Suspension,
     TradeRead,
 )
 from .report import Report
@@ -129,7 +130,13 @@ def build_record():
             for replica in (1, 2)
             for n in (1, 2, 3)
         ],
-        observations=[Observation(name, "", True, True) for name in ("History", "Restore")],
+        suspensions=[Suspension("A", range(3, 4))],
+        observations=[
+            Observation(name, "", True, True)
+            for name in ("History", "Restore", "Outbox", "Agreements")
+        ],
+        supplies={"EUR": 93, "X": 9},
+        movements=[("A", "EUR", 100), ("A", "EUR", -7), ("B", "X", 9)],
         audit_totals={"accepted": 4, "cancelled": 1, "pending": 0},
     )
 
@@ -188,6 +195,11 @@ CORRUPTIONS = {
     "a stored trade": change_duplicate_result(batch_id=2),
     "wrong clocks": change_duplicate_result(status="rejected", reason="outside the window"),
     "other terms": change_duplicate_result(status="rejected"),
+    "a suspension": change_duplicate_result(status="rejected", reason="the buyer is suspended"),
+    "no new trade": change_accepted_trade(batch_id=3),
+    "no settled trade": change_item("suspensions", 0, batch_ids=range(2, 4)),
+    "the sum of the balances": lambda record: record.supplies.update(X=10),
+    "one movement per event": lambda record: record.movements.append(("A", "EUR", -7)),
     "one acceptance": change_duplicate_result(status="accepted"),
     "a unique id and number": change_accepted_trade(trade_id="HELD"),
     "an own trade": change_accepted_trade(buyer="B"),
@@ -283,3 +295,26 @@ def test_restore_may_lose_only_what_was_answered_after_the_backup(backup_time, e
     change_duplicate_result(batch_id=2)(record)
     add_interval("data_loss", backup_time, 3.5)(record)
     assert check_record(record).has_passed() == expected
+
+
+@pytest.mark.parametrize(
+    ("replica", "is_serving", "expected"), [(1, False, True), (1, True, False), (2, False, False)]
+)
+def test_abandoned_disk_may_show_only_in_the_status_of_its_idle_replica(
+    replica, is_serving, expected
+):
+    record = build_record()
+    change_item("status_reads", 0, settlement_digest="other", is_serving=is_serving)(record)
+    add_interval("abandoned_disk", 10, 13, [replica])(record)
+    assert check_record(record).has_passed() == expected
+
+
+def test_omitted_promise_needs_no_check_but_can_be_violated():
+    report = check_record(replace(build_record(), suspensions=[]))
+    report.omit_promises(("Suspension",))
+    assert report.has_passed()
+    record = build_record()
+    CORRUPTIONS["no settled trade"](record)
+    report = check_record(record)
+    report.omit_promises(("Suspension",))
+    assert not report.has_passed()

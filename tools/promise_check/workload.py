@@ -4,11 +4,12 @@ import itertools
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
-from kairn import Trade
+from kairn import KairnError, Trade
 
 from .founding import (
     BROKER,
@@ -21,6 +22,7 @@ from .founding import (
     STANDING_CAP_MEMBER,
     STOPPING_MEMBER,
     UNFUNDED_ISIN,
+    UNRELATED_MEMBERS,
 )
 from .record import CURRENCY
 from .recorder import Recorder
@@ -33,10 +35,15 @@ NET_BUYERS = (DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER, LOW_BALANCE_MEMBER)
 REQUEST_INTERVAL_SECONDS = 0.2
 
 
+def list_counterparties(bic: str) -> list[str]:
+    excluded = UNRELATED_MEMBERS if bic in UNRELATED_MEMBERS else (bic,)
+    return [other for other in MEMBERS if other not in excluded]
+
+
 def open_account(recorder: Recorder, bic: str) -> None:
     set_agreements = partial(
         recorder.get_client(bic).set_agreements,
-        {other: "unlimited" for other in MEMBERS if other != bic},
+        dict.fromkeys(list_counterparties(bic), "unlimited"),
         mode="matched" if MEMBERS[bic].requires_match else "trusted",
     )
     recorder.retry_call(f"the agreements of {bic}", set_agreements)
@@ -85,7 +92,7 @@ class Workload:
     def send_trades(self, bic: str, rate: int) -> None:
         """Submit new trades. The matching member and one other counterparty submit theirs too."""
         deadline = time.monotonic() + REQUEST_INTERVAL_SECONDS
-        others = [other for other in MEMBERS if other != bic]
+        others = list_counterparties(bic)
         trade_count = max(1, round(rate * MEMBER_SHARES[bic] * REQUEST_INTERVAL_SECONDS))
         weights = [MEMBER_SHARES[other] for other in others]
         counterparties = self.generator.choices(others, weights, k=trade_count)
@@ -123,6 +130,17 @@ class Workload:
         if self.generator.random() < 0.3:
             self.recorder.send_command(DEALER, "cancel", trade.trade_id)
         self.recorder.submit_trades(MATCHING_MEMBER, [trade])
+
+    def send_trade_without_agreement(self) -> None:
+        """The record gets no submission, so an event for the trade is a violation too."""
+        submitter, counterparty = self.generator.sample(UNRELATED_MEMBERS, 2)
+        trade = self.build_trade(submitter, counterparty)
+        with suppress(KairnError):
+            (result,) = self.recorder.get_client(submitter).submit_trades([trade])
+            self.recorder.record.add_observation(
+                "Agreements", str(result), result.status, "rejected"
+            )
+        self.sleep_randomly(1.0)
 
     def move_cash(self, action: str) -> None:
         bic = self.generator.choice([*MEMBERS, *[LOW_BALANCE_MEMBER] * 3])
@@ -162,4 +180,5 @@ def list_steps(rate: int) -> list[Callable[[Workload], None]]:
         *[Workload.repeat_old_request] * 2,
         Workload.change_standing_cap,
         Workload.toggle_funding,
+        Workload.send_trade_without_agreement,
     ]
