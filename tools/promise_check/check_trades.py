@@ -25,7 +25,10 @@ def check_answers(history: History, report: Report) -> None:
             stored = history.trades.get(trade.trade_id)
             has_equal_terms = stored is not None and get_terms(stored) == get_terms(trade)
             evidence = (submission.member, times, trade, result, stored)
-            if result.is_acknowledged:
+            if not record.has_agreement(trade):
+                is_rejected = result.status == "rejected" and stored is None
+                check("Agreements", "a rejection without an agreement", is_rejected, evidence)
+            elif result.is_acknowledged:
                 identity = stored and (stored.trade_id, stored.batch_id, stored.trade_number)
                 is_kept = identity == (result.trade_id, result.batch_id, result.trade_number)
                 check("TradeDurability", "a stored trade", is_kept and has_equal_terms, evidence)

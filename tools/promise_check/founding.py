@@ -16,14 +16,14 @@ MEMBERS = {
     DEALER: MemberSettings(),
     BROKER: MemberSettings(),
     MATCHING_MEMBER: MemberSettings(requires_match=True),
-    DAILY_LIMIT_MEMBER: MemberSettings(daily_cash_limit=20_000_000),
-    STANDING_CAP_MEMBER: MemberSettings(batch_cash_limit=None),
+    DAILY_LIMIT_MEMBER: MemberSettings(
+        daily_cash_limit=20_000_000, unrelated_member=STANDING_CAP_MEMBER
+    ),
+    STANDING_CAP_MEMBER: MemberSettings(batch_cash_limit=None, unrelated_member=DAILY_LIMIT_MEMBER),
     LOW_BALANCE_MEMBER: MemberSettings(batch_cash_limit=150_000),
     STOPPING_MEMBER: MemberSettings(),
 }
 STANDBY_MEMBERS = (DEALER, DAILY_LIMIT_MEMBER, STOPPING_MEMBER)
-# Neither gives the other an agreement.
-UNRELATED_MEMBERS = (DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER)
 FUNDED_ISINS = ("US0378331005", "US5949181045", "DE0007164600", "XS0000000017", "XS0000000025")
 # Nobody holds it until the faults have ended.
 UNFUNDED_ISIN = "GB0002634946"

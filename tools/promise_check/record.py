@@ -133,6 +133,8 @@ class MemberSettings:
     batch_cash_limit: int | None = 2**62
     daily_cash_limit: int | None = None
     requires_match: bool = False
+    # It has no agreement with this member, in either direction.
+    unrelated_member: str | None = None
 
 
 @dataclass
@@ -176,6 +178,9 @@ class Record:
     def is_durable(self, response_time: float) -> bool:
         """Whether no restore was permitted to abandon a response of that time."""
         return not self.overlaps_interval("data_loss", response_time, response_time)
+
+    def has_agreement(self, trade: Trade) -> bool:
+        return self.members[trade.buyer].unrelated_member != trade.seller
 
     def add_observation(self, promise: str, subject: str, actual: object, expected: object) -> None:
         subject = f"{subject} at {self.get_time():.1f} s"

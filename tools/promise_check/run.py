@@ -126,11 +126,11 @@ class Run:
         map_concurrently(partial(open_account, recorder), MEMBERS)
         samplers = [readers.read_books] * 3 + [readers.read_replicas] * 2
         samplers.append(readers.read_foreign_trade)
+        stop_samplers = self._start_loops(
+            [partial(sampler, recorder, self._fork_generator()) for sampler in samplers]
+        )
         stop_readers = self._start_loops(
-            [
-                *(partial(readers.read_events, recorder, bic) for bic in MEMBERS),
-                *(partial(sampler, recorder, self._fork_generator()) for sampler in samplers),
-            ]
+            [partial(readers.read_events, recorder, bic) for bic in MEMBERS]
         )
         stop_load = self._start_loops(
             [
@@ -147,6 +147,9 @@ class Run:
         end_shortages(recorder)
         recorder.network.wait_for_batches(2)
         map_concurrently(partial(readers.wait_for_settlement, recorder), MEMBERS)
+        # The recorded events must include every state that a sampler has read.
+        stop_samplers()
+        recorder.network.wait_for_batches(2)
         recorder.print_step("reading the final state")
         history_thread = self._start_thread(partial(readers.read_final_history, recorder))
         map_concurrently(partial(readers.read_final_books, recorder), MEMBERS)

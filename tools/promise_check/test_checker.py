@@ -101,13 +101,19 @@ def build_record():
     details = TradeDetails("HELD", TRADE_DATE, 1, "A", "B", "settled", 1, 2, None)
     rejection = TradeResult("HELD", "rejected", None, None, "other terms")
     conflict = Submission("B", [Trade(trade_id="HELD", amount=11, **TERMS)], 4, 5, [rejection])
+    unrelated_trade = Trade(trade_id="UNRELATED", amount=1, **{**TERMS, "seller": "C"})
+    no_agreement = TradeResult("UNRELATED", "rejected", None, None, "no agreement")
     return Record(
-        {"A": MemberSettings(None, daily_cash_limit=1), "B": MemberSettings(requires_match=True)},
+        {
+            "A": MemberSettings(None, daily_cash_limit=1, unrelated_member="C"),
+            "B": MemberSettings(requires_match=True),
+        },
         start_time=0,
         submissions=[
             build_submission("A", "accepted"),
             build_submission("B", "duplicate"),
             conflict,
+            Submission("A", [unrelated_trade], 4, 5, [no_agreement]),
         ],
         commands=[
             *(replace(command, outcome="applied", end=command.start + 1) for command in commands),
@@ -132,8 +138,7 @@ def build_record():
         ],
         suspensions=[Suspension("A", range(3, 4))],
         observations=[
-            Observation(name, "", True, True)
-            for name in ("History", "Restore", "Outbox", "Agreements")
+            Observation(name, "", True, True) for name in ("History", "Restore", "Outbox")
         ],
         supplies={"EUR": 93, "X": 9},
         movements=[("A", "EUR", 100), ("A", "EUR", -7), ("B", "X", 9)],
@@ -196,6 +201,9 @@ CORRUPTIONS = {
     "wrong clocks": change_duplicate_result(status="rejected", reason="outside the window"),
     "other terms": change_duplicate_result(status="rejected"),
     "a suspension": change_duplicate_result(status="rejected", reason="the buyer is suspended"),
+    "a rejection without an agreement": change_item(
+        "submissions", 3, results=[TradeResult("UNRELATED", "accepted", 1, 4, None)]
+    ),
     "no new trade": change_accepted_trade(batch_id=3),
     "no settled trade": change_item("suspensions", 0, batch_ids=range(2, 4)),
     "the sum of the balances": lambda record: record.supplies.update(X=10),

@@ -4,12 +4,11 @@ import itertools
 import random
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
-from kairn import KairnError, Trade
+from kairn import Trade
 
 from .founding import (
     BROKER,
@@ -22,7 +21,6 @@ from .founding import (
     STANDING_CAP_MEMBER,
     STOPPING_MEMBER,
     UNFUNDED_ISIN,
-    UNRELATED_MEMBERS,
 )
 from .record import CURRENCY
 from .recorder import Recorder
@@ -36,8 +34,7 @@ REQUEST_INTERVAL_SECONDS = 0.2
 
 
 def list_counterparties(bic: str) -> list[str]:
-    excluded = UNRELATED_MEMBERS if bic in UNRELATED_MEMBERS else (bic,)
-    return [other for other in MEMBERS if other not in excluded]
+    return [other for other in MEMBERS if other not in (bic, MEMBERS[bic].unrelated_member)]
 
 
 def open_account(recorder: Recorder, bic: str) -> None:
@@ -132,14 +129,8 @@ class Workload:
         self.recorder.submit_trades(MATCHING_MEMBER, [trade])
 
     def send_trade_without_agreement(self) -> None:
-        """The record gets no submission, so an event for the trade is a violation too."""
-        submitter, counterparty = self.generator.sample(UNRELATED_MEMBERS, 2)
-        trade = self.build_trade(submitter, counterparty)
-        with suppress(KairnError):
-            (result,) = self.recorder.get_client(submitter).submit_trades([trade])
-            self.recorder.record.add_observation(
-                "Agreements", str(result), result.status, "rejected"
-            )
+        parties = self.generator.sample((DAILY_LIMIT_MEMBER, STANDING_CAP_MEMBER), 2)
+        self.recorder.submit_trades(parties[0], [self.build_trade(*parties)])
         self.sleep_randomly(1.0)
 
     def move_cash(self, action: str) -> None:
