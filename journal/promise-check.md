@@ -11,19 +11,22 @@ earlier releases appeared when runbooks followed each other quickly, on real pro
 with the documented commands, and uses only the command line and the Python client.
 
 ```sh
-python3 tools/promise_check target/debug/kairn --seed 1    # about 3 minutes; --duration SECONDS repeats the faults
+python3 tools/promise_check target/release/kairn --seed 1    # about 5 minutes; --duration SECONDS repeats the faults
 ```
 
-It needs Linux namespaces, `ip`, libfaketime and the Python client. `report.py` lists the 25 promises. A promise without any check fails the run.
+It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the 29 promises. A promise without any check fails the run.
 `test_checker.py` corrupts a correct record once for each rule. The seed fixes the load and the order of faults, but not their timing.
 
 - **Network.** 5 replicas and 2 gateways, each in a network namespace; 7 members, of which 3 have a standby; batches of one second.
-- **Load.** Up to 3,000 uneven trades a second, with duplicates from both parties, conflicts, a matched agreement, low balances, a lasting backlog,
+- **Load.** Up to 3,000 uneven trades a second, with duplicates from both parties, conflicts, a matched agreement, a missing one, low balances, a lasting backlog,
   batch, daily and standing caps, holds, cancellations, funding stops, and deposits and withdrawals that are repeated under their keys.
-- **Faults.** Three sequences run concurrently. Replicas: kills, pauses, a restart of all with one declared lost, erased and old disks in turn,
-  a replacement, partitions (minority, no majority, one-way), and wrong clocks of a minority and of a majority. Members: kills, pauses, old and erased disks,
-  takeovers with the old node resumed, and a key recovery. Gateways: loss of all, pauses, one-way partitions, and 64,000 trades at once against a quota of 10,000 a batch.
-  A restore and a lost majority come between them.
+- **Faults.** Three sequences run concurrently, with a restore and a lost majority between their parts.
+  - Replicas: kills, also during a rebuild; pauses; restarts in turn; a restart of all with one declared lost; erased and old disks in turn; flipped bits and
+    removed history; a replacement; partitions (minority, no majority, one-way); a slow link; and wrong clocks of a minority and of a majority.
+  - Members: kills; pauses; old, erased and partly copied disks; a corrupt checkpoint; takeovers with the old node resumed; two nodes that promote at once;
+    a wrong clock; a kill during a key rotation; a key recovery; and the default and suspension of the dealer.
+  - Gateways: loss of all, pauses, one-way partitions, removal and readmission, and 64,000 trades at once against a quota of 10,000 a batch.
+- **Runbooks in succession.** A replacement, a restore, a lost majority, takeovers, erased disks and a kill of every process then follow each other without a delay.
 - **Loss of data.** Answers from the start of the backup until the recovery are exempt. Their requests are repeated, and those answers are checked.
 
 ### Replicas on other machines
@@ -52,7 +55,27 @@ Three runs of a debug build of 5cac632, concurrently on a busy machine, took 180
 3. **The runbook for a loss of data** repeated holds and cancellations before the trades that they name, and left a member that had failed over without an active node.
 4. Two restores cannot read one backup directory at once. `kairn status` exits with 1 during a pause. Events have no cursors of their own, so a client reverses whole pages after a restore.
 
+## What a second reading added
+
+A second model compared the check with the brief and the manual, and found these promises without a check. Each new check then ran on real processes with its
+premise removed, and failed.
+
+| promise | premise removed | violations, of the promise's checks |
+|---|---|--:|
+| A queued trade survives a crash of its node | The node's disk is erased. | 1 of 1 |
+| No trade without an agreement | The pair has agreements. | 200 of 200 |
+| A suspended member's trades are neither accepted nor settled | Nobody is suspended. | 8 of 8 |
+| Issuers see each movement once, and supply equals the balances | The issuer starts at a later cursor. | 53 of 436 |
+| A member cannot look up another's trade | A party looks it up. | 191 of 40,509 |
+| A minority serves no balance | There is no partition. | 9 of 15 |
+| A replica with abandoned history stops | It keeps its current disk. | 1 of 285 |
+
+The first run of the new faults (seed 103) reported six violations, and all were the check's own:
+
+- Three balances were read at batch 277, after that member's reader of events had stopped at 276. The readers of events now stop last.
+- Three trades without an agreement came from a superseded node's outbox, and were rightly rejected, but the check knew no such reason. It now requires that rejection.
+
 ## Not covered
 
-Power loss (a kill keeps the page cache), separate machines, damaged files, dishonest nodes, suspension, upgrades, the peak rate, and the work of exclusion.
-Signatures are checked only by `kairn audit` and `kairn verify`.
+Dishonest nodes, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
+[The upgrade](upgrade.md) has its own script. Signatures are checked only by `kairn audit` and `kairn verify`.
