@@ -93,7 +93,7 @@ impl<'a> Rebuilder<'a> {
             };
             books = advanced;
             // The outbox must not take the books for current until they are replaced.
-            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0));
+            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0, None));
         }
         books.rewind();
         Ok((books.checkpoint().settled_digest == target.settled_digest).then_some(books))

@@ -9,6 +9,9 @@ const MAX_LANE_BYTES: u64 = 16 << 20;
 const MAX_LANE_ITEMS: usize = 2 * SEQUENCE_WINDOW;
 /// A lane is backlogged, and loses what it saved, once this fraction of the most that it can save waits.
 const BACKLOG_DIVISOR: u64 = 4;
+/// While the queue is empty nobody competes, so a lane keeps only this fraction of the most that it can
+/// save. Otherwise the busiest signer would get nothing at the start of an overload.
+const IDLE_DIVISOR: u64 = 32;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
 /// so its items must use neither the share nor the capacity of those that arrive by another path.
@@ -26,6 +29,8 @@ pub struct FairQueue<T> {
     ends: BTreeSet<(u64, LaneId)>,
     /// The latest start of an item that has left.
     virtual_time: u64,
+    /// `virtual_time` when the queue was last empty.
+    idle_time: u64,
     byte_count: u64,
     /// The most of its share that a lane can leave unused and claim later.
     pub max_saved_bytes: u64,
@@ -41,7 +46,7 @@ struct Lane<T> {
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (lanes, ends) = Default::default();
-        Self { lanes, ends, virtual_time: 0, byte_count: 0, max_saved_bytes: 0 }
+        Self { lanes, ends, virtual_time: 0, idle_time: 0, byte_count: 0, max_saved_bytes: 0 }
     }
 }
 
@@ -69,7 +74,8 @@ impl<T> FairQueue<T> {
         self.ends.remove(&(lane.virtual_time + first_bytes, lane_id));
         // A lane that was already backlogged keeps its turn.
         if lane.byte_count - byte_count <= backlog_bytes {
-            let earliest_time = self.virtual_time.saturating_sub(saved_bytes);
+            let earliest_time = (self.virtual_time.saturating_sub(saved_bytes))
+                .max(self.idle_time.saturating_sub(self.max_saved_bytes / IDLE_DIVISOR));
             lane.virtual_time = lane.virtual_time.max(earliest_time);
         }
         self.ends.insert((lane.virtual_time + first_bytes, lane_id));
@@ -107,6 +113,9 @@ impl<T> FairQueue<T> {
             items.push(item);
         }
         self.byte_count -= taken_bytes;
+        if self.byte_count == 0 {
+            self.idle_time = self.virtual_time;
+        }
         taken_bytes
     }
 
@@ -175,6 +184,16 @@ mod tests {
         assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
         let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
         assert_eq!(items, [2; 10]);
+    }
+
+    #[test]
+    fn busiest_signer_of_an_idle_queue_gets_its_share_of_an_overload() {
+        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
+        push_items(&mut queue, 0, 50, 100_000);
+        take_items(&mut queue, u64::MAX);
+        push_items(&mut queue, 0, 10, 20_000);
+        push_items(&mut queue, 1, 10, 20_000);
+        assert!(take_items(&mut queue, 200_000).contains(&0));
     }
 
     #[test]

@@ -1,6 +1,9 @@
 //! The state machine of the intake: which commands it takes, and in which order it sends them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kairn_api::CommandId;
 use kairn_protocol::{Principal, Refusal, SignedCommand};
@@ -29,7 +32,8 @@ fn get_cost_bytes(command: &SignedCommand) -> usize {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Resend {
     All,
-    /// Those that are overdue, unless the leader is still working through their signer's earlier ones.
+    /// Those that have waited `RESEND_TIMEOUT` longer than any recently answered command of their class.
+    /// A fixed timeout would send the leader's whole queue again, and so make it longer.
     Lost,
     None,
 }
@@ -50,6 +54,8 @@ struct Class {
     waiting_bytes: usize,
     /// The number of lanes that have waiters.
     active_lane_count: usize,
+    /// The longest wait for an answer in each of the last intervals between resends; the current first.
+    max_waits: [Duration; 4],
 }
 
 /// One signer's commands of one class.
@@ -58,13 +64,12 @@ struct Lane {
     /// It may name commands that have been answered since.
     unsent: VecDeque<WaiterKey>,
     quota: Quota,
-    /// When the last answered command was sent, and when it was answered.
-    last_answer: Option<(Instant, Instant)>,
 }
 
 struct Waiter {
     command: BundledCommand,
     streams: Vec<ReplySender>,
+    arrived_at: Instant,
     /// `None` while the command is in `Lane::unsent`.
     sent_at: Option<Instant>,
 }
@@ -102,7 +107,7 @@ impl Window {
             let is_bulk_signer = matches!(key.signer, Principal::Operator | Principal::Issuer(_));
             let rate = (!is_bulk_signer).then_some(conditions.member_bytes_per_second.max(1));
             let quota = Quota::new(rate, now);
-            Lane { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota, last_answer: None }
+            Lane { waiters: BTreeMap::new(), unsent: VecDeque::new(), quota }
         });
         if let Some(waiter) = lane.waiters.get_mut(&key) {
             waiter.streams.retain(|other| !other.is_closed() && !other.same_channel(stream));
@@ -122,7 +127,10 @@ impl Window {
         class.active_lane_count += usize::from(lane.waiters.is_empty());
         class.turns.extend(lane.unsent.is_empty().then_some(key.signer));
         lane.unsent.push_back(key);
-        lane.waiters.insert(key, Waiter { command, streams: vec![stream.clone()], sent_at: None });
+        lane.waiters.insert(
+            key,
+            Waiter { command, streams: vec![stream.clone()], arrived_at: now, sent_at: None },
+        );
         Ok(())
     }
 
@@ -132,13 +140,16 @@ impl Window {
         build_reply: impl FnOnce() -> Reply,
         now: Instant,
     ) {
-        let found = self.classes.iter_mut().find_map(|class| class.remove_waiter(key));
-        let Some((lane, waiter)) = found else { return };
+        let has_waiter = |class: &&mut Class| {
+            class.lanes.get(&key.signer).is_some_and(|lane| lane.waiters.contains_key(key))
+        };
+        let Some(class) = self.classes.iter_mut().find(has_waiter) else { return };
+        let (lane, waiter) = class.remove_waiter(key).expect("the class has the waiter");
         let (reply, cost_bytes) = (build_reply(), get_cost_bytes(&waiter.command.command));
         let summary = reply.summary;
         lane.quota.charge(summary.repeated_trade_count as usize * REPEATED_TRADE_COST_BYTES, now);
         lane.quota.record_old_trades(summary.old_trade_count as usize, cost_bytes);
-        lane.last_answer = waiter.sent_at.map(|sent_at| (sent_at, now)).or(lane.last_answer);
+        class.max_waits[0] = class.max_waits[0].max(now - waiter.arrived_at);
         for stream in waiter.streams {
             let _ = stream.send(reply.clone());
         }
@@ -173,16 +184,13 @@ impl Window {
     pub fn resend_commands(&mut self, selection: Resend, now: Instant) {
         for class in &mut self.classes {
             let mut abandoned = Vec::new();
+            let timeout = RESEND_TIMEOUT + class.max_waits.into_iter().max().unwrap_or_default();
+            class.max_waits.rotate_right(1);
+            class.max_waits[0] = Duration::ZERO;
+            let is_selected = |sent_at: &mut Instant| {
+                selection == Resend::All || (selection == Resend::Lost && now - *sent_at >= timeout)
+            };
             for (signer, lane) in &mut class.lanes {
-                let is_lost = |sent_at: &mut Instant| {
-                    let is_progressing = lane.last_answer.is_some_and(|(last_sent_at, time)| {
-                        last_sent_at <= *sent_at && now - time < RESEND_TIMEOUT
-                    });
-                    now - *sent_at >= RESEND_TIMEOUT && !is_progressing
-                };
-                let is_selected = |sent_at: &mut Instant| {
-                    selection == Resend::All || (selection == Resend::Lost && is_lost(sent_at))
-                };
                 for (key, waiter) in &mut lane.waiters {
                     if waiter.streams.iter().all(ReplySender::is_closed) {
                         abandoned.push(*key);
@@ -282,21 +290,21 @@ mod tests {
     }
 
     #[test]
-    fn resends_an_overdue_command_only_if_it_was_overtaken_or_its_lane_has_stopped() {
+    fn resends_a_command_only_once_it_has_waited_longer_than_the_answered_ones() {
         let mut fixture = Fixture::new();
-        let keys = [(); 3].map(|()| {
-            fixture.now += RESEND_TIMEOUT;
-            let key = fixture.insert_command(0, TRADES, 50).unwrap();
-            assert_eq!(fixture.take_sequences(), [key.sequence]);
-            key
-        });
-        fixture.now += RESEND_TIMEOUT;
-        fixture.answer_command(keys[1]);
-        fixture.window.resend_commands(Resend::Lost, fixture.now);
-        assert_eq!(fixture.take_sequences(), [1]);
-        fixture.now += RESEND_TIMEOUT;
-        fixture.window.resend_commands(Resend::Lost, fixture.now);
-        assert_eq!(fixture.take_sequences(), [1, 3]);
+        let keys = Vec::from_iter((0..20).map(|member| fixture.insert_command(member, TRADES, 50)));
+        assert_eq!(fixture.take_sequences().len(), 20);
+        let mut resend_after_interval = |answered: Option<WaiterKey>| {
+            fixture.now += RESEND_TIMEOUT / 3;
+            answered.inspect(|key| fixture.answer_command(*key));
+            fixture.window.resend_commands(Resend::Lost, fixture.now);
+            fixture.take_sequences()
+        };
+        for key in &keys[1..] {
+            assert!(resend_after_interval(key.ok()).is_empty());
+        }
+        let resent = [(); 3].map(|()| resend_after_interval(None));
+        assert_eq!(resent, [vec![], vec![], vec![1]]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod answers;
 mod command;
 mod handle;
 mod queue;
+mod rate_window;
 mod record;
 mod sender;
 mod state;

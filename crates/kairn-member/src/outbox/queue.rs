@@ -148,7 +148,8 @@ impl TradeQueue {
     }
 
     /// Returns how many of the oldest chunks, the open one included, fit one group, and their trades.
-    fn measure_next_group(&self) -> (usize, usize) {
+    /// The first chunk is never split, so it may exceed `max_count`.
+    fn measure_next_group(&self, max_count: usize) -> (usize, usize) {
         let sealed = self.chunks.iter().map(|Chunk { stored, .. }| {
             ((stored.group.trade_date, stored.holds_conflicts), stored.trade_count)
         });
@@ -156,7 +157,8 @@ impl TradeQueue {
         let open = trades.first().map(|first| ((first.trade_date, *holds_conflicts), trades.len()));
         let (mut group_kind, mut chunk_count, mut trade_count) = (None, 0, 0);
         for (kind, count) in sealed.chain(open) {
-            if *group_kind.get_or_insert(kind) != kind || trade_count + count > MAX_GROUP_TRADES {
+            let is_full = chunk_count > 0 && trade_count + count > max_count;
+            if *group_kind.get_or_insert(kind) != kind || is_full {
                 break;
             }
             (chunk_count, trade_count) = (chunk_count + 1, trade_count + count);
@@ -165,20 +167,22 @@ impl TradeQueue {
     }
 
     /// Returns whether no further trade can join the next group.
-    pub fn is_next_group_complete(&self) -> bool {
-        let (_, trade_count) = self.measure_next_group();
-        trade_count < self.trade_count || trade_count == MAX_GROUP_TRADES
+    pub fn is_next_group_complete(&self, max_count: usize) -> bool {
+        let (_, trade_count) = self.measure_next_group(max_count);
+        trade_count < self.trade_count || trade_count >= max_count
     }
 
     /// Returns whether a caller waits for the answer to any trade of the next group.
-    pub fn is_next_group_awaited(&self) -> bool {
+    pub fn is_next_group_awaited(&self, max_count: usize) -> bool {
         let parts = self.chunks.iter().map(|chunk| &chunk.parts).chain([&self.open.parts]);
-        parts.take(self.measure_next_group().0).any(|parts| count_awaited_trades(parts) > 0)
+        parts
+            .take(self.measure_next_group(max_count).0)
+            .any(|parts| count_awaited_trades(parts) > 0)
     }
 
     /// Merges the oldest chunks into one for a group. Also returns the id of the last stored one.
-    pub fn take_group(&mut self) -> (Chunk, Option<u64>) {
-        let (chunk_count, trade_count) = self.measure_next_group();
+    pub fn take_group(&mut self, max_count: usize) -> (Chunk, Option<u64>) {
+        let (chunk_count, trade_count) = self.measure_next_group(max_count);
         if chunk_count > self.chunks.len() {
             self.seal_open_chunk();
         }

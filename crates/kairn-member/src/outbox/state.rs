@@ -1,6 +1,6 @@
 //! The member's sequence numbers and its unfinished commands, as a state machine without I/O.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kairn_protocol::{
@@ -15,11 +15,12 @@ use super::{
     answers::AnswerTracker,
     command::{Attempt, CommandReply, Effect, OpenCommand},
     queue::TradeQueue,
+    rate_window::RateWindows,
     record::{Record, RecordBuffer, StoredCommand},
     submission::count_awaited_trades,
     window::{
-        OpenCommands, Sequences, displace_groups, get_partial_group_deadline, has_room_for_group,
-        resume_groups,
+        OpenCommands, Sequences, count_unanswered_trades, displace_groups,
+        get_partial_group_deadline, has_room_for_group, resume_groups,
     },
 };
 use crate::{MemberError, books::to_final_result, role::RoleState};
@@ -39,6 +40,7 @@ pub(crate) struct OutboxState {
     /// Set from an activation until the books reach its `claim_index`.
     pub(super) is_taking_over: bool,
     pub(super) queue: TradeQueue,
+    windows: RateWindows,
     last_group_time: Option<Instant>,
     pub(super) group_tick: Option<kairn_api::Tick>,
     pub(super) sequences: Sequences,
@@ -64,6 +66,7 @@ impl OutboxState {
             is_suspended: true,
             is_taking_over: false,
             queue: TradeQueue::default(),
+            windows: RateWindows::default(),
             last_group_time: None,
             group_tick: None,
             sequences: Sequences::new(next_sequence),
@@ -129,8 +132,10 @@ impl OutboxState {
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
         let is_inherited = self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited);
-        let is_partial = !self.queue.is_next_group_complete();
-        let has_room = has_room_for_group(&self.open, &self.sequences, is_partial);
+        let is_partial = !self.queue.is_next_group_complete(self.windows.get_group_limit());
+        let unanswered_count = count_unanswered_trades(&self.open);
+        let has_room = has_room_for_group(&self.open, &self.sequences, is_partial)
+            && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count());
         let is_due = has_room && !self.is_suspended && !is_inherited && !self.may_overtake_copy();
         is_due.then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
@@ -142,15 +147,16 @@ impl OutboxState {
     /// that one, the back office could be told of a rejection, and the earlier copy then be accepted.
     fn may_overtake_copy(&self) -> bool {
         self.open.values().any(|open| count_awaited_trades(&open.parts) < open.trade_count)
-            && self.queue.is_next_group_awaited()
+            && self.queue.is_next_group_awaited(self.windows.get_group_limit())
     }
 
     /// Signs and sends the groups that are due.
     pub(super) fn send_groups(&mut self, now: Instant) {
         resume_groups(&mut self.open, &mut self.effects);
         while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
-            let is_partial = !self.queue.is_next_group_complete();
-            let (chunk, last_chunk_id) = self.queue.take_group();
+            let max_count = self.windows.get_group_limit();
+            let is_partial = !self.queue.is_next_group_complete(max_count);
+            let (chunk, last_chunk_id) = self.queue.take_group(max_count);
             let holds_conflicts = chunk.stored.holds_conflicts && self.role.has_rules_4();
             let payload = SignedCommand::encode_trade_payload(chunk.stored.group, holds_conflicts);
             let mut open = self.create_command(payload, None);
@@ -232,13 +238,23 @@ impl OutboxState {
     }
 
     /// Takes the member's commands in the stream, which the books have read up to `cursor`.
-    pub fn handle_stream(&mut self, recorded: &[RecordedCommand], cursor: LogIndex) {
-        recorded.iter().for_each(|recorded| self.handle_recorded(recorded));
+    /// `booking_time` is what their page took, if that shows how fast the books are.
+    pub fn handle_stream(
+        &mut self,
+        recorded: &[RecordedCommand],
+        cursor: LogIndex,
+        booking_time: Option<Duration>,
+    ) {
+        let booked_count = recorded.iter().map(|recorded| self.handle_recorded(recorded)).sum();
+        if let Some(elapsed) = booking_time.filter(|_| booked_count > 0) {
+            self.windows.record_booking(booked_count, elapsed);
+        }
         self.cursor = cursor;
         self.sign_rejected_again();
     }
 
-    fn handle_recorded(&mut self, recorded: &RecordedCommand) {
+    /// Returns the trades that `recorded` books.
+    fn handle_recorded(&mut self, recorded: &RecordedCommand) -> usize {
         let RecordedCommand { command, outcome, .. } = recorded;
         let SignedCommand { sequence, signature, .. } = *command;
         self.unbooked.remove(&sequence);
@@ -250,12 +266,13 @@ impl OutboxState {
         if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
             self.complete_command(sequence, outcome, true);
         }
-        self.acknowledged.note_recorded(sequence, outcome);
+        let booked_count = self.acknowledged.note_recorded(sequence, outcome);
         if sequence == self.role.epoch.next().claim_sequence() {
             // The stream can show another node's answers before this one learns of its new role.
             self.track_trades();
         }
         self.answers.note_recorded(command);
+        booked_count
     }
 
     pub(super) fn sign_rejected_again(&mut self) {
@@ -292,6 +309,9 @@ impl OutboxState {
         let Some(result) = to_final_result(outcome) else { return };
         let Some(mut open) = self.open.remove(&sequence) else { return };
         open.set_attempt(Attempt::Suspended, &mut self.effects);
+        if open.trade_count > 0 {
+            self.windows.record_answer(open.trade_count, Instant::now());
+        }
         let batch_id = get_accepted_batch(outcome);
         if open.record_index.is_some() {
             self.records.append(Record::Completed { id: open.stored.id, batch_id, request: None });

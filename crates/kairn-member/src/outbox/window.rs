@@ -13,9 +13,6 @@ use super::command::{Attempt, Effect, OpenCommand};
 
 /// Trades use half of the sequence window, which leaves the rest to funding commands.
 const TRADE_WINDOW: u64 = SEQUENCE_WINDOW as u64 / 2;
-/// No group is signed while this many trades lack an answer. It allows 600,000 trades a second at a
-/// round trip of 100 ms.
-const MAX_TRADES_IN_FLIGHT: usize = 1 << 16;
 /// A group costs the network as much as about 50 trades. With this many unanswered groups that had
 /// room for more, the next one keeps growing, so slower answers mean fewer and larger groups.
 const MAX_PARTIAL_GROUPS: usize = 3;
@@ -81,8 +78,11 @@ pub(super) fn has_room_for_group(
         open.iter().find(|(_, open)| !matches!(open.attempt(), Attempt::AwaitingStream(_)));
     let own_groups = open.values().filter(|open| !open.is_inherited);
     oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
-        && own_groups.clone().map(|open| open.trade_count).sum::<usize>() < MAX_TRADES_IN_FLIGHT
         && !(is_partial && own_groups.filter(|it| it.is_partial).count() >= MAX_PARTIAL_GROUPS)
+}
+
+pub(super) fn count_unanswered_trades(open: &OpenCommands) -> usize {
+    open.values().filter(|open| !open.is_inherited).map(|open| open.trade_count).sum()
 }
 
 /// Returns when a group that has room for further trades is due, if its first came at `start_time`.
