@@ -8,7 +8,8 @@ use std::{
 use kairn_api::{Connector, NetworkConfig, TlsConnector};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    LogIndex, NetworkId, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand, StreamId,
+    LogIndex, NetworkId, Outcome, Principal, ReplicaId, ReplicaInfo, SecretKey, SignedCommand,
+    StreamId,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +20,8 @@ use crate::{
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Together with the time to detect an overdue call, this is well within the default funding timeout.
+const DIRECT_COPY_DELAY: Duration = Duration::from_millis(400);
 
 /// One principal's access to a network. Clones share connections, and the background tasks end
 /// when the last clone is dropped.
@@ -132,6 +135,29 @@ impl Client {
         self.get_submitter().submit_command(command, None)
     }
 
+    /// Like [`Self::submit_without_timeout`], but also sends `command` to a replica if it is late. It is
+    /// for the answer to a funding call, which has no time to try one slow gateway after another.
+    pub fn submit_urgent_command(
+        &self,
+        command: SignedCommand,
+    ) -> impl Future<Output = Result<Outcome, ClientError>> + Send + use<> {
+        let submission = self.submit_without_timeout(command.clone());
+        let servers = self.shared.servers.clone();
+        let submit_copy = async move {
+            tokio::time::sleep(DIRECT_COPY_DELAY).await;
+            let submitter =
+                servers.has_gateways().then(|| SubmitterHandle::spawn(servers, false))?;
+            submitter.submit_command(command, None).await.ok()
+        };
+        async move {
+            tokio::select! {
+                biased;
+                result = submission => result,
+                Some(outcome) = submit_copy => Ok(outcome),
+            }
+        }
+    }
+
     /// Starts to connect for commands, which otherwise happens at the first one.
     pub fn open_submit_streams(&self) {
         self.get_submitter();
@@ -163,6 +189,8 @@ impl Client {
     }
 
     fn get_submitter(&self) -> &SubmitterHandle {
-        self.shared.submitter.get_or_init(|| SubmitterHandle::spawn(self.shared.servers.clone()))
+        self.shared
+            .submitter
+            .get_or_init(|| SubmitterHandle::spawn(self.shared.servers.clone(), true))
     }
 }

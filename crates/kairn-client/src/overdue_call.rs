@@ -7,7 +7,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::EventStream;
 
-/// The time after a batch's close at which a replica is first asked for it. The interval then doubles.
+/// The time after a batch's close at which a replica is first asked for it.
+/// Later checks are a quarter of the lateness apart, so a late batch is found within its funding timeout.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(200);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The longest time that a call may take to arrive once a replica has it.
@@ -30,9 +31,8 @@ impl EventStream {
             // The bounds keep a wrong clock from postponing the check.
             let elapsed_ms = servers.environment.get_time_ms().saturating_sub(close_time_ms);
             let remaining_ms = servers.topology.batch_interval_ms().saturating_sub(elapsed_ms);
-            let mut delay = FIRST_CHECK_DELAY;
             let due_time = Instant::now() + Duration::from_millis(remaining_ms);
-            sleep_until(due_time + delay).await;
+            sleep_until(due_time + FIRST_CHECK_DELAY).await;
             loop {
                 let replicas = servers.rank_replicas().into_iter();
                 let mut replicas = replicas.filter_map(|it| Some((it.id.to_replica()?, it)));
@@ -47,8 +47,7 @@ impl EventStream {
                         Err(_) => servers.record_unavailable(&replica),
                     }
                 }
-                sleep(delay).await;
-                delay = (delay * 2).min(MAX_CHECK_INTERVAL);
+                sleep((due_time.elapsed() / 4).clamp(FIRST_CHECK_DELAY, MAX_CHECK_INTERVAL)).await;
             }
         }
     }

@@ -100,9 +100,9 @@ pub(crate) struct SubmitterHandle {
 }
 
 impl SubmitterHandle {
-    pub fn spawn(servers: Arc<ServerSet>) -> Self {
+    pub fn spawn(servers: Arc<ServerSet>, uses_gateways: bool) -> Self {
         let state = Arc::default();
-        let task = tokio::spawn(Submitter::new(servers, Arc::clone(&state)).run());
+        let task = tokio::spawn(Submitter::new(servers, Arc::clone(&state), uses_gateways).run());
         Self { state, _task: AbortOnDropHandle::new(task) }
     }
 

@@ -38,6 +38,7 @@ const MIN_STRIPED_BYTES_PER_TICK: usize = 300_000;
 pub(super) struct Submitter {
     servers: Arc<ServerSet>,
     state: Arc<Mutex<SharedState>>,
+    uses_gateways: bool,
     /// At most one for each server id.
     streams: Vec<SubmitStream>,
     silences: Silences,
@@ -47,9 +48,13 @@ pub(super) struct Submitter {
 }
 
 impl Submitter {
-    pub fn new(servers: Arc<ServerSet>, state: Arc<Mutex<SharedState>>) -> Self {
+    pub fn new(
+        servers: Arc<ServerSet>,
+        state: Arc<Mutex<SharedState>>,
+        uses_gateways: bool,
+    ) -> Self {
         let (streams, silences, hedger) = Default::default();
-        Self { servers, state, streams, silences, hedger, hedge_pair: None }
+        Self { servers, state, uses_gateways, streams, silences, hedger, hedge_pair: None }
     }
 
     pub async fn run(mut self) {
@@ -241,7 +246,9 @@ impl Submitter {
             self.streams.iter().any(|it| it.is_open() && it.server.id == server.id)
         };
         let is_striping = self.state.lock().is_striping;
-        let selected = select_servers(self.servers.list_servers(), is_open, is_striping);
+        let mut servers = self.servers.list_servers();
+        servers.retain(|server| self.uses_gateways || !server.id.is_gateway());
+        let selected = select_servers(servers, is_open, is_striping);
         if !selected.is_empty() && selected.iter().all(is_open) {
             return self.streams.retain(|stream| {
                 selected.iter().any(|server| server.id == stream.server.id)

@@ -4,6 +4,8 @@ use crate::schedule::PipelineView;
 
 /// One core closes this many trades in about a second.
 const TRADES_PER_CORE: u64 = 4_000_000;
+/// Keeps a replica with one core within 3 GiB, which a batch of 4 million trades exceeded by 0.5 GiB.
+const RESERVED_TRADES: u64 = 1_000_000;
 /// The memory of a replica apart from its batches.
 const BASE_MEMORY_BYTES: u64 = 1 << 30;
 /// The memory for each trade of a full batch, with three batches in flight and an exclusion.
@@ -19,7 +21,7 @@ pub fn fit_batch_to_memory(memory_bytes: u64) -> u64 {
 
 /// Returns the trades of the largest batch that `core_count` cores close in time, up to `max_count`.
 pub fn compute_batch_limit(core_count: usize, max_count: u64) -> u64 {
-    max_count.min(TRADES_PER_CORE * core_count as u64)
+    max_count.min(TRADES_PER_CORE * core_count as u64 - RESERVED_TRADES)
 }
 
 /// Returns how many of `limit` trades the collecting batch may hold at the Unix time `time_ms`.
@@ -56,6 +58,6 @@ mod tests {
         let limits = [(1, 64), (8, 4), (8, 1)].map(|(core_count, memory_gib)| {
             compute_batch_limit(core_count, fit_batch_to_memory(memory_gib << 30))
         });
-        assert_eq!(limits, [4_000_000, 4_194_304, 2_000_000]);
+        assert_eq!(limits, [3_000_000, 4_194_304, 2_000_000]);
     }
 }

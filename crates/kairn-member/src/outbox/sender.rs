@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{OptionFuture, abortable},
     stream::FuturesUnordered,
 };
-use kairn_protocol::{NodeEpoch, Outcome, Receipt, Rejection};
+use kairn_client::ClientError;
+use kairn_protocol::{Command, NodeEpoch, Outcome, Receipt, Rejection, SignedCommand};
 use tokio::time::sleep_until;
 
 use super::{
@@ -39,7 +40,10 @@ pub(crate) fn send_commands(
                 match effect {
                     Effect::Send(command) => {
                         let sequence = command.sequence;
-                        let submission = context.client.submit_without_timeout(command);
+                        let submission = match is_funding_answer(&command) {
+                            true => context.client.submit_urgent_command(command).left_future(),
+                            false => context.client.submit_without_timeout(command).right_future(),
+                        };
                         let (attempt, handle) =
                             abortable(run_attempt(&context, sequence, submission));
                         attempts.push(attempt);
@@ -61,10 +65,14 @@ pub(crate) fn send_commands(
     }
 }
 
+fn is_funding_answer(command: &SignedCommand) -> bool {
+    !command.is_trade_group() && matches!(command.decode_command(), Ok(Command::AuthoriseBatch(_)))
+}
+
 async fn run_attempt(
     context: &Context,
     sequence: u64,
-    submission: kairn_client::Submission,
+    submission: impl Future<Output = Result<Outcome, ClientError>>,
 ) -> Result<(), MemberError> {
     match submission.await? {
         Outcome::Rejected(rejection) if !rejection.is_recorded() => {
