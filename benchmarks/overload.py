@@ -21,12 +21,14 @@ from pathlib import Path
 
 ONE_CORE = "--replicas 3 --replica-cores 1"
 EIGHT_CORES = "--replicas 3 --replica-cores 8"
+ONE_CORE_CAPACITY = 300_000
+CORE_SETS = ["0-7", "8-15", "16-23", "24-31"]
 OUTAGE_START_SECONDS = 16
 OUTAGE_SECONDS = 180
 COLUMNS = (
     "version,case,offered_rate,result,accepted,settled_in_first_batch,settled_per_second,"
-    "ack_p99_ms,light_ack_p99_ms,finality_p99_ms,replica_peak_mib,max_excluded,max_exclusion_us,"
-    "last_batch_with_backlog,batch_finality_ms"
+    "ack_p99_ms,light_ack_p50_ms,light_ack_p99_ms,finality_p99_ms,replica_peak_mib,max_excluded,"
+    "max_exclusion_us,last_batch_with_backlog,batch_finality_ms"
 ).split(",")
 BATCH_LINE = re.compile(
     r"([\d.]+) s +batch \d+ final after (\d+) ms: (\d+) of \d+ trades(?:.*; (\d+) members excl)?"
@@ -51,30 +53,29 @@ Stage = dict[str, list[Case]]
 def list_stages(is_release_0_4: bool) -> dict[str, Stage]:
     """Release 0.4 has no outage fault and no flood, and does not finish an overloaded run."""
     overload_seconds = 75 if is_release_0_4 else 400
-    default = "--replica-cores 1 --workload dealer-default --batches {} --outage-batches {}"
-    default = default.format(16, 14) if is_release_0_4 else default.format(32, 30)
+    default_batches = 12 if is_release_0_4 else 20
+    default = f"--workload dealer-default --outage-batches {default_batches}"
     outage_fault = "" if is_release_0_4 else "--faults outage"
     outage = Case("outage", 40_000, f"{ONE_CORE} --batches 20 {outage_fault}", 270, is_release_0_4)
-    flood = Case("flood", 40_000, "--replica-cores 1 --workload unpayable-flood --batches 12")
+    flood = Case("flood", 40_000, f"{ONE_CORE} --workload unpayable-flood --batches 12")
 
-    def create_load(rate: int, batch_count: int, replicas: str = ONE_CORE) -> list[Case]:
-        name = "one-core" if replicas == ONE_CORE else "eight-cores"
-        return [Case(name, rate, f"{replicas} --batches {batch_count}", overload_seconds)]
+    def create_load(name: str, rate: int, batch_count: int, options: str = ONE_CORE) -> Case:
+        return Case(name, rate, f"{options} --batches {batch_count}", overload_seconds)
 
-    return {
-        "long": {
-            "0-7": [Case("default", 40_000, default)],
-            "8-17": create_load(800_000, 12),
-            "18-26": ([] if is_release_0_4 else [flood]) + create_load(1_600_000, 3),
-            "27-31": [outage],
-        },
-        "short": {
-            "0-9": create_load(200_000, 4),
-            "10-22": create_load(400_000, 4),
-            "23-31": [Case("no-flood", 40_000, "--replica-cores 1 --batches 5")],
-        },
-        "eight-cores": {"0-31": create_load(6_000_000, 2, EIGHT_CORES)},
-    }
+    default_case = Case("default", 40_000, f"{ONE_CORE} {default} --batches {default_batches + 2}")
+    half, full, double, quadruple = (
+        create_load("one-core", int(factor * ONE_CORE_CAPACITY), batch_count)
+        for factor, batch_count in [(0.5, 4), (1, 4), (2, 12), (4, 3)]
+    )
+    no_flood = create_load("no-flood", 40_000, 4)
+    gateways = create_load("gateways", 2 * ONE_CORE_CAPACITY, 2, f"{ONE_CORE} --gateways 4")
+    eight_cores = {"0-31": [create_load("eight-cores", 6_000_000, 1, EIGHT_CORES)]}
+    if is_release_0_4:
+        cases = [default_case], [double, half], [quadruple, no_flood], [full]
+        one_core = dict(zip(CORE_SETS, cases, strict=True))
+        return {"one-core": one_core, "eight-cores": eight_cores, "outage": {"0-7": [outage]}}
+    cases = [default_case, half], [double, no_flood], [flood, quadruple, full], [outage, gateways]
+    return {"one-core": dict(zip(CORE_SETS, cases, strict=True)), "eight-cores": eight_cores}
 
 
 def pause_children(parent_id: int) -> None:
@@ -96,6 +97,7 @@ def summarise_report(text: str) -> Row:
         "settled_in_first_batch": report["settled_in_first_batch"],
         "settled_per_second": round(report["settled_per_second"]),
         "ack_p99_ms": round(report["ack_ms"]["p99"]),
+        "light_ack_p50_ms": light_members and round(light_members["ack_ms"]["p50"]),
         "light_ack_p99_ms": light_members and round(light_members["ack_ms"]["p99"]),
         "finality_p99_ms": round(report["finality_ms"]["p99"]),
         "replica_peak_mib": max(report["replica_peak_rss_bytes"]) >> 20,
@@ -145,7 +147,7 @@ def run_case(executable: Path, cores: str, case: Case) -> Row:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=Path, help="a release build of kairn")
-    parser.add_argument("--stage", action="append", choices=list_stages(False), help="default: all")
+    parser.add_argument("--stage", action="append", choices=list_stages(True), help="default: all")
     parser.add_argument("--no-header", action="store_true", help="to append to earlier rows")
     arguments = parser.parse_args()
     version = subprocess.check_output([arguments.executable, "--version"], text=True).split()[1]
@@ -157,7 +159,7 @@ def main() -> None:
     def run_cases(cores: str, cases: list[Case]) -> list[Row]:
         return [{"version": version} | run_case(arguments.executable, cores, it) for it in cases]
 
-    for name in arguments.stage or stages:
+    for name in filter(stages.__contains__, arguments.stage or stages):
         with ThreadPoolExecutor() as pool:
             for rows in pool.map(run_cases, stages[name], stages[name].values()):
                 writer.writerows(rows)
