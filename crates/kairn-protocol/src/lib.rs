@@ -5,11 +5,11 @@
 
 mod batch_verification;
 mod block_hasher;
-mod bulk_codec;
 mod certificate;
 mod codec;
 mod command;
 mod crypto;
+mod encoded_positions;
 mod entry;
 mod event;
 mod funding_call;
@@ -31,11 +31,11 @@ mod trade_number_set;
 
 pub use batch_verification::verify_signatures;
 pub use block_hasher::BlockHasher;
-pub use bulk_codec::EncodedPositions;
 pub use certificate::*;
 pub use codec::*;
 pub use command::*;
 pub use crypto::*;
+pub use encoded_positions::EncodedPositions;
 pub use entry::*;
 pub use event::*;
 pub use funding_call::*;

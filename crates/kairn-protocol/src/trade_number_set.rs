@@ -14,7 +14,7 @@ pub struct TradeNumberSet {
     last: u64,
 }
 
-/// A sequence of integers that is stored encoded, so that encoding it is a copy.
+/// A sequence of integers that is stored as varints.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Varints {
     bytes: Vec<u8>,
@@ -48,13 +48,6 @@ impl TradeNumberSet {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
-    }
-
-    /// Appends the same bytes as [`encode_into`].
-    pub(crate) fn copy_encoding(&self, buffer: &mut Vec<u8>) {
-        encode_into(&self.differences.count, buffer);
-        buffer.extend_from_slice(&self.differences.bytes);
-        encode_into(&self.last, buffer);
     }
 }
 

@@ -8,6 +8,7 @@ use kairn_netting::{Parallelism, RollCause};
 use kairn_protocol::{
     AssetAmount, AssetId, BacklogSummary, Digest, MemberId, RollReason, Side, Statement,
     StatementExtension, StatementTransfer, TradeNumber, TradeNumberSet, compute_statement_digest,
+    encode,
 };
 
 use super::{
@@ -186,7 +187,7 @@ pub(super) fn build_member_result(
             trades_digest: frozen.trades_digests.get(member.to_index()).copied(),
         },
     };
-    let encoded = Bytes::from(statement.encode());
+    let encoded = Bytes::from(encode(&statement));
     Some(MemberResult {
         nets,
         backlog,
