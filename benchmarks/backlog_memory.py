@@ -20,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import kairn
-from time_interfaces import Session
+from cluster_session import Session
 
 SELLER_COUNT = 4
 TIMEOUT_SECONDS = 600

@@ -62,8 +62,10 @@ def main() -> None:
     }
     panel_width, panel_height = WIDTH + MARGIN + 40, HEIGHT + MARGIN + 20
     parts = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" width="{2 * panel_width}"'
-        f' height="{2 * panel_height + 30}" font-family="sans-serif" font-size="12">',
+        (
+            f'<svg xmlns="http://www.w3.org/2000/svg" width="{2 * panel_width}"'
+            f' height="{2 * panel_height + 30}" font-family="sans-serif" font-size="12">'
+        ),
         '<rect width="100%" height="100%" fill="#fff"/>',
     ]
     for index, (version, color) in enumerate(COLORS.items()):

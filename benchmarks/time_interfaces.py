@@ -2,101 +2,35 @@
 """Time a member's daily work through each interface, on a new local cluster.
 
 Each interface has its own pair of members. The buyer stops funding, so that all its trades are
-pending while they are read, held and released. Prints the seconds of each step as one line of JSON.
+pending while they are read, held and released. The operator then suspends the buyer, and both parties
+cancel the trades. Prints the seconds of each step as one line of JSON.
 With --submit-runs, the buyers keep funding, and it times only the submissions and an audit of them.
 """
 
-import argparse
-import itertools
 import json
-import random
 import shutil
-import signal
-import subprocess
-import tempfile
-import time
-import tomllib
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from datetime import UTC, datetime
-from pathlib import Path
+from collections.abc import Callable
 
 from playwright.sync_api import sync_playwright
 
 import kairn
-
-WAIT_TIMEOUT_SECONDS = 90
-
-Row = dict[str, str]
-
-
-class Session:
-    def __init__(self, executable: Path, directory: Path, trade_count: int) -> None:
-        self.executable = executable
-        self.directory = directory
-        self.trade_count = trade_count
-        self.today = datetime.now(UTC).date()
-        self.seconds: dict[str, list[float]] = {}
-        self.cluster_pid = 0
-        self.bics: list[str] = []
-        self.console_url = ""
-
-    @contextmanager
-    def measure(self, step: str) -> Iterator[None]:
-        start_time = time.monotonic()
-        yield
-        self.seconds.setdefault(step, []).append(round(time.monotonic() - start_time, 3))
-
-    def run_program(self, *command: str | Path, output_name: str = "output") -> bytes:
-        path = self.directory / output_name
-        with path.open("wb") as output:
-            subprocess.run(command, cwd=self.directory, stdout=output, check=True)
-        return path.read_bytes()
-
-    def run_kairn(self, *arguments: str, output_name: str = "output") -> bytes:
-        return self.run_program(self.executable, *arguments, output_name=output_name)
-
-    def get_config_path(self, bic: str) -> Path:
-        return self.directory / "network" / "members" / bic / "member.toml"
-
-    def check_count(self, actual_count: int) -> None:
-        if actual_count != self.trade_count:
-            raise RuntimeError(f"got {actual_count} trades, expected {self.trade_count}")
-
-
-@contextmanager
-def start_network(executable: Path, trade_count: int, init_options: list[str]) -> Iterator[Session]:
-    with tempfile.TemporaryDirectory() as directory:
-        session = Session(executable.resolve(), Path(directory), trade_count)
-        session.run_kairn("init", *init_options)
-        command = [str(session.executable), "cluster", "up", "--json"]
-        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as process:
-            try:
-                assert process.stdout
-                network = json.loads(process.stdout.readline())
-                session.cluster_pid, session.console_url = process.pid, network["console_urls"][0]
-                session.bics = [member["bic"] for member in network["members"]]
-                yield session
-            finally:
-                process.send_signal(signal.SIGINT)
-
-
-def wait_until(predicate: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the batches did not settle within {WAIT_TIMEOUT_SECONDS} s")
-        time.sleep(0.1)
+from cluster_session import (
+    Row,
+    Session,
+    build_curl_command,
+    create_parser,
+    format_csv,
+    generate_rows,
+    read_endpoint,
+    start_network,
+    wait_until,
+)
 
 
 def wait_until_rolled(client: kairn.MemberClient) -> None:
     # The last trade is in the collecting batch, which is at most two after the last settled one.
     batch_id = client.get_status().settled_batch + 2
     wait_until(lambda: client.get_status().settled_batch >= batch_id)
-
-
-def format_csv(rows: list[Row]) -> str:
-    return "\n".join([",".join(rows[0]), *(",".join(row.values()) for row in rows)])
 
 
 def submit_by_command_line(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
@@ -138,13 +72,6 @@ def read_by_command_line(session: Session, client: kairn.MemberClient, rows: lis
             session.run_kairn(*command.split())
 
 
-def read_endpoint(session: Session, bic: str) -> tuple[str, str]:
-    """Return the URL and the token of a member's node."""
-    path = session.get_config_path(bic)
-    api = tomllib.loads(path.read_text())["api"]
-    return f"http://{api['listen_address']}", (path.parent / api["token_file"]).read_text().strip()
-
-
 def time_pages(session: Session, bic: str) -> None:
     """Time each page from its request until it shows the backlog, if Chromium is installed."""
     if not (executable := shutil.which("chromium")):
@@ -184,14 +111,9 @@ def time_issuer(session: Session) -> None:
 
 def prepare_curl(session: Session, bic: str) -> Callable[..., bytes]:
     """Return a function that requests a route, with further options of curl."""
-    base_url, token = read_endpoint(session, bic)
-    (session.directory / "headers").write_text(f"Authorization: Bearer {token}")
-
-    def run_curl(route: str, *options: str) -> bytes:
-        url = f"{base_url}/v1/{route}"
-        return session.run_program("curl", "-sSf", "--noproxy", "*", "-H@headers", url, *options)
-
-    return run_curl
+    return lambda route, *options: session.run_program(
+        *build_curl_command(session, bic, route), *options
+    )
 
 
 def submit_by_http(session: Session, client: kairn.MemberClient, rows: list[Row]) -> None:
@@ -280,35 +202,32 @@ def read_by_python(session: Session, client: kairn.MemberClient, rows: list[Row]
     session.check_count(report.applied_count)
 
 
-def generate_rows(session: Session, buyer: str, seller: str) -> list[Row]:
-    with kairn.MemberClient.from_config(session.get_config_path(seller)) as client:
-        isins = [item.asset for item in client.get_balances().holdings if item.asset != "EUR"]
-    rng = random.Random()
-    weights = list(itertools.accumulate(1 / rank for rank in range(1, len(isins) + 1)))
-    return [
-        {
-            "trade_id": f"549300{buyer}000000{rng.getrandbits(64):016X}",
-            "trade_date": str(session.today),
-            "buyer": buyer,
-            "seller": seller,
-            "isin": isin,
-            "quantity": str(rng.randrange(1, 1000)),
-            "amount": str(rng.randrange(1, 10**7)),
-        }
-        for isin in rng.choices(isins, cum_weights=weights, k=session.trade_count)
-    ]
+def cancel_by_command_line(session: Session, bic: str, counterparty: str) -> int:
+    output = session.run_kairn("cancel", f"--counterparty={counterparty}", f"--as={bic}", "--json")
+    return int(json.loads(output)["cancelled_count"])
+
+
+def cancel_by_http(session: Session, bic: str, counterparty: str) -> int:
+    body = json.dumps({"instruction": "cancel", "counterparty": counterparty})
+    output = prepare_curl(session, bic)("instructions", "--json", body)
+    return int(json.loads(output)["cancelled_count"])
+
+
+def cancel_by_python(session: Session, bic: str, counterparty: str) -> int:
+    with kairn.MemberClient.from_config(session.get_config_path(bic)) as client:
+        return client.instruct_counterparty_trades("cancel", counterparty).cancelled_count
 
 
 INTERFACES = [
-    (submit_by_command_line, read_by_command_line),
-    (submit_by_http, read_by_http),
-    (submit_by_python, read_by_python),
+    ("cli", submit_by_command_line, read_by_command_line, cancel_by_command_line),
+    ("http", submit_by_http, read_by_http, cancel_by_http),
+    ("python", submit_by_python, read_by_python, cancel_by_python),
 ]
 
 
 def time_submissions(session: Session, bics: list[str], run_count: int) -> None:
     for _ in range(run_count):
-        for index, (submit_rows, _) in enumerate(INTERFACES):
+        for index, (_, submit_rows, *_) in enumerate(INTERFACES):
             buyer, seller = bics[2 * index : 2 * index + 2]
             with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
                 submit_rows(session, client, generate_rows(session, buyer, seller))
@@ -321,7 +240,7 @@ def time_submissions(session: Session, bics: list[str], run_count: int) -> None:
 
 
 def time_interfaces(session: Session, bics: list[str]) -> None:
-    for index, (submit_rows, read_rows) in enumerate(INTERFACES):
+    for index, (name, submit_rows, read_rows, cancel_trades) in enumerate(INTERFACES):
         buyer, seller = bics[2 * index : 2 * index + 2]
         rows = generate_rows(session, buyer, seller)
         with kairn.MemberClient.from_config(session.get_config_path(buyer)) as client:
@@ -331,7 +250,10 @@ def time_interfaces(session: Session, bics: list[str]) -> None:
             read_rows(session, client, rows)
             if index == 0:
                 time_pages(session, buyer)
-            client.set_funding_enabled(True)
+            session.run_kairn("operator", "suspend", buyer)
+            with session.measure(f"{name} close out"):
+                cancel_trades(session, seller, buyer)
+                session.check_count(cancel_trades(session, buyer, seller))
             wait_until(lambda: client.get_status().pending_count == 0)
         if index == 0:
             with session.measure("cli audit"):
@@ -342,14 +264,12 @@ def time_interfaces(session: Session, bics: list[str]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("executable", type=Path, help="a release build of kairn")
+    parser = create_parser(__doc__)
     parser.add_argument("--trades", type=int, default=1_000_000, help="trades per interface")
     parser.add_argument("--submit-runs", type=int, help="only submit, this many times each")
-    parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
     arguments = parser.parse_args()
-    options = ["--members=6", "--instruments=10000", f"--first-port={arguments.first_port}"]
-    with start_network(arguments.executable, arguments.trades, options) as session:
+    options = ["--members=6", "--instruments=10000"]
+    with start_network(arguments, arguments.trades, options) as session:
         try:
             if arguments.submit_runs:
                 time_submissions(session, session.bics, arguments.submit_runs)

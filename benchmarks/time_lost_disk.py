@@ -7,7 +7,6 @@ the seconds until a waiting trade that needs its funding has settled, and until 
 statement again, for which it reads all its history.
 """
 
-import argparse
 import json
 import os
 import shutil
@@ -15,27 +14,22 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack
-from pathlib import Path
 
 import kairn
-from time_interfaces import Session, format_csv, generate_rows, start_network, wait_until
-
-DEALER, COUNTERPARTY = "KAAADEFF", "KAABDEFF"
-BATCH_TRADES = 120_000
-
-
-def find_node_pid(cluster_pid: int, bic: str) -> int:
-    return int(subprocess.check_output(["pgrep", "-P", str(cluster_pid), "-f", bic]))
-
-
-def submit_batch(session: Session, client: kairn.MemberClient, text: str, index: int) -> None:
-    """Submit the trades in `text` under new ids, and wait until they have settled."""
-    path = session.directory / "trades.csv"
-    path.write_text(text.replace(f"{DEALER}000000", f"{DEALER}{index:06}"))
-    output = session.run_kairn("submit", path.name, f"--as={DEALER}")
-    session.check_count(int(output.splitlines()[-1].split()[0]))
-    wait_until(lambda: client.get_projection().trade_count == 0)
-    wait_until(lambda: client.get_status().pending_count == 0)
+from cluster_session import (
+    BATCH_TRADES,
+    COUNTERPARTY,
+    DEALER,
+    DEALER_OPTIONS,
+    Session,
+    create_parser,
+    find_node_pid,
+    format_csv,
+    generate_rows,
+    start_network,
+    submit_batch,
+    wait_until,
+)
 
 
 def time_recovery(
@@ -67,16 +61,12 @@ def time_recovery(
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("executable", type=Path, help="a release build of kairn")
+    parser = create_parser(__doc__)
     parser.add_argument("--trades", type=int, nargs="+", default=[750_000, 7_500_000])
     parser.add_argument("--runs", type=int, default=3, help="losses at each size, a batch apart")
-    parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
     arguments = parser.parse_args()
-    options = ["--members=2", "--instruments=60000", "--batch-interval-ms=500"]
-    options.append(f"--first-port={arguments.first_port}")
     with ExitStack() as stack:
-        session = stack.enter_context(start_network(arguments.executable, BATCH_TRADES, options))
+        session = stack.enter_context(start_network(arguments, BATCH_TRADES, DEALER_OPTIONS))
         dealer = stack.enter_context(
             kairn.MemberClient.from_config(session.get_config_path(DEALER), timeout_seconds=600)
         )

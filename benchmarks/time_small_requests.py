@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """Measure how many trades per second one Python process submits in small requests.
 
-Run it beside a test network (`kairn cluster up`). Prints one line of JSON.
+Starts a local cluster, and prints one line of JSON.
 """
 
-import argparse
 import json
 import time
 import uuid
@@ -12,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import kairn
+from cluster_session import COUNTERPARTY, DEALER, create_parser, start_network
 
 
 def submit_until(client: kairn.MemberClient, request_size: int, deadline: float) -> int:
@@ -21,8 +21,8 @@ def submit_until(client: kairn.MemberClient, request_size: int, deadline: float)
             kairn.Trade(
                 trade_id=f"{prefix}{index:016}",
                 trade_date=today,
-                buyer="KAAADEFF",
-                seller="KAABDEFF",
+                buyer=DEALER,
+                seller=COUNTERPARTY,
                 isin="XS0000000017",
                 quantity=1,
                 amount=100,
@@ -36,14 +36,14 @@ def submit_until(client: kairn.MemberClient, request_size: int, deadline: float)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--config", default="network/members/KAAADEFF/member.toml")
+    parser = create_parser(__doc__)
     parser.add_argument("--threads", type=int, default=64)
     parser.add_argument("--request-size", type=int, default=10)
     parser.add_argument("--seconds", type=float, default=10)
     arguments = parser.parse_args()
     with (
-        kairn.MemberClient.from_config(arguments.config) as client,
+        start_network(arguments, arguments.request_size, []) as session,
+        kairn.MemberClient.from_config(session.get_config_path(DEALER)) as client,
         ThreadPoolExecutor(arguments.threads) as executor,
     ):
         start_time, start_cpu_time = time.monotonic(), time.process_time()
