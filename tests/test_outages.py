@@ -120,8 +120,10 @@ def test_lost_majority_shows_with_the_queued_trades(network, page, tmp_path):
     network.open_page(page, MEMBER)
     expect(page.locator("#queued")).to_contain_text(TRADE_ID)
     page.screenshot(path=tmp_path / "member.png")
-    for command in ["pending", "balances"]:
-        arguments = [KAIRN, command, "--config", network.get_config_path(MEMBER)]
+    empty_file = tmp_path / "empty.csv"
+    empty_file.write_text("trade_id,buyer,seller,isin,quantity,amount")
+    for command in [["pending"], ["balances"], ["submit", empty_file]]:
+        arguments = [KAIRN, *command, "--config", network.get_config_path(MEMBER)]
         result = subprocess.run(arguments, capture_output=True, text=True, check=True)
         assert re.match(r"OUTAGE since .*no majority.*queued \(1 now", result.stderr)
     for node in REPLICAS[1:]:

@@ -1,6 +1,9 @@
 //! What the member's node knows: trades and balances.
 
-use kairn_member::api::{ApiClient, types::PendingTradeView};
+use kairn_member::api::{
+    ApiClient,
+    types::{NodeStatus, PendingTradeView},
+};
 use kairn_protocol::TradeDate;
 
 use crate::output::{Output, format_fields, format_optional, format_problem, format_table};
@@ -55,24 +58,29 @@ fn describe_pending(view: &PendingTradeView) -> String {
     notes.join("; ")
 }
 
-/// Runs `read`, and prints the node's outages on standard error, because the books are then out of
-/// date or lack the queued trades.
+/// Prints the node's outages on standard error, unless `--json` reserves that for errors.
+pub fn print_outages(status: &NodeStatus, output: Output) {
+    for outage in status.problems.iter().filter(|problem| problem.is_outage && !output.is_json) {
+        eprint!("{}", format_problem(true, outage.since_ms, &outage.message));
+    }
+}
+
+/// Runs `read`, and prints the node's outages, because the books are then out of date or lack the
+/// queued trades.
 async fn read_with_outages<T>(
     client: &ApiClient,
     output: Output,
     read: impl Future<Output = T>,
 ) -> T {
-    let print_outages = async {
-        // With `--json`, standard error holds only errors. A failed status leaves the error to `read`.
+    let report_outages = async {
+        // A failed status leaves the error to `read`.
         if !output.is_json
             && let Ok(status) = client.get_status().await
         {
-            for outage in status.problems.iter().filter(|problem| problem.is_outage) {
-                eprint!("{}", format_problem(true, outage.since_ms, &outage.message));
-            }
+            print_outages(&status, output);
         }
     };
-    tokio::join!(read, print_outages).0
+    tokio::join!(read, report_outages).0
 }
 
 pub async fn show_trade(client: &ApiClient, args: TradeArgs, output: Output) -> anyhow::Result<()> {

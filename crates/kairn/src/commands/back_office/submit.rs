@@ -12,7 +12,7 @@ use kairn_protocol::{TradeDate, TradeId, find_by_bic, parse_trade_date, parse_tr
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
-use super::instructions::send_repeatable_request;
+use super::{instructions::send_repeatable_request, reports::print_outages};
 use crate::{
     exit::OutcomeUnknown,
     input::{Direction, FileArgs, InputFile, Record, Records, Terms, Totals},
@@ -63,6 +63,7 @@ pub async fn submit_trades(
         None => "the same file".to_owned(),
     });
     let (file, node) = (InputFile::load(&args.file)?, client.get_status().await?);
+    print_outages(&node, output);
     let default_date = args.trade_date.map(|date| (date, date.to_compact_string()));
     let parse_row = move |row: Row| parse_trade(row, &node.bic, default_date.as_ref());
     let Records { rows: trades, lines, totals } =
