@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::bail;
 use bytes::Bytes;
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
+use hashbrown::{DefaultHashBuilder, HashMap};
 use kairn_protocol::{is_valid_bic, is_valid_isin};
 use kairn_table::{InputError, Row, Table};
 
@@ -62,7 +62,8 @@ pub struct Records<T> {
 }
 
 enum ParsedRow<T> {
-    Record(T),
+    /// With the hash of its key.
+    Record(T, Option<u64>),
     Totals(Vec<ControlTotal>),
 }
 
@@ -110,16 +111,19 @@ impl InputFile {
         let mut control_totals =
             ControlTotal::from_options(args.expected_count, args.expected_total);
         control_totals.extend(extra_columns.iter_titles().filter_map(ControlTotal::from_title));
+        let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
             if let Some(totals) = ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS)? {
                 return Ok(ParsedRow::Totals(totals));
             }
             let record = parse_record(row)?;
             extra_columns.check_row(row, &record.get_terms())?;
-            Ok(ParsedRow::Record(record))
+            let key_hash = record.get_key().map(|key| hasher.hash_one(key));
+            Ok(ParsedRow::Record(record, key_hash))
         };
 
         let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
+        let mut key_hashes = Vec::new();
         for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
             if rows.is_empty() {
                 // Growing by doubling would copy every row, and touch twice the memory.
@@ -128,7 +132,8 @@ impl InputFile {
             }
             for (line, parsed) in block.values {
                 match parsed {
-                    Ok(ParsedRow::Record(record)) => {
+                    Ok(ParsedRow::Record(record, key_hash)) => {
+                        key_hashes.extend(key_hash);
                         rows.push(record);
                         lines.push(line);
                     }
@@ -143,10 +148,14 @@ impl InputFile {
         }
         report_errors(errors.into_iter())?;
 
-        report_errors(find_repeated_keys(&rows).map(|(index, first_index)| {
-            let cause = format!("repeats the {} of line {}", T::KEY_NAME, lines[first_index]);
-            InputError::new(&self.name, Some(lines[index]), cause)
-        }))?;
+        // Sorting the hashes takes a tenth of the time of a table of the keys.
+        key_hashes.sort_unstable();
+        if key_hashes.windows(2).any(|pair| pair[0] == pair[1]) {
+            report_errors(find_repeated_keys(&rows).map(|(index, first_index)| {
+                let cause = format!("repeats the {} of line {}", T::KEY_NAME, lines[first_index]);
+                InputError::new(&self.name, Some(lines[index]), cause)
+            }))?;
+        }
 
         let totals = Totals::compute(rows.iter().map(T::get_terms));
         report_errors(control_totals.iter().filter_map(|control| {
@@ -158,19 +167,10 @@ impl InputFile {
 
 /// Returns the index of each row whose key an earlier row has, and the index of the first such row.
 fn find_repeated_keys<T: Record>(rows: &[T]) -> impl Iterator<Item = (usize, usize)> {
-    let hasher = DefaultHashBuilder::default();
-    let mut first_indexes = HashTable::<usize>::with_capacity(rows.len());
+    let mut first_indexes = HashMap::new();
     rows.iter().enumerate().filter_map(move |(index, row)| {
-        let key = Some(row.get_key()?);
-        let has_key = |other: &usize| rows[*other].get_key() == key;
-        let compute_hash = |other: &usize| hasher.hash_one(rows[*other].get_key());
-        match first_indexes.entry(hasher.hash_one(&key), has_key, compute_hash) {
-            Entry::Occupied(first) => Some((index, *first.get())),
-            Entry::Vacant(entry) => {
-                entry.insert(index);
-                None
-            }
-        }
+        let first_index = *first_indexes.entry(row.get_key()?).or_insert(index);
+        (first_index != index).then_some((index, first_index))
     })
 }
 
