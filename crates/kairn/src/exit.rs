@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use kairn_client::ClientError;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 
@@ -41,9 +41,9 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
     if output.is_json {
         let json =
             serde_json::json!({ "error": message, "is_outcome_unknown": is_outcome_unknown });
-        eprintln!("{json}");
+        print_diagnostic(&json.to_string());
     } else {
-        eprintln!("error: {message}");
+        print_diagnostic(&format!("error: {message}"));
     }
     if is_outcome_unknown { EXIT_OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
 }

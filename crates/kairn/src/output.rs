@@ -33,6 +33,12 @@ impl Output {
     }
 }
 
+/// Prints a line on standard error. Unlike `eprintln!`, it does not panic if that is closed or full,
+/// which would replace the command's exit code.
+pub fn print_diagnostic(text: &str) {
+    drop(writeln!(io::stderr(), "{}", text.trim_end()));
+}
+
 /// Formats `rows` in aligned columns. A column whose header starts with `>` is right-aligned.
 pub fn format_table<const N: usize>(
     headers: [&str; N],

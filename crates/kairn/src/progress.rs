@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::output::print_diagnostic;
+
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A bar on a terminal, and otherwise a line at intervals. Dropping it removes the bar.
@@ -26,7 +28,7 @@ impl Progress {
             self.bar.set_message(message);
         } else if self.last_line_time.elapsed() >= LINE_INTERVAL {
             self.last_line_time = Instant::now();
-            eprintln!("{:>3}% {message}", position * 100 / length.max(1));
+            print_diagnostic(&format!("{:>3}% {message}", position * 100 / length.max(1)));
         }
     }
 }

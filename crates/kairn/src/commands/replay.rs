@@ -4,7 +4,10 @@ use std::{path::PathBuf, time::Instant};
 
 use kairn_scenario::{ReplayProgress, replay_scenario};
 
-use crate::{output::Output, progress::Progress};
+use crate::{
+    output::{Output, print_diagnostic},
+    progress::Progress,
+};
 
 #[derive(Debug, clap::Args)]
 pub struct ReplayArgs {
@@ -32,9 +35,9 @@ pub fn run(args: ReplayArgs, output: Output) -> anyhow::Result<()> {
     drop(progress);
     if state.rejected_count > 0 {
         let ReplayProgress { rejected_count, row_count, .. } = state;
-        eprintln!(
+        print_diagnostic(&format!(
             "warning: {rejected_count} of {row_count} rows rejected; acks.csv gives the reasons"
-        );
+        ));
     }
     let elapsed_seconds = start.elapsed().as_secs_f64();
     output.print(&totals, || {

@@ -31,6 +31,14 @@ fn a_missing_or_stopped_network_is_explained() {
 }
 
 #[test]
+fn a_closed_standard_error_does_not_change_the_exit_code() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = Workspace::new().create_command("status").stderr(writer).status().unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
+#[test]
 fn an_amount_that_is_not_a_positive_whole_number_is_a_usage_error() {
     for amount in ["0", "1.50", "1e6", "9223372036854775808"] {
         Workspace::new().expect_error(&format!("deposit {BUYER} EUR {amount}"), 2, "minor units");

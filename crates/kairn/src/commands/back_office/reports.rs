@@ -6,7 +6,9 @@ use kairn_member::api::{
 };
 use kairn_protocol::TradeDate;
 
-use crate::output::{Output, format_fields, format_optional, format_problem, format_table};
+use crate::output::{
+    Output, format_fields, format_optional, format_problem, format_table, print_diagnostic,
+};
 
 /// The most trades that one request asks for.
 const PAGE_SIZE: usize = 10_000;
@@ -61,7 +63,7 @@ fn describe_pending(view: &PendingTradeView) -> String {
 /// Prints the node's outages on standard error, unless `--json` reserves that for errors.
 pub fn print_outages(status: &NodeStatus, output: Output) {
     for outage in status.problems.iter().filter(|problem| problem.is_outage && !output.is_json) {
-        eprint!("{}", format_problem(true, outage.since_ms, &outage.message));
+        print_diagnostic(&format_problem(true, outage.since_ms, &outage.message));
     }
 }
 

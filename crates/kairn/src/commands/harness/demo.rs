@@ -7,7 +7,7 @@ use kairn_testkit::{
 };
 
 use super::ensure_checks_passed;
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 const BATCH_COUNT: u64 = 8;
 /// The dealer funds batch 1, none of the next three, and then all.
@@ -42,7 +42,7 @@ pub fn run(args: DemoArgs, output: Output) -> anyhow::Result<()> {
     let plan = RunPlan::from_workload(&WorkloadPlan { is_readmission_enabled: true, workload })?;
     let print_line = move |text: &str| {
         if output.is_json {
-            eprintln!("{text}")
+            print_diagnostic(text)
         } else {
             drop(output.print(&(), || text.to_owned()))
         }
