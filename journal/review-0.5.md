@@ -228,3 +228,20 @@ Each has a test that failed before its fix.
 | 8f2b44a, overlapping faults | A second restore is skipped before it takes the lock. | Stricter: only one ever struck, and the others no longer put the faults in series. |
 | `runs.rs`; the probes | With and without gateways; every 200 ms in place of 500. | Stricter. |
 | 1bd0934, `stopping_each_follower_in_turn_barely_delays_acknowledgements` | The p99 of 50 ms covers only the load, which must outlast the faults. No answer may take over 100 ms. | As strict for the faults, and the maximum is new. The drain may now take 100 ms. |
+
+## Random tests
+
+The proofs of statements and the manifests had no random test, and packed log records had one value for each offset. One longer run of each found nothing:
+
+| input | cases |
+|---|--:|
+| Bundles, feed commands and a member's requests, sent to running nodes | 20,000 seeds |
+| The decoders of bundles, entries, link updates and manifests | 400,000 |
+| The proof of a statement with a gap | 30,000 |
+| A submission's body, against serde_json | 1,000,000 |
+| Envelopes of the log, the history and the index | 60,000 each |
+| Trade tables; entries that are packed and unpacked | 600,000; 10,000 |
+| Events of rules 4 and checkpoints; books that restart | 200; 1,000 seeds |
+| The ledger's entries and backlogs | 2,000 seeds each |
+
+The outbox's records, the stored carried positions and the commit point have none. They are read only from the node's own checksummed files.
