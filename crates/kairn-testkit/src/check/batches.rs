@@ -43,18 +43,24 @@ impl Checker<'_> {
         self.check_schedule(verdict);
     }
 
-    /// A run sets its batch interval and its schedule before the first batch.
+    /// A run sets its batch interval before the first batch.
     fn check_schedule(&self, verdict: &mut Verdict) {
         let (mut parameters, mut next_close_ms) = (self.genesis.parameters.clone(), 0);
-        for (_, command) in iter_applied_commands(&self.network_events) {
-            match command {
-                Command::SetParameters(next) => parameters = next,
-                Command::SetSchedule { first_close_ms } => next_close_ms = first_close_ms as i64,
-                _ => {}
+        let events_by_batch =
+            self.network_events.split(|(_, event)| matches!(event, Event::BatchFrozen { .. }));
+        let batches = self.iter_freezes().zip(&self.reports).zip(events_by_batch);
+        for (((batch_id, time_ms), report), earlier_events) in batches {
+            let mut min_time_ms = 0;
+            for (_, command) in iter_applied_commands(earlier_events) {
+                match command {
+                    Command::SetParameters(next) => parameters = next,
+                    Command::SetSchedule { first_close_ms } => {
+                        (min_time_ms, next_close_ms) = (first_close_ms, first_close_ms as i64)
+                    }
+                    _ => {}
+                }
             }
-        }
-        let interval_ms = parameters.batch_interval_ms as i64;
-        for ((batch_id, time_ms), report) in self.iter_freezes().zip(&self.reports) {
+            let interval_ms = parameters.batch_interval_ms as i64;
             let BatchResult { close_time_ms, rules_version, .. } = report.certificate.result;
             let (delay_ms, has_rules_4) =
                 (time_ms as i64 - next_close_ms, rules_version >= RULES_4);
@@ -68,8 +74,9 @@ impl Checker<'_> {
             check!(
                 verdict,
                 OrderedFinality,
-                close_time_ms == expected,
-                "batch {batch_id} closes at {close_time_ms} ms, expected {expected} ms"
+                close_time_ms == expected && (time_ms >= min_time_ms || !has_rules_4),
+                "batch {batch_id} closes at {close_time_ms} ms and freezes at {time_ms} ms, \
+                 expected {expected} ms and at least {min_time_ms} ms"
             );
             let skipped_count =
                 if has_returned { delay_ms } else { delay_ms.max(0) }.div_euclid(interval_ms);

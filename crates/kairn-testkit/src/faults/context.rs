@@ -104,6 +104,13 @@ impl Fault<'_> {
         self.group.plan.parameters.batch_interval_ms
     }
 
+    /// Returns the time until the run's clock is next `offset_ms` after a close of the plan.
+    pub fn compute_time_to_close_ms(&self, offset_ms: i64) -> u64 {
+        let close_ms = self.group.plan.compute_first_close_ms() as i64 + offset_ms;
+        let remaining_ms = close_ms - self.group.get_clock().get_time_ms() as i64;
+        remaining_ms.rem_euclid(self.get_batch_interval_ms() as i64) as u64
+    }
+
     pub fn get_max_minority(&self) -> usize {
         (self.monitor.endpoint.network.genesis.replicas.len().max(3) - 1) / 2
     }

@@ -131,12 +131,8 @@ pub async fn run_two_nodes(fault: &Fault<'_>) -> Result<String> {
 }
 
 pub async fn stop_funding(fault: &Fault<'_>) -> Result<String> {
-    let (plan, interval_ms) = (&fault.group.plan, fault.get_batch_interval_ms());
     let strike = async |member: &Member| {
-        let phase_ms =
-            plan.compute_first_close_ms() + fault.random.draw_from(0..100) + 50 * (interval_ms - 1);
-        sleep_ms((phase_ms - fault.group.get_clock().get_time_ms() % interval_ms) % interval_ms)
-            .await;
+        sleep_ms(fault.compute_time_to_close_ms(fault.random.draw_from(-50..50))).await;
         member.interrupt_funding(fault.wait_for_outage()).await.map(drop)
     };
     fault.strike_members(strike).await

@@ -8,6 +8,7 @@ mod gateway;
 mod history_reads;
 mod member;
 mod partition;
+mod postponement;
 mod replica;
 mod report;
 mod restore;
@@ -124,6 +125,8 @@ define_faults! {
     StopFunding(Mixed, 1) => member::stop_funding,
     /// A member's commands arrive after the later ones that replace them.
     ReorderedCommands(Mixed, 1) => member::reorder_commands,
+    /// The operator postpones a close that is about to happen, and later resumes the schedule.
+    PostponeClose(Mixed, 1) => postponement::postpone_close,
     /// Every replica is restored from a backup, and the members repeat their requests.
     Restore(Mixed, 1) => restore::restore_backup,
     /// The links from one host are up to 600 ms slower.

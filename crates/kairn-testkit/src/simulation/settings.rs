@@ -9,7 +9,8 @@ use crate::{FaultKind, WorkloadKind, WorkloadSpec, random::Random};
 const LOAD_DURATION_MS: u64 = 10_000;
 
 /// The faults that only rules 4 protect against.
-const FAULTS_OF_RULES_4: [FaultKind; 4] = [
+const FAULTS_OF_RULES_4: &[FaultKind] = &[
+    FaultKind::PostponeClose,
     FaultKind::StalledMember,
     FaultKind::StandbyTakeover,
     FaultKind::ReorderedCommands,

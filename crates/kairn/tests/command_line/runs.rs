@@ -2,14 +2,18 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use kairn_testkit::{Exchange, RecordFile, read_records};
+use kairn_testkit::{Exchange, FaultKind, FaultScope, RecordFile, read_records};
 use serde_json::Value;
 
 use crate::fixture::{Workspace, allocate_address};
 
 const SMALL_WORKLOAD: &str = "--rate 400 --members 8 --instruments 30 --batch-interval-ms 1000";
-const FAULT_KINDS: &str = "kill-leader,kill-leader-at-freeze,delay-settle,kill,pause,partition,\
-                           empty-disk,old-disk,corrupt-disk,restart-all,kill-member";
+const SLOW_FAULT_KINDS: &str = "slow-disk,slow-follower,rolling-restart,delay-settle";
+
+fn format_fault_list(scopes: &[FaultScope]) -> String {
+    let kinds = scopes.iter().copied().flat_map(FaultKind::list_in_scope);
+    Vec::from_iter(kinds.map(|kind| kind.to_string())).join(",")
+}
 
 /// Runs a command with its nodes' data inside `workspace`, and returns the report on its last line.
 #[track_caller]
@@ -105,13 +109,12 @@ fn bench_refuses_impossible_options() {
 
 #[test]
 fn bench_keeps_every_promise_under_every_fault() {
-    check_faults(FAULT_KINDS, 0);
+    check_faults(&format_fault_list(&[FaultScope::Default]), 0);
 }
 
 #[test]
 fn bench_keeps_every_promise_under_every_fault_with_gateways() {
-    let faults =
-        format!("{FAULT_KINDS},kill-gateway,pause-gateway,kill-all-gateways,replace-gateway");
+    let faults = format_fault_list(&[FaultScope::Default, FaultScope::Gateway]);
     let report = check_faults(&faults, 2);
     assert_eq!(report["gateway_cpu_seconds"].as_array().unwrap().len(), 3);
     assert_eq!(report["replica_written_bytes"].as_array().unwrap().len(), 5);
@@ -161,8 +164,12 @@ fn bench_checks_the_mixed_workload_under_member_faults_and_a_restore_with_gatewa
 }
 
 fn check_member_faults(gateway_count: usize) {
-    let faults = "repair-in-turn,wrong-clock,empty-member-disk,old-member-disk,partial-member-disk,\
-                  stalled-member,standby-takeover,stop-funding,reordered-commands,restore,partition";
+    // These are the kinds that no other test runs, so a new kind needs no change here.
+    let kinds = format_fault_list(&[FaultScope::Extra, FaultScope::Mixed]);
+    let other_tests_kinds = format!("outage,history-reads,{SLOW_FAULT_KINDS}");
+    let mut faults = Vec::from_iter(kinds.split(','));
+    faults.retain(|kind| other_tests_kinds.split(',').all(|other| other != *kind));
+    let faults = faults.join(",") + ",partition";
     let arguments = format!(
         "bench {SMALL_WORKLOAD} --workload mixed --batches 30 --faults {faults} --gateways {gateway_count}"
     );
@@ -204,7 +211,7 @@ fn bench_settles_everything_while_old_history_is_read() {
 #[test]
 fn bench_keeps_every_promise_with_slow_and_restarted_replicas() {
     for gateway_count in [0, 2] {
-        check_faults("slow-disk,slow-follower,rolling-restart,delay-settle", gateway_count);
+        check_faults(SLOW_FAULT_KINDS, gateway_count);
     }
 }
 
