@@ -3,7 +3,6 @@
 use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
 use kairn_client::Client;
 use kairn_protocol::{BatchId, Command, TradeAck, TradeDate};
 use kairn_replica::Faults;
@@ -33,7 +32,7 @@ pub(super) struct Market {
 }
 
 impl Market {
-    /// Also returns the tasks that follow the members' streams, which end only with an error.
+    /// Also returns the tasks that read the members' streams, which end only with an error.
     pub async fn connect(
         cluster: &LocalCluster,
         plan: &HistoryPlan,
@@ -48,16 +47,15 @@ impl Market {
             day_count: plan.day_count,
             batches_per_day: plan.batches_per_day,
         };
-        let members =
-            scenario.iter_member_ids().zip(&scenario.members).map(async |(id, member)| {
-                let client = layout.create_member_client(&member.bic)?;
-                client.execute(&scenario.build_agreements(id)).await?;
-                anyhow::Ok(Arc::new(Member::new(id, client, workload.clone(), calendar)))
-            });
-        let members = try_join_all(members).await?;
-        let followers =
-            members.clone().into_iter().map(async |member| member.follow_stream().await);
-        let followers = followers.collect();
+        layout.sign_agreements(run_plan, scenario.iter_member_ids().collect()).await?;
+        let members = scenario.iter_member_ids().zip(&scenario.members).map(|(id, member)| {
+            let client = layout.create_member_client(&member.bic)?;
+            anyhow::Ok(Arc::new(Member::new(id, client, workload.clone(), calendar)))
+        });
+        let members = members.collect::<Result<Vec<_>>>()?;
+        let event_consumers =
+            members.clone().into_iter().map(async |member| member.consume_events().await);
+        let event_consumers = event_consumers.collect();
         let market = Self {
             members,
             workload,
@@ -69,7 +67,7 @@ impl Market {
             retention_days: run_plan.parameters.retention_days,
             control_file: layout.get_fault_control_file(REPLICA),
         };
-        Ok((market, followers))
+        Ok((market, event_consumers))
     }
 
     async fn run_on_members<T, F>(&self, task: impl Fn(Arc<Member>) -> F) -> Result<Vec<T>>

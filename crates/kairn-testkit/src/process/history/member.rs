@@ -130,7 +130,7 @@ impl Member {
     }
 
     /// Reads the member's stream and answers its funding calls.
-    pub async fn follow_stream(&self) -> Result<Infallible> {
+    pub async fn consume_events(&self) -> Result<Infallible> {
         let mut stream = self.client.subscribe(self.id.into(), 0);
         let mut progress = StreamProgress::default();
         loop {

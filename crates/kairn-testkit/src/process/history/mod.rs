@@ -15,8 +15,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use archive::ArchiveAuditor;
+use kairn_platform::LocalFileSystem;
 use kairn_protocol::{BatchId, DAY_MS, Parameters, ReplicaId, TradeDate};
 use kairn_replica::ReplicaConfig;
 
@@ -25,7 +26,10 @@ pub use report::{DayReport, FloodReport, HistoryReport, RestartReport};
 use tokio::time::Instant;
 
 use super::{local::run_in_scratch_directory, *};
-use crate::{RunPlan, WorkloadKind, WorkloadPlan, WorkloadSpec, driver::*, run::wait_for_replicas};
+use crate::{
+    RunPlan, WorkloadKind, WorkloadPlan, WorkloadSpec, driver::*, files::list_files,
+    run::wait_for_replicas,
+};
 
 const REPLICA: ReplicaId = ReplicaId(1);
 /// Long enough that no trade rolls because the machine is busy.
@@ -86,13 +90,13 @@ pub fn run_history(plan: &HistoryPlan, options: &LocalRunOptions) -> Result<Hist
         options.report_step(run_plan.describe_provisioning());
         wait_for_replicas(&cluster).await?;
         cluster.provision_ledger(&run_plan).await?;
-        let (market, mut followers) = Market::connect(&cluster, plan, &run_plan).await?;
+        let (market, mut event_consumers) = Market::connect(&cluster, plan, &run_plan).await?;
         let auditor = ArchiveAuditor::start(&layout.load_network()?.genesis, archive_directory);
         let run = HistoryRun { plan, options, cluster: &cluster, market, auditor };
         tokio::select! {
             report = run.measure_all() => report,
             Err(error) = cluster.supervise_replicas() => Err(error),
-            Some(result) = followers.join_next() => Err(result?.unwrap_err()),
+            Some(result) = event_consumers.join_next() => Err(result?.unwrap_err()),
         }
     })
 }
@@ -222,13 +226,9 @@ impl Calendar {
 
 /// Drops the clean pages of the files under `path` from the page cache, where the system can.
 fn evict_cached_files(path: &Path) -> Result<()> {
-    if path.is_dir() {
-        let entries = path.read_dir().with_context(|| format!("cannot list {}", path.display()))?;
-        return entries.flatten().try_for_each(|entry| evict_cached_files(&entry.path()));
-    }
-    // A running replica may have removed the file.
+    // A running replica may have removed a file.
     #[cfg(target_os = "linux")]
-    if let Ok(file) = std::fs::File::open(path) {
+    for file in list_files(&LocalFileSystem, path).iter().flat_map(std::fs::File::open) {
         rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     }
     Ok(())

@@ -77,12 +77,11 @@ impl fmt::Display for DayReport {
 
 impl fmt::Display for FloodReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Percentiles { p50, p99, max } = self.ack_ms;
         let cache = if self.is_cache_cold { "cold" } else { "warm" };
         write!(
             formatter,
-            "{} old duplicates/s, {cache} cache: ack p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms",
-            self.duplicates_per_second
+            "{} old duplicates/s, {cache} cache: ack {}",
+            self.duplicates_per_second, self.ack_ms
         )
     }
 }
