@@ -14,7 +14,7 @@ pub use cluster::Cluster;
 pub use evidence::{AuditMode, RunResult, check_run};
 use futures::{
     FutureExt,
-    future::{OptionFuture, try_join_all},
+    future::{try_join_all, try_join3},
 };
 use kairn_protocol::{BatchId, StreamId};
 pub use monitor::{ReplicaMonitor, fetch_current_status, wait_for_replicas};
@@ -149,17 +149,13 @@ impl Cluster<'_> {
     ) -> Result<RunResult> {
         let Self { group, monitor, options, .. } = self;
         let (plan, actions) = (&group.plan, Actions::new(group, Some(&self.authorities)));
-        let play_actions =
-            OptionFuture::from(actions.as_ref().map(|it| it.play_actions(group.get_clock())));
-        let load = async {
-            let events = play_events(group, &self.authorities, &monitor.client);
-            futures::try_join!(
-                events,
-                group.play_trades(),
-                play_actions.map(Option::transpose),
-                faults
-            )
+        let actions_and_faults = async {
+            let Some(actions) = &actions else { return faults.await };
+            actions.grant_opening_caps().await?;
+            futures::try_join!(actions.play_actions(group.get_clock()), faults).map(drop)
         };
+        let events = play_events(group, &self.authorities, &monitor.client);
+        let load = try_join3(events, group.play_trades(), actions_and_faults);
         let load_duration = Duration::from_millis(plan.compute_load_duration_ms());
         let timeout = options.phase_timeout.map(|timeout| load_duration + timeout);
         let (last_event_batch, ..) = limit_time("the load and its faults", timeout, load).await?;
