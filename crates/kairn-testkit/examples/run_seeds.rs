@@ -38,9 +38,9 @@ fn main() -> ExitCode {
     let args = Args::parse();
     args.log.as_deref().map(install_logger);
     let (start, end_seed) = (Instant::now(), args.first_seed.saturating_add(args.seed_count));
-    let build_settings = |seed| {
-        let settings = Settings::generate(seed);
-        Settings { fault_kinds: args.faults.clone().unwrap_or(settings.fault_kinds), ..settings }
+    let build_settings = |seed| match &args.faults {
+        Some(kinds) => Settings::generate(seed).with_faults(kinds),
+        None => Settings::generate(seed),
     };
     let summary =
         run_seeds(args.first_seed..end_seed, build_settings, |seed, result| match result {

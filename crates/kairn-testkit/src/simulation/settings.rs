@@ -78,6 +78,16 @@ impl Settings {
                 .then(|| random.draw_from(0..LOAD_DURATION_MS * 2 / 3)),
         }
     }
+
+    /// Replaces the seed's own faults, and adds the rules and the gateway that `fault_kinds` need.
+    pub fn with_faults(mut self, fault_kinds: &[FaultKind]) -> Self {
+        let needs_gateways = fault_kinds.iter().any(|kind| kind.needs_gateways());
+        if needs_gateways || fault_kinds.iter().any(|kind| FAULTS_OF_RULES_4.contains(kind)) {
+            (self.rules_version, self.activation_ms) = (RULES_VERSION, None);
+        }
+        self.gateway_count = self.gateway_count.max(needs_gateways.into());
+        Self { fault_kinds: fault_kinds.to_vec(), ..self }
+    }
 }
 
 /// Draws one replica's local settings. They differ between replicas, and must not affect a result.
