@@ -42,7 +42,7 @@ def restore_backup(injector: Injector, saved_node: str | None = None) -> None:
         shutil.rmtree(backup)
 
     crash_replicas(injector.recorder)
-    recover_network(injector.recorder, interval, restore_replica)
+    recover_network(injector, interval, restore_replica)
 
 
 def return_replica_after_restore(injector: Injector) -> None:
@@ -108,7 +108,7 @@ def lose_last_disks(injector: Injector, replicas: list[str]) -> None:
     with network.drop_packets(list_links_between(survivors, lost_nodes)):
         time.sleep(LOSS_SECONDS)
         crash_replicas(injector.recorder)
-    recover_network(injector.recorder, interval, allow_lost_majority)
+    recover_network(injector, interval, allow_lost_majority)
 
 
 def crash_replicas(recorder: Recorder) -> None:
@@ -116,11 +116,23 @@ def crash_replicas(recorder: Recorder) -> None:
     recorder.online_event.clear()
 
 
+def interrupt_recovery(injector: Injector) -> None:
+    """Kill some replicas at about the time when they agree on the new history epoch."""
+    network, generator = injector.network, injector.generator
+    for _ in range(generator.randint(0, 2)):
+        delay_seconds = generator.uniform(0.1, 1.5)
+        nodes = generator.sample(network.replicas, generator.randint(1, len(network.replicas)))
+        time.sleep(delay_seconds)
+        injector.recorder.print_step(f"killing {nodes} after {delay_seconds:.2f} s of the recovery")
+        with network.crash_and_restart(*nodes):
+            pass
+
+
 def recover_network(
-    recorder: Recorder, interval: Interval, prepare_replica: Callable[[str], None]
+    injector: Injector, interval: Interval, prepare_replica: Callable[[str], None]
 ) -> None:
     """Restart the replicas, and follow "After a loss of data"."""
-    network, record = recorder.network, recorder.record
+    recorder, network, record = injector.recorder, injector.network, injector.record
     # By then, every request that began before the loss has ended.
     request_deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     nodes = [node for bic in MEMBERS for node in list_member_nodes(bic)]
@@ -133,6 +145,7 @@ def recover_network(
     processes = {node: network.detach_process(node) for node in nodes}
     map_concurrently(prepare_replica, network.replicas)
     network.start_nodes(*network.replicas)
+    interrupt_recovery(injector)
     network.wait_for_all_replicas()
     status = network.get_status()
     record.add_observation("Restore", "is_paused after a loss of data", status["is_paused"], True)

@@ -1,5 +1,6 @@
 """Faults of the replicas that may lose nothing."""
 
+import random
 import time
 
 from local_network import check_equal
@@ -12,6 +13,7 @@ from .injector import Fault, Injector, list_links_between
 from .network import get_node_id
 from .readers import read_statuses
 from .record import CURRENCY, is_date_rejection
+from .recorder import map_concurrently
 
 
 def crash_leader_and_pause_follower(injector: Injector) -> None:
@@ -93,6 +95,30 @@ def damage_replica_files(injector: Injector) -> None:
                 injector.flip_bit(generator.choice(paths))
     history = network.get_path(running_node, "data") / "history"
     (history / f"{removed_batch:012}.chunk").unlink(missing_ok=True)
+    network.wait_for_all_replicas()
+
+
+def overlap_replica_faults(injector: Injector) -> None:
+    """Kill, pause and cut off every replica independently, without waiting for any repair."""
+    network = injector.network
+    deadline = time.monotonic() + 12
+    seeds = {node: injector.generator.getrandbits(64) for node in network.replicas}
+
+    def disturb_replica(node: str) -> None:
+        generator = random.Random(seeds[node])
+        peers = [peer for peer in network.replicas if peer != node]
+        while time.monotonic() < deadline:
+            time.sleep(generator.uniform(0.2, 3))
+            links = [(node, peer) for peer in generator.sample(peers, generator.randint(1, 4))]
+            faults = (
+                network.crash_and_restart(node),
+                network.pause_nodes(node),
+                network.drop_packets(links),
+            )
+            with generator.choice(faults):
+                time.sleep(generator.uniform(0, 1.2))
+
+    map_concurrently(disturb_replica, network.replicas)
     network.wait_for_all_replicas()
 
 
@@ -214,6 +240,7 @@ REPLICA_FAULTS: list[Fault] = [
     crash_replicas_during_rebuild,
     damage_replica_files,
     slow_leader_link,
+    overlap_replica_faults,
     replace_replica,
     isolate_minority,
     partition_without_majority,
