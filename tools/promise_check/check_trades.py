@@ -101,6 +101,22 @@ def check_holds(history: History, report: Report) -> None:
         report.check_rule("Holds", "an earlier release", times[0] <= times[1], hold, times)
 
 
+def check_rejected_instructions(history: History, report: Report) -> None:
+    """A hold, release or cancellation may miss its trade only once the trade's batch has frozen."""
+    record = history.record
+    for command, *_ in history.answers.values():
+        status, batch_id = history.get_outcome(command.subject)
+        if "not an unsettled trade" not in command.error or status == "cancelled":
+            continue
+        close_time = math.inf
+        if call := history.members[command.member].calls.get(batch_id or 0):
+            close_time = call.close_time_ms / 1000 - record.start_time
+        end = history.get_settlement_time(command.subject)
+        if not record.overlaps_interval("wrong_majority_clock", end, end):
+            is_late = close_time <= command.end
+            report.check_rule("Rejections", "a final trade", is_late, command, close_time)
+
+
 def check_cancellations(history: History, report: Report) -> None:
     requests = {(item.member, item.subject): item for item in history.list_applied("cancel")}
     for request in requests.values():

@@ -65,6 +65,7 @@ def check_record(record: Record) -> Report:
         check_trades.check_accepted_trades,
         check_trades.check_suspensions,
         check_trades.check_holds,
+        check_trades.check_rejected_instructions,
         check_trades.check_cancellations,
         check_trades.check_trade_reads,
         check_batches.check_batch_order,

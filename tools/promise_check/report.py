@@ -6,7 +6,7 @@ PROMISES = {
     "TradeDurability": "An acknowledged trade keeps its batch, number and terms; none is invented.",
     "ExactlyOnce": "A trade is accepted once, is in one batch at a time, and ends once.",
     "Outbox": "A queued trade reaches the ledger after a crash, without another submission.",
-    "Rejections": "A valid trade is rejected only for other terms, a suspension or wrong clocks.",
+    "Rejections": "A trade, hold or cancellation is rejected only for a documented reason.",
     "Agreements": "No trade binds a member without its agreement.",
     "Suspension": "No trade of a suspended member is accepted or settles.",
     "FrozenPositions": "Positions are the net of the batch, sum to zero, and never change.",

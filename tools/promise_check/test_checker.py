@@ -204,6 +204,9 @@ CORRUPTIONS = {
     "a rejection without an agreement": change_item(
         "submissions", 3, results=[TradeResult("UNRELATED", "accepted", 1, 4, None)]
     ),
+    "a final trade": change_command(
+        "hold", subject="LOST", outcome="rejected", error="is not an unsettled trade of the signer"
+    ),
     "no new trade": change_accepted_trade(batch_id=3),
     "no settled trade": change_item("suspensions", 0, batch_ids=range(2, 4)),
     "the sum of the balances": lambda record: record.supplies.update(X=10),
@@ -326,3 +329,16 @@ def test_omitted_promise_needs_no_check_but_can_be_violated():
     report = check_record(record)
     report.omit_promises(("Suspension",))
     assert not report.has_passed()
+
+
+@pytest.mark.parametrize(("close_time_ms", "expected"), [(4_000, True), (6_000, False)])
+def test_hold_may_be_rejected_only_after_its_batch_has_closed(close_time_ms, expected):
+    record = build_record()
+    error = "is not an unsettled trade of the signer"
+    record.commands.append(
+        Command("A", "hold", "late", "SETTLED", end=5, outcome="rejected", error=error)
+    )
+    for events in (record.pages["A"][1].events, record.final_events["A"]):
+        index = [isinstance(event, FundingCalled) for event in events].index(True)
+        events[index] = replace(events[index], close_time_ms=close_time_ms)
+    assert check_record(record).has_passed() == expected
