@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use kairn_api::Validate;
 use kairn_member::FundingPolicy;
-use kairn_protocol::{BatchId, DAY_MS, Digest, MemberId, Parameters};
+use kairn_protocol::*;
 use kairn_scenario::{InputError, Scenario, ScheduledTrade, TradeReader, TradeRecordRow};
 use serde::{Deserialize, Serialize};
 
@@ -193,6 +193,22 @@ impl RunPlan {
     /// Returns the duration of the batches that receive trades or events.
     pub(crate) fn compute_load_duration_ms(&self) -> u64 {
         self.compute_last_active_batch().0.saturating_mul(self.parameters.batch_interval_ms)
+    }
+
+    pub(crate) fn is_matched(&self) -> bool {
+        self.get_workload().is_some_and(|workload| workload.get_spec().is_matched)
+    }
+
+    /// Returns the command with which `member` lets every other member submit trades with it.
+    pub(crate) fn build_agreements(&self, member: MemberId) -> Command {
+        let mut command = self.scenario.build_agreements(member);
+        if let Command::SetAgreements(agreements) = &mut command
+            && self.is_matched()
+        {
+            let limit = AgreementLimit::new(AgreementMode::Matched, None);
+            agreements.iter_mut().for_each(|agreement| agreement.limit = limit);
+        }
+        command
     }
 
     pub(crate) fn is_mixed(&self) -> bool {

@@ -14,6 +14,7 @@ use futures::{
 };
 use kairn_client::Client;
 use kairn_protocol::{BatchId, MemberId, Outcome, TradeAck};
+use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Member, RESTART_TIMEOUT, load::LoadCounters};
@@ -74,7 +75,7 @@ impl MemberGroup {
             let permit = permits.acquire().await?;
             start_node(member)?;
             member.wait_for_start().await?;
-            let agreements = self.plan.scenario.build_agreements(member.id);
+            let agreements = self.plan.build_agreements(member.id);
             let outcome = member.execute_command(&agreements, "agreements").await?;
             ensure!(matches!(outcome, Outcome::Applied(_)), "agreements got {outcome:?}");
             drop(permit);
@@ -111,6 +112,9 @@ impl MemberGroup {
     ) -> Result<T> {
         let mut failures =
             FuturesUnordered::from_iter(self.members.iter().map(|it| it.wait_for_failure()));
+        let matchers = self.members.iter().filter(|_| self.plan.is_matched()).cloned();
+        let mut matchers =
+            JoinSet::from_iter(matchers.map(async |member| member.match_trades().await));
         let mut run = std::pin::pin!(run);
         let has_all_members = self.members.len() == self.plan.scenario.members.len();
         let trade_count = has_all_members.then(|| self.plan.count_trades());
@@ -120,6 +124,7 @@ impl MemberGroup {
             tokio::select! {
                 biased;
                 Some(error) = failures.next() => return Err(error),
+                Some(result) = matchers.join_next() => return Err(result?.unwrap_err()),
                 result = &mut run => return result,
                 () = tokio::time::sleep(LOAD_REPORT_INTERVAL) => {}
             }

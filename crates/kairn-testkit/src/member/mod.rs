@@ -3,6 +3,7 @@
 mod ack_record;
 mod group;
 mod load;
+mod matching;
 mod stream_record;
 mod timeline;
 
@@ -38,6 +39,9 @@ use crate::{
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which a member's stream must show what a replica's balances already include.
 const STREAM_LAG_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The received trades that the back office has yet to submit itself.
+type UnmatchedTrades = Mutex<Vec<(TradeNumber, kairn_member::NewTrade)>>;
 
 /// A node from its start to its crash. Every user drops its clone when `crash` is cancelled, which
 /// ends the node's tasks.
@@ -83,6 +87,7 @@ pub struct Member {
     plan: Arc<RunPlan>,
     incarnation: watch::Sender<Option<Incarnation>>,
     stream_record: Arc<Mutex<StreamRecord>>,
+    unmatched_trades: Arc<UnmatchedTrades>,
 }
 
 impl Member {
@@ -104,6 +109,7 @@ impl Member {
             recorder: recorder.clone(),
             plan: plan.clone(),
             incarnation: watch::Sender::new(None),
+            unmatched_trades: Arc::default(),
             stream_record: Arc::new(
                 StreamRecord { member: id, events, ..Default::default() }.into(),
             ),

@@ -7,12 +7,13 @@ use kairn_platform::LowPriority;
 use kairn_protocol::*;
 use parking_lot::Mutex;
 
-use super::{Member, ack_record::NumberRanges};
+use super::{Member, UnmatchedTrades, ack_record::NumberRanges};
 use crate::{
     check::{AssetDigest, BatchSummary, hash_trade, hash_trade_id},
     clock::RunClock,
     record::{Exchange, Recorder, compute_checksum, hash_command},
     run::EventSender,
+    workload::to_new_trade,
 };
 
 /// Hashing a statement's trades takes longer than verifying it. On the members' threads it would
@@ -130,13 +131,23 @@ pub(super) struct StreamObserver {
     recorder: Recorder,
     /// Whether the record also gets the checksums that cost time per trade or trade group.
     is_detailed: bool,
+    /// Present if both parties submit every trade.
+    unmatched_trades: Option<Arc<UnmatchedTrades>>,
 }
 
 impl StreamObserver {
     pub fn new(member: &Member) -> Self {
         let (record, recorder) = (member.stream_record.clone(), member.recorder.clone());
         let is_detailed = member.plan.is_mixed();
-        Self { member: member.id, record, position: Mutex::default(), recorder, is_detailed }
+        let unmatched_trades = member.plan.is_matched().then(|| member.unmatched_trades.clone());
+        Self {
+            member: member.id,
+            record,
+            position: Mutex::default(),
+            recorder,
+            is_detailed,
+            unmatched_trades,
+        }
     }
 
     /// Calls `update` unless the summary already has the event.
@@ -157,6 +168,9 @@ impl Observer for StreamObserver {
         self.record_once(log_index, |record| {
             let batch = get_batch(&mut record.batches, trade.number.batch_id());
             batch.received.insert(hash_booked_trade(trade, self.member));
+            if let Some(trades) = &self.unmatched_trades {
+                trades.lock().push((trade.number, to_new_trade(trade)));
+            }
         });
     }
 

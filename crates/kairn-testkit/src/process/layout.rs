@@ -116,7 +116,7 @@ impl NetworkLayout {
         let sign_agreements = async |member: MemberId| {
             let client =
                 self.create_member_client(&plan.scenario.members[member.to_index()].bic)?;
-            Ok(client.execute(&plan.scenario.build_agreements(member)).await.map(drop)?)
+            Ok(client.execute(&plan.build_agreements(member)).await.map(drop)?)
         };
         let agreements = stream::iter(members).map(sign_agreements);
         agreements.buffer_unordered(MAX_CONCURRENT_AGREEMENTS).try_collect().await

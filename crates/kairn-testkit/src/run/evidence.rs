@@ -75,7 +75,9 @@ pub async fn check_run(
     };
     monitor.report_usage(&mut report);
     report.split_members(&evidence.summaries, plan);
-    if let Some(expected) = count_funded_trades(plan).filter(|_| !options.allows_rolls) {
+    // A trade that is accepted just before a close may get its match just after it.
+    let allows_rolls = options.allows_rolls || plan.is_matched();
+    if let Some(expected) = count_funded_trades(plan).filter(|_| !allows_rolls) {
         let count = report.settled_in_first_batch;
         let expected = expected.saturating_sub(lost.unsent_count + lost.rolled_trades.len() as u64);
         check!(

@@ -45,7 +45,7 @@ pub(super) struct Sent {
     pub suspended_members: BTreeSet<MemberId>,
 }
 
-pub(super) fn to_new_trade(booked: &BookedTrade) -> NewTrade {
+pub fn to_new_trade(booked: &BookedTrade) -> NewTrade {
     NewTrade { trade_date: booked.trade_date, trade_id: booked.trade_id, terms: booked.terms }
 }
 

@@ -18,7 +18,7 @@ mod trades;
 
 use std::sync::Arc;
 
-pub use actions::Actions;
+pub use actions::{Actions, to_new_trade};
 use kairn_protocol::{limits::MAX_AMOUNT, *};
 use kairn_scenario::{Scenario, ScenarioMember, Settings};
 use market::Market;

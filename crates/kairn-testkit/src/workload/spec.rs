@@ -48,6 +48,12 @@ pub struct WorkloadSpec {
     pub outage_batches: Option<u64>,
     /// The number of unpayable trades of `UnpayableFlood`.
     pub flood_trades: Option<u32>,
+    /// Whether every agreement is matched, and each member submits the trades that it receives.
+    #[serde(default)]
+    pub is_matched: bool,
+    /// Whether a trade id has 52 random characters, instead of a prefix of 20 and 16 random ones.
+    #[serde(default)]
+    pub has_random_ids: bool,
 }
 
 impl WorkloadSpec {
@@ -63,10 +69,16 @@ impl WorkloadSpec {
             batch_interval_ms: Parameters::default().batch_interval_ms,
             outage_batches: None,
             flood_trades: None,
+            is_matched: false,
+            has_random_ids: false,
         }
     }
 
     pub(super) fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            !(self.is_matched && self.kind == WorkloadKind::Mixed),
+            "the mixed workload sets its own agreements: omit --matched"
+        );
         let max_rate = u64::from(MAX_BATCH_TRADES) * 1000 / self.batch_interval_ms.max(1);
         let min_members = 2 + u64::from(self.reserves_last_member());
         for (parameter, value, range) in [

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use kairn_protocol::{MemberId, Side, TradeId, TradeTerms};
+use kairn_protocol::{MemberId, Side, TradeId, TradeTerms, limits::MAX_TRADE_ID_BYTES};
 use kairn_scenario::ScheduledTrade;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -21,7 +21,7 @@ pub struct SubmitterTrades {
     workload: Workload,
     submitter: MemberId,
     remaining_batches: RangeInclusive<u64>,
-    id_bytes: [u8; ID_BYTES],
+    id_bytes: [u8; MAX_TRADE_ID_BYTES],
     rng: Xoshiro256PlusPlus,
     /// The start and length, in microseconds, of consecutive periods of the current batch that get
     /// equally many trades. A burst slot is two periods.
@@ -38,7 +38,7 @@ impl SubmitterTrades {
         submitter: MemberId,
         batches: RangeInclusive<u64>,
     ) -> Self {
-        let mut id_bytes = [0; ID_BYTES];
+        let mut id_bytes = [0; MAX_TRADE_ID_BYTES];
         let prefix = format!("5493KAIRN0MEMBER{:04}", submitter.0);
         id_bytes[..ID_PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
         Self {
@@ -102,7 +102,11 @@ impl SubmitterTrades {
 
     #[inline]
     fn draw_trade_id(&mut self) -> TradeId {
-        for characters in self.id_bytes[ID_PREFIX_BYTES..].chunks_exact_mut(8) {
+        let (start, end) = match self.workload.spec.has_random_ids {
+            true => (0, MAX_TRADE_ID_BYTES),
+            false => (ID_PREFIX_BYTES, ID_BYTES),
+        };
+        for characters in self.id_bytes[start..end].chunks_mut(8) {
             let mut fraction = self.rng.next_u64() >> 8;
             for character in characters {
                 fraction *= ID_ALPHABET.len() as u64;
@@ -110,7 +114,7 @@ impl SubmitterTrades {
                 fraction &= (1 << 56) - 1;
             }
         }
-        TradeId::new(&self.id_bytes).expect("the id is alphanumeric")
+        TradeId::new(&self.id_bytes[..end]).expect("the id is alphanumeric")
     }
 }
 

@@ -137,6 +137,16 @@ fn check_faults(fault_list: &str, gateway_count: usize) -> Value {
 }
 
 #[test]
+fn bench_settles_trades_with_random_ids_that_both_parties_submit() {
+    let workspace = Workspace::new();
+    let arguments = "--batches 4 --replicas 3 --matched --random-ids --output results";
+    let report = get_report(&workspace, &format!("bench {SMALL_WORKLOAD} {arguments}"));
+    assert_eq!([&report["accepted"], &report["settled"]], [1600, 1600]);
+    let has_long_id = |row: &String| row.split(',').any(|field| field.len() == 52);
+    assert!(read_rows(&workspace, "results/acks.csv").iter().all(has_long_id));
+}
+
+#[test]
 fn bench_settles_every_funded_trade_beside_a_flood_and_after_an_outage() {
     [0, 1].into_iter().for_each(check_flood_and_outage);
 }

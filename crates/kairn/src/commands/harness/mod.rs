@@ -75,6 +75,12 @@ pub struct WorkloadArgs {
     /// For unpayable-flood: the trades that the last member never pays for [default: 10000000]
     #[arg(long, value_name = "N")]
     flood_trades: Option<u32>,
+    /// Use matched agreements, so that both parties submit every trade
+    #[arg(long)]
+    matched: bool,
+    /// Give each trade an id of 52 random characters [default: a prefix of 20, and 16 random ones]
+    #[arg(long)]
+    random_ids: bool,
 }
 
 impl WorkloadArgs {
@@ -85,6 +91,8 @@ impl WorkloadArgs {
             batch_interval_ms: self.batch_interval_ms,
             outage_batches: self.outage_batches,
             flood_trades: self.flood_trades,
+            is_matched: self.matched,
+            has_random_ids: self.random_ids,
             ..WorkloadSpec::new(self.workload)
         }
     }
