@@ -44,4 +44,4 @@ The operator's command was acknowledged and had no effect. Release 0.4.0 has the
 | The leader proposes no `Freeze` while an operator's command is in the log and not applied | It needs the contents of entries that are not yet decoded, and puts safety into the scheduler. |
 | The ledger ignores a `Freeze` before a close that the operator set | Chosen. A leader that has applied the command never proposes one, so nothing else is lost. It needs rules 4. |
 
-The auditor still accepts such a `Freeze`. The simulation missed the race because its workload never moves the schedule.
+The auditor still accepts such a `Freeze`. The simulation had missed the race because it never moved the schedule. It now has the fault `postpone-close`, and the defect `postponement-lost`.

@@ -47,4 +47,4 @@ The price is 75 bytes in the log for each group, with five replicas, and a weake
 | 64 | 19.6 µs | 28.6 µs |
 
 On a gateway, at about 1,000 signatures a second, that is under 1% of a core. But a network may have no gateways, or lose them. Each replica then verifies about
-10,000 a second, and the cache saves an estimated 6 to 9% of its core when it has least to spare. It stays.
+10,000 a second, and the cache saves an estimated 6 to 9% of its core when it has least to spare. It stays. [Whole nodes](testkit.md#own-code-against-the-libraries) later confirmed that estimate.

@@ -101,3 +101,16 @@ a second replica was then destroyed, and two of four voters were no majority. Th
 `remove-replica` now waits until a majority of serving replicas confirms that the removal is committed, and the simulated operator uses the same
 predicate. The change also alters the seed's trace, so its passing showed nothing. A model that did not write the change suppressed the added status
 updates, got the original trace up to the wait, and saw the seed pass for the intended reason. Seeds 0 to 11,999 then passed.
+
+## Seeds from 2,000,000, before release 0.5.0
+
+A seed costs 1.0 to 1.4 s of CPU in the `simulation` profile. The profile is still flat: no function has over 4%. Nine of the first 9,000 seeds failed, all for the harness.
+
+| seeds | symptom | cause and fix |
+|---|---|---|
+| 2002431 | A command got `Standby`. | The disk of a member's new node failed during its promotion, and the back office used the node anyway. It now waits for the next node. |
+| 2003006 and six more | An `Authorise` was in the history without an answer. | A backup began before the probe member's first command had its answer. The checker drops such answers, and the drain repeats their requests by key, but that command has none. Faults now start after it. |
+| 2006138 | A close was 152 s ahead, with one wrong clock of three. | One clock was corrected, and another went wrong 330 ms later. The leader's reading of the first was up to 500 ms old, so it saw two. The assumption now names the age of a reading. Excusing such runs would have turned the check off in many others, so the fault skips that shift instead. |
+
+`--faults restore` also failed on every seed of rules 3 that reached the restore, with no defect planted. The script of the planted defects could have counted that as a catch.
+Chosen faults now bring the rules that they need, and the script runs each failing seed again without its defect.

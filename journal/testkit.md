@@ -160,6 +160,27 @@ harness crates, xxh3 and hdrhistogram. The member node changed too, and is in th
 
 That is equal within the noise. It was not measured at 2,000,000 trades/s. A seed costs about 1.9 s of CPU in the test profile.
 
+## Own code against the libraries
+
+Code that duplicates a library stays only if it gains over 5% of a whole node. `experiments/library-replacements.patch` replaces the batch verifier with
+`ed25519_zebra::batch`, the ledger's `AssetMap` with a hash table, and the member's `Amounts` with a `BTreeMap`. Both builds ran `kairn bench --batches 3 --audit never`
+alternately, three times each, on a tmpfs of a quiet 32-core EPYC machine. With gateways, the replicas verify no signature, which separates the verifier from `AssetMap`.
+
+| load | measure | own | libraries |
+|---|---|---|---|
+| 40,000/s, five 1-core replicas | a replica's CPU seconds | 22.8, 22.9, 19.9 | 26.3, 21.4, 23.1 |
+| | the same, divided by the members' | 0.365, 0.341, 0.341 | 0.377, 0.369, 0.392 |
+| the same with four gateways | a replica's CPU seconds | 10.3, 9.4, 8.9 | 10.9, 8.8, 9.0 |
+| | the members' CPU seconds | 73.9, 69.1, 63.3 | 78.6, 63.7, 64.5 |
+| | finality p99 in ms | 164, 182, 154 | 236, 180, 188 |
+| 1,000,000/s, one 8-core replica, four gateways | the replica's CPU seconds | 76.4, 66.2, 67.0 | 65.8, 70.3, 63.5 |
+| | the members' CPU seconds | 174, 180, 176 | 169, 191, 167 |
+| | finality p99 in ms | 378, 411, 408 | 515, 520, 452 |
+
+The machine's speed drifted by a tenth between runs, which the second row removes. The verifier saves 8% of a replica without gateways, and stays.
+The two maps save no measurable processor time, which we had expected them to. Their work lies between a close and its finality, though, and the median of
+finality's p99 is 15 to 26% longer without them. They stay for that. They were not measured apart, so one of them may gain nothing.
+
 ## What it found
 
 Two failures looked like the product's, and were the harness's:
