@@ -50,4 +50,55 @@ interval instead of three. At 15 ms the replicas exchange 67 entries a second in
 
 Gateways also leave a follower that takes over twice as long as the best to apply an entry.
 
-Neither has been measured on separate machines, so the tick is off by default.
+All rows below have five 1-core replicas, 8 to 12 1-core gateways and 41 member machines, at 40,000 trades/s for three or four batches. Builds without LTO
+saturate the leader (ack p99 135 to 3,359 ms), so these use the release profile.
+
+| Design | Runs | Ack p50 / p99 (ms) | Finality p99 (ms) | The leader's idle time |
+|---|--:|--:|--:|--:|
+| no tick, commit notices omitted | 1 | 38 / 97 | | |
+| no tick, notices sent | several | 35 to 47 / 91 to 120 | | 4 to 14% |
+| tick of 10 ms | 1 | 31 / 91 | 242 | |
+| **tick of 12 ms** | several | 31 to 34 / 94 to 120 | 270 to 556 | 12 to 38% |
+| tick of 15 ms | 1 | 37 / 93 | | |
+| tick of 20 ms | 1 | 50 / 103 | | |
+
+The tick gains 4 to 13 ms at the median and a fifth of the leader's core, and nothing at the 99th percentile. It replaced the bundle interval that the leader
+used to divide among the gateways. Broadcasting every bundle to the followers at this rate only moved load to them.
+
+## Where the time goes
+
+A temporary trace stamped one group in 16 at each hop. Medians in ms, with the tick of 12 ms:
+
+| waiting for the group | to the gateway | for the bundle | to the leader | for the entry | commit | apply | to the gateway | to the member |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10 | 1.6 | 3.7 | 1.4 | 2.4 | 6 | 1.1 | 1.8 | 2 |
+
+At a close the batch is frozen after 20 to 55 ms, `CloseFunding` is proposed after 90 to 130 ms, and `Settle` after 160 to 230 ms. The last batch, which has no
+load beside it, is final in 115 to 180 ms.
+
+The tail has three causes.
+
+- **The machines' network tunnel stalls every 2 s, for longer in a larger cluster.** The p99 of each second alternated between about 60 and 150 ms. In the slow
+  seconds a real-time process on every replica and gateway woke up to 30 ms late, at the same moment. UDP pings between idle machines, without Kairn, were slow
+  with the same period. Their p99 was 3 to 4 ms among 56 machines, and 6.5 ms among 154. The same 56 roles gave an ack p99 of 76 ms alone, and 99 to 171 ms
+  beside 98 other machines. All rows of the table above ran in such larger clusters. The wrong guess was a timer of the product.
+- **The hypervisor.** With the leader's steal time at 0 to 2%, ack p99 was 65 to 83 ms. At 4 to 15% it was 108 to 193 ms. A lost tick then costs a whole period.
+- **The close.** It shares each replica's one core with acknowledgements for 2% of the time, and that second's p99 is 80 to 110 ms.
+
+Without any of these, the p99 of a second is 44 to 60 ms. So a quiet cluster would be at the limit, and not safely within it.
+
+## Tried on the tail
+
+One run each on the same 56 machines unless stated. The leader's steal time varied from 0 to 8% between them, which hides small effects.
+
+| Change | Ack p50 / p99 (ms) | Verdict |
+|---|--:|---|
+| none (two runs) | 29 / 76, 29 / 83 | |
+| eight unanswered partial groups in place of three (two runs, alternately with those) | 29 / 65, 27 / 65 | Not kept; see below. |
+| the same, and members tick 2 ms earlier | 37 / 108 | |
+| the same with a tick of 9 ms | 33 / 116 | |
+| the same with a tick of 15 ms and longer lead times | 36 / 142 | |
+
+Eight partial groups gain 11 to 18 ms while the leader has time. But the limit of three is the congestion control of groups: slower answers make them larger.
+With eight, a saturated 1-core leader accepted 160,000 trades/s or fewer, against 236,000 with three on other machines. The change is
+`experiments/eight-partial-groups.patch`.

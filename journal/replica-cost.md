@@ -27,6 +27,7 @@ While entries are at most 8 ms apart, the next entry can announce a commit in pl
 | notices omitted | 33.4, 32.9, 32.8 | 51, 42, 43 |
 | omitted, and two workers a runtime in place of four (not kept) | 32.6, 30.8, 30.5 | 54, 42, 42 |
 
-The wrong guess was that omitting them would cost 2 ms. It saves 7 to 11% of the processor, and costs 4 to 7 ms.
+The wrong guess was that omitting them would cost 2 ms. It saves 7 to 11% of the processor, and costs 4 to 7 ms. So the notices are sent, and
+[the common tick](gateways.md#a-common-tick) reduces the messages instead. A follower delays its reply to a notice until the next entry, so both share a packet.
 
 Not measured by themselves: preparing small entries on the thread of `Admission`, and compressing a trade's SHA-256 blocks directly.
