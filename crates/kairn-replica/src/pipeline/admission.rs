@@ -111,6 +111,7 @@ impl AdmissionStage {
     ) -> Result<(AdmittedEntry, Option<Box<AdmissionSnapshot>>), ReplicaError> {
         let (node, index) = (&self.node, point.get_index());
         let matches = self.trade_index.finish_lookup(entry.lookups(), lookup)?;
+        let new_key_count = matches.iter().filter(|record| record.is_none()).count();
         let mut admission = node.admission.lock();
         // Replaying an old duplicate reads the disk again, so it brings the next snapshot closer.
         let collecting_batch = admission.pipeline().collecting_batch();
@@ -120,6 +121,10 @@ impl AdmissionStage {
         node.snapshots.add_log_bytes((old_count * REPEATED_TRADE_COST_BYTES) as u64);
         let output =
             admission.apply(index, entry, &matches, |keys| self.trade_index.lookup(keys))?;
+        assert!(
+            output.new_records.len() - output.party_record_count <= new_key_count,
+            "entry {index} records a key that the trade-id index has already"
+        );
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);

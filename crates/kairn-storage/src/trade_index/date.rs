@@ -240,7 +240,9 @@ impl DateIndex {
             return Ok(());
         }
         let oldest = Arc::clone(&self.memtables.read()[0]);
+        let flushed_count = (self.runs.read().runs.len() as u64) << self.layout.run_bits;
         let memtable = oldest.read();
+        assert_eq!(memtable.first_ordinal, flushed_count, "a date's runs are consecutive");
         let header = self.build_header(memtable.first_ordinal, memtable.entries.len());
         let mut summary = Vec::new();
         self.add_run(Run::write(store, header, &memtable.entries, &mut summary)?, &summary);

@@ -124,6 +124,12 @@ impl Shared {
         partial: PartialLookup,
     ) -> Result<Vec<Option<TradeRecord>>> {
         let PartialLookup { mut records, searched } = partial;
+        assert!(
+            [0, keys.len()].contains(&records.len()),
+            "a lookup of {} keys continues one of {}",
+            keys.len(),
+            records.len()
+        );
         records.resize(keys.len(), None);
         let mut searched = searched.into_iter();
         self.search_dates(keys, &mut records, |index, keys, records| {
