@@ -7,6 +7,7 @@ mod gateways;
 mod input_files;
 mod keys;
 mod member;
+mod migration;
 mod offline;
 mod operator;
 mod repair;

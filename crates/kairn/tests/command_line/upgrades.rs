@@ -64,7 +64,7 @@ fn new_rules_activate_at_a_logged_batch_once_every_replica_supports_them() {
 }
 
 /// Unpacks what `scripts/create-format-fixture` stored, and moves its nodes to free ports.
-fn unpack_fixture(version: u32) -> Workspace {
+pub fn unpack_fixture(version: u32) -> Workspace {
     let mut workspace = Workspace::new();
     let archive = format!("{}/tests/fixtures/format-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
