@@ -39,13 +39,20 @@ The harness then gained gateways and their faults, overload, lost machines, the 
 
 | | 0.4.0 | now |
 |---|--:|--:|
-| `kairn-sim`, `kairn-dst` and `kairn-verification`, or `kairn-testkit` | 14,255 | 15,016 |
+| `kairn-sim`, `kairn-dst` and `kairn-verification`, or `kairn-testkit` | 14,255 | 15,179 |
 | `kairn-scenario` | 3,986 | 2,720 |
-| the harness | 18,241 | 17,736 |
+| the harness | 18,241 | 17,899 |
 | `kairn-audit`, a product of its own | 4,425 | 6,959 |
-| all five crates | 22,666 | 24,695 |
+| all five crates | 22,666 | 24,858 |
 
-So the harness is 3% smaller, and with the auditor 9% larger. A quarter less would need the removal of features, such as `bench-history` and the steps of `load`.
+So the harness is 2% smaller, and with the auditor 10% larger. A search of `kairn-testkit` for repeated runs of four lines found only declarations and calls of `check!`, and
+reading it found three small copies of helpers, which are gone. A quarter less would need the removal of features, such as `bench-history` and the steps of `load`.
+
+## Adding a fault and a command
+
+`postpone-close` took one function and one entry in the list, and then ran in the random seeds and under `kairn bench`. It also needed an entry among the faults of rules 4,
+and the checker had to learn that a schedule can change. As a trial, `RewindClock` became a command of the workload with one arm of three lines. It applied 35 times in 12 seeds and
+16 times on real processes, and every check passed. That arm was not kept, because the checker does not model a rewind under wrong clocks.
 
 ## Where each old check now is
 
