@@ -106,3 +106,9 @@ What remains is flat: no function has more than 5 ms of a peak batch. In a defau
 The resolutions of the netting tests and the events and snapshots of the ledger tests, 79,495 hashes, were equal
 for f735e81 and the version with both preparations. The ledger's fuzz test now prepares at random entries beside a twin that never does,
 and `preparation.rs` fails when any of five invalidations is removed.
+
+## Removing the block encoders
+
+The hand-written varint encoders of calls and statements were to stay only if they saved over 5% of a whole replica. With postcard in their place, `perf` on the
+three replicas of `kairn bench --batches 3` put all serialisation, of every type, at 1.0% of the samples at 40,000 trades/s and 1.4% at 400,000. That bounds
+their gain, so they were removed. By the table above, they were worth at most 2 ms of `Freeze` at the peak. A call's positions are still encoded only once.
