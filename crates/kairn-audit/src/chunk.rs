@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kairn_protocol::{
-    BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, LogIndex, MemberId,
-    Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId, TradeAcks, TradeGroup,
-    decode, decode_sequence, encode_into, prefetch_line,
+    BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, HistoryEpochId,
+    LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId,
+    TradeAcks, TradeGroup, decode, decode_sequence, encode_into, prefetch_line,
 };
 
 use crate::{
@@ -42,6 +42,7 @@ pub(crate) struct DecodedCommand {
     pub(crate) command: Option<Command>,
     pub(crate) request_key: Option<RequestKey>,
     pub(crate) holds_conflicts: bool,
+    pub(crate) history_epoch: Option<HistoryEpochId>,
     /// Present for a well-formed trade group.
     pub(crate) row_count: Option<u32>,
 }
@@ -135,16 +136,26 @@ fn split_stream<'a>(
 }
 
 fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
-    let (command, request_key, holds_conflicts) = match recorded.command.decode_parts() {
-        Ok(parts) => (Some(parts.command), parts.request_key, parts.holds_conflicts),
-        Err(_) => (None, None, false),
-    };
+    let (command, request_key, holds_conflicts, history_epoch) =
+        match recorded.command.decode_parts() {
+            Ok(parts) => {
+                (Some(parts.command), parts.request_key, parts.holds_conflicts, parts.history_epoch)
+            }
+            Err(_) => (None, None, false, None),
+        };
     let request_key = request_key.filter(|it| it.key != Digest::ZERO);
     let row_count = match &command {
         Some(Command::SubmitTrades(group)) => count_rows(group),
         _ => None,
     };
-    Box::new(DecodedCommand { recorded, command, request_key, holds_conflicts, row_count })
+    Box::new(DecodedCommand {
+        recorded,
+        command,
+        request_key,
+        holds_conflicts,
+        history_epoch,
+        row_count,
+    })
 }
 
 impl<'a> Streams<'a> {

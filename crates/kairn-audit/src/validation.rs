@@ -27,7 +27,7 @@ pub(crate) fn require_rule(condition: bool, cause: &'static str) -> Validity {
 }
 
 impl Auditor {
-    /// Returns the command if its payload is well-formed under the active rules.
+    /// Returns the command if its payload is well-formed under the active rules, and for this history epoch.
     pub(crate) fn validate_payload<'a>(&self, decoded: &'a DecodedCommand) -> Check<&'a Command> {
         let signed = &decoded.recorded.command;
         let to_violation = |cause| ViolationKind::InvalidCommand { signer: signed.signer, cause };
@@ -36,6 +36,7 @@ impl Auditor {
         let command = command.ok_or(to_violation("its payload is malformed"))?;
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let required_rules = match command {
+            _ if decoded.history_epoch.is_some() => RULES_4,
             Command::Fence | Command::RevokeAuditor { .. } => 2,
             Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,
             Command::SetAgreements(agreements) if agreements.iter().any(is_matched) => RULES_4,
@@ -50,6 +51,8 @@ impl Auditor {
             _ => FIRST_RULES_VERSION,
         };
         require(self.get_active_rules() >= required_rules, to_violation("it needs later rules"))?;
+        let is_current = decoded.history_epoch.is_none_or(|id| id == self.summary.history_epoch);
+        require(is_current, to_violation("it is for another history epoch"))?;
         Ok(command)
     }
 

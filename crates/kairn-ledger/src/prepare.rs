@@ -105,6 +105,8 @@ pub(crate) enum Payload {
 pub(crate) struct OtherCommand {
     pub command: Command,
     pub request_key: Option<PermanentLookup>,
+    /// The only epoch in which the command may apply.
+    pub history_epoch: Option<HistoryEpochId>,
     /// One for each row of a `DepositOnce`.
     pub references: Vec<PermanentLookup>,
 }
@@ -248,8 +250,12 @@ fn decode_payload(
         return (FIRST_RULES_VERSION, Err(UNDECODABLE_PAYLOAD.to_owned()));
     };
     let request_key = parts.get_effective_key();
-    let PayloadParts { command, holds_conflicts, .. } = parts;
-    let required_rules = if holds_conflicts { RULES_4 } else { command.get_required_rules() };
+    let PayloadParts { command, holds_conflicts, history_epoch, .. } = parts;
+    let required_rules = if holds_conflicts || history_epoch.is_some() {
+        RULES_4
+    } else {
+        command.get_required_rules()
+    };
     let deposits = match &command {
         Command::SubmitTrades(group) => {
             return (
@@ -279,7 +285,12 @@ fn decode_payload(
     let references = references.collect();
     (
         required_rules,
-        Ok(Payload::Other(Box::new(OtherCommand { command, request_key, references }))),
+        Ok(Payload::Other(Box::new(OtherCommand {
+            command,
+            request_key,
+            history_epoch,
+            references,
+        }))),
     )
 }
 

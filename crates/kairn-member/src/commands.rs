@@ -18,6 +18,18 @@ use crate::{
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Context {
+    /// The command may be sent again after a loss of data, when its trade numbers belong to other trades, or
+    /// a rejection for a lost deposit would use up its key.
+    fn create_request(
+        &self,
+        command: &Command,
+        key: Option<RequestKey>,
+    ) -> Result<CommandRequest, Rejection> {
+        let history_epoch = self.progress.borrow().history_epoch.max(self.start_epoch);
+        let has_rules_4 = self.role.get_state().has_rules_4();
+        CommandRequest::in_epoch(command, key, has_rules_4.then_some(history_epoch))
+    }
+
     /// Executes a command of the back office, or returns the result of the first one with `key`.
     pub async fn execute_back_office_command(
         &self,
@@ -28,7 +40,7 @@ impl Context {
         if command.get_required_rules() >= RULES_4 && !self.role.get_state().has_rules_4() {
             return Err(MemberError::RulesTooOld(RULES_4));
         }
-        let request = CommandRequest::new(&command, key)?;
+        let request = self.create_request(&command, key)?;
         let Some(key) = key else { return self.send_back_office_request(request).await };
         let result = loop {
             let has_rules_4 = self.role.get_state().has_rules_4();
@@ -93,7 +105,7 @@ impl Context {
         command: Command,
         marker: Option<RequestKey>,
     ) -> Result<bool, MemberError> {
-        let request = CommandRequest { key: None, ..CommandRequest::new(&command, marker)? };
+        let request = CommandRequest { key: None, ..self.create_request(&command, marker)? };
         match self.send_request(request).await {
             Ok(_) => return Ok(true),
             Err(MemberError::Rejected(

@@ -179,6 +179,9 @@ pub enum Rejection {
     FundingStopped,
     #[error("the reference at index {row} was already used with another member, asset or amount")]
     ReferenceReused { row: u32 },
+    /// It does not use up the command's request key.
+    #[error("the command was signed before a loss of data; repeat the request")]
+    WrongHistoryEpoch,
 }
 
 impl Rejection {

@@ -121,7 +121,10 @@ impl Generator {
         let request = Digest::hash_value("test request", command);
         let request_key = self.rng.random_bool(0.2).then_some(RequestKey { key, request });
         for _ in 0..=u8::from(self.rng.random_bool(0.15)) {
-            self.send_payload(signer, SignedCommand::encode_payload(command, request_key).into());
+            let epoch =
+                self.rng.random_bool(0.2).then(|| HistoryEpochId(self.rng.random_range(0..5)));
+            let payload = SignedCommand::encode_payload_in_epoch(command, request_key, epoch);
+            self.send_payload(signer, payload.into());
         }
     }
 

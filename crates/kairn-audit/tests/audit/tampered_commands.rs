@@ -29,6 +29,14 @@ fn build_frozen_network() -> (Network, Command) {
 }
 
 #[test]
+fn detects_an_applied_instruction_of_another_history_epoch() {
+    let (mut network, hold) = (build_frozen_network().0, Command::Hold { trade: FIRST_TRADE });
+    let payload = SignedCommand::encode_payload_in_epoch(&hold, None, Some(HistoryEpochId(5)));
+    network.execute_payload(BUYER, network.get_next_sequence(BUYER), payload.into());
+    assert_last_invalid(network, "another history epoch");
+}
+
+#[test]
 fn detects_a_wrong_answer_to_a_request_key() {
     let (withdrawal, other_request) = (Command::Withdraw(CASH), Command::Authorise(vec![CASH]));
     let repeated = Outcome::Rejected(Rejection::RequestRepeated { log_index: 1 });

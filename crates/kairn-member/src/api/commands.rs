@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Receipt, RequestKey,
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Receipt, Rejection,
+    RequestKey,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -70,6 +71,10 @@ pub(super) async fn wait_for_own_commands(node: &MemberNode) {
 fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
     use CommandRequest::*;
     let MemberError::Rejected(rejection) = error else { return error.into() };
+    if rejection == Rejection::WrongHistoryEpoch {
+        // The key is unused, and a repeat looks up the trade's number again.
+        return ApiError::unavailable(rejection);
+    }
     let (asset, trade_id) = match request {
         Authorise { asset, .. } | Revoke { asset } | Withdraw { asset, .. } => (Some(asset), None),
         Hold { trade_id, .. } | Release { trade_id, .. } | Cancel { trade_id, .. } => {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kairn_protocol::{
-    Command, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection, RequestKey, SecretKey,
-    SignedCommand, TradeGroup, limits::MAX_COMMAND_BYTES,
+    Command, HistoryEpochId, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection,
+    RequestKey, SecretKey, SignedCommand, TradeGroup, limits::MAX_COMMAND_BYTES,
 };
 use tokio::sync::{OwnedRwLockReadGuard, oneshot};
 
@@ -39,7 +39,16 @@ pub(crate) struct CommandRequest {
 
 impl CommandRequest {
     pub fn new(command: &Command, key: Option<RequestKey>) -> Result<Self, Rejection> {
-        let payload = SignedCommand::encode_payload(command, key);
+        Self::in_epoch(command, key, None)
+    }
+
+    /// See [`SignedCommand::encode_payload_in_epoch`].
+    pub fn in_epoch(
+        command: &Command,
+        key: Option<RequestKey>,
+        history_epoch: Option<HistoryEpochId>,
+    ) -> Result<Self, Rejection> {
+        let payload = SignedCommand::encode_payload_in_epoch(command, key, history_epoch);
         if payload.len() > MAX_COMMAND_BYTES {
             return Err(Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")));
         }

@@ -306,6 +306,48 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
     assert_buyer_books(&buyer, 0, 0).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused() {
+    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
+    let mut fixture = Fixture::start(14, parameters).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    sleep(BATCH_INTERVAL).await;
+    let mut backup = back_up_cluster(&fixture);
+    backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+    fixture.set_isolated(BUYER, true);
+    let (command, key) = (Command::Cancel { trade }, Some("key"));
+    let mut stale = Box::pin(futures::future::join_all([
+        buyer.execute_command(command.clone(), None),
+        buyer.execute_command(create_withdrawal(1), key),
+    ]));
+    assert!((&mut stale).now_or_never().is_none());
+    for (id, disk) in &backup {
+        let environment = fixture.cluster.create_environment(disk);
+        allow_lost_majority(&environment, &fixture.cluster.machines[id].config).unwrap();
+    }
+    fixture.cut_power(seller);
+    restore_cluster(&mut fixture, backup);
+    fixture.disks[SELLER.to_index()] = MemoryFileSystem::new(9);
+    let seller = fixture.start_node(SELLER).await;
+    assert_eq!(submit_trades(&seller, 1..2).await, [TradeAck::Accepted(trade)]);
+    fixture.set_isolated(BUYER, false);
+    for result in await_bounded(stale).await {
+        assert!(
+            matches!(result, Err(MemberError::Rejected(Rejection::WrongHistoryEpoch))),
+            "{result:?}"
+        );
+    }
+    let receipt = seller.execute_command(command.clone(), None).await.unwrap();
+    assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
+
+    fixture.cut_power(buyer);
+    fixture.disks[BUYER.to_index()] = MemoryFileSystem::new(10);
+    let receipt = fixture.start_node(BUYER).await.execute_command(command, key).await.unwrap();
+    assert_eq!(receipt, Receipt::Cancellation { is_complete: true });
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trade_that_the_books_hold_as_pending_stays_pending_when_a_replica_answers_settled() {
     let fixture = ProcessFixture::start_today().await;

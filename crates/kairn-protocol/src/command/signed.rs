@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Command;
 use crate::{
-    DecodeError, Digest, NetworkId, Principal, SecretKey, Signature, TradeGroup, decode,
-    decode_next, encode, encode_into,
+    DecodeError, Digest, HistoryEpochId, NetworkId, Principal, SecretKey, Signature, TradeGroup,
+    decode, decode_next, encode, encode_into,
 };
 
 /// The digests of a back office's idempotency key, and of the request that first used it.
@@ -32,7 +32,7 @@ pub struct SignedCommand {
     pub signer: Principal,
     pub sequence: u64,
     /// A [`Command`], optionally followed by a [`RequestKey`]. A trade group may instead be
-    /// followed by the flag of [`Self::encode_trade_payload`].
+    /// followed by the flag of [`Self::encode_trade_payload`]. Also see [`Self::encode_payload_in_epoch`].
     pub payload: Bytes,
     pub signature: Signature,
 }
@@ -46,6 +46,8 @@ pub struct PayloadParts {
     pub request_key: Option<RequestKey>,
     /// See [`SignedCommand::encode_trade_payload`].
     pub holds_conflicts: bool,
+    /// See [`SignedCommand::encode_payload_in_epoch`].
+    pub history_epoch: Option<HistoryEpochId>,
 }
 
 impl PayloadParts {
@@ -56,6 +58,12 @@ impl PayloadParts {
             matches!(self.command, Command::SubmitTrades(_) | Command::ClaimEpoch { .. });
         self.request_key.filter(|it| it.key != Digest::ZERO && !is_exempt)
     }
+}
+
+/// A group and a claim use no key. `SetPaused` can apply before rules 4, which check no epoch.
+fn accepts_history_epoch(command: &Command) -> bool {
+    use Command::*;
+    !matches!(command, SubmitTrades(_) | ClaimEpoch { .. } | SetPaused { .. })
 }
 
 impl SignedCommand {
@@ -71,8 +79,22 @@ impl SignedCommand {
     }
 
     pub fn encode_payload(command: &Command, request_key: Option<RequestKey>) -> Bytes {
+        Self::encode_payload_in_epoch(command, request_key, None)
+    }
+
+    /// With `history_epoch`, which needs rules 4, a command that has trade numbers or a request key ends
+    /// with the eight bytes of that id. Any other epoch rejects it, and leaves its key unused.
+    pub fn encode_payload_in_epoch(
+        command: &Command,
+        request_key: Option<RequestKey>,
+        history_epoch: Option<HistoryEpochId>,
+    ) -> Bytes {
         let mut payload = encode(command);
         request_key.inspect(|request_key| encode_into(request_key, &mut payload));
+        let history_epoch = history_epoch.filter(|_| {
+            (request_key.is_some() || command.has_trade_numbers()) && accepts_history_epoch(command)
+        });
+        payload.extend(history_epoch.into_iter().flat_map(|id| id.0.to_le_bytes()));
         payload.into()
     }
 
@@ -111,12 +133,19 @@ impl SignedCommand {
 
     pub fn decode_parts(&self) -> Result<PayloadParts, DecodeError> {
         let mut remainder = &self.payload[..];
-        let command = decode_next(&mut remainder)?;
+        let command: Command = decode_next(&mut remainder)?;
+        let mut history_epoch = None;
+        if let Some((key, id)) = remainder.split_last_chunk()
+            && [0, size_of::<RequestKey>()].contains(&key.len())
+            && accepts_history_epoch(&command)
+        {
+            (remainder, history_epoch) = (key, Some(HistoryEpochId(u64::from_le_bytes(*id))));
+        }
         let holds_conflicts =
             matches!(command, Command::SubmitTrades(_)) && remainder == [HOLD_CONFLICTS_FLAG];
         let has_key = !holds_conflicts && !remainder.is_empty();
         let request_key = has_key.then(|| decode(remainder)).transpose()?;
-        Ok(PayloadParts { command, request_key, holds_conflicts })
+        Ok(PayloadParts { command, request_key, holds_conflicts, history_epoch })
     }
 
     /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use kairn_api::proto::HistoryPage;
 use kairn_protocol::{
     BatchId, BatchReport, CertifiedStatement, Digest, Event, FundingCall, LogIndex, MemberId,
-    Principal, RecordedCommand, RequestView, StreamId, decode_events,
+    Outcome, Principal, RecordedCommand, Rejection, RequestView, StreamId, decode_events,
 };
 use tonic::Status;
 
@@ -136,16 +136,15 @@ pub(super) fn read_request(
     key: Digest,
     log_index: LogIndex,
 ) -> Result<RequestView, Status> {
-    let view = find_event(node, signer.stream_id(), log_index - 1, log_index, |_, event| {
-        let Event::CommandRecorded(recorded) = event else { return None };
-        let RecordedCommand { command, outcome, .. } = *recorded;
-        let request_key = command.decode_parts().ok()?.get_effective_key()?;
-        (command.signer == signer && request_key.key == key).then_some(RequestView {
-            request: request_key.request,
-            log_index,
-            outcome,
-        })
-    })?;
+    let view =
+        find_event(node, signer.stream_id(), log_index - 1, log_index, |_, event| {
+            let Event::CommandRecorded(recorded) = event else { return None };
+            let RecordedCommand { command, outcome, .. } = *recorded;
+            let request_key = command.decode_parts().ok()?.get_effective_key()?;
+            let is_key_used = outcome != Outcome::Rejected(Rejection::WrongHistoryEpoch);
+            (command.signer == signer && request_key.key == key && is_key_used)
+                .then_some(RequestView { request: request_key.request, log_index, outcome })
+        })?;
     view.ok_or_else(|| {
         to_unavailable(format!("this replica's history lacks log index {log_index}"))
     })
