@@ -2,12 +2,18 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
+import sys
+import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
+
+from kairn import KairnError
 
 TIMEOUT_SECONDS = 90.0
 POLL_INTERVAL_SECONDS = 0.1
@@ -24,6 +30,22 @@ class CommandError(CheckError):
 def check_equal(name: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise CheckError(f"{name}: got {actual!r:.2000}, expected {expected!r:.2000}")
+
+
+@contextmanager
+def create_rehearsal_directory(prefix: str) -> Iterator[tuple[Path, ExitStack]]:
+    """Yield a temporary directory, and a stack that unwinds before the directory is removed.
+
+    A failed check keeps the directory, and exits with 1.
+    """
+    directory = Path(tempfile.mkdtemp(prefix=prefix))
+    print(f"The network is in {directory}, which a failure keeps.", file=sys.stderr)
+    try:
+        with ExitStack() as stack:
+            yield directory, stack
+    except (CheckError, KairnError) as error:
+        sys.exit(f"error: {type(error).__name__}: {error}")
+    shutil.rmtree(directory)
 
 
 class LocalNetwork:

@@ -9,16 +9,21 @@ import os
 import re
 import shutil
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from back_offices import CURRENCY, BackOffices
-from local_network import TIMEOUT_SECONDS, CheckError, LocalNetwork, check_equal
+from local_network import (
+    TIMEOUT_SECONDS,
+    CheckError,
+    LocalNetwork,
+    check_equal,
+    create_rehearsal_directory,
+)
 
-from kairn import KairnError, MemberClient
+from kairn import MemberClient
 
 BUYER, SELLER, DEFAULTER = MEMBERS = ("KAAADEFF", "KAABDEFF", "KAACDEFF")
 NEW_MEMBER = "DEUTDEFF"
@@ -395,17 +400,10 @@ def main() -> int:
     executable = parser.parse_args().executable.resolve()
     if shutil.which(executable) is None:
         parser.error(f"{executable} is not an executable file")
-    directory = Path(tempfile.mkdtemp(prefix="kairn-runbooks-"))
-    print(f"The network is in {directory}, which a failure keeps.", file=sys.stderr)
-    rehearsal = Rehearsal(executable, directory)
-    try:
+    with create_rehearsal_directory("kairn-runbooks-") as (directory, stack):
+        rehearsal = Rehearsal(executable, directory)
+        stack.callback(rehearsal.network.kill_nodes)
         rehearsal.run_steps()
-    except (CheckError, KairnError) as error:
-        print(f"error: {type(error).__name__}: {error}", file=sys.stderr)
-        return 1
-    finally:
-        rehearsal.network.kill_nodes()
-    shutil.rmtree(directory)
     print("passed")
     return 0
 

@@ -11,16 +11,21 @@ import os
 import random
 import shutil
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from back_offices import CURRENCY, BackOffices
-from local_network import TIMEOUT_SECONDS, CheckError, CommandError, LocalNetwork, check_equal
+from local_network import (
+    TIMEOUT_SECONDS,
+    CommandError,
+    LocalNetwork,
+    check_equal,
+    create_rehearsal_directory,
+)
 
-from kairn import KairnError, MemberClient, Trade
+from kairn import MemberClient, Trade
 
 BUYER, SELLER, THIRD_MEMBER = TRADING_MEMBERS = ("KAAADEFF", "KAABDEFF", "KAACDEFF")
 OWN_RECORD_MEMBER, STOPPED_MEMBER = "KAADDEFF", "KAAEDEFF"
@@ -328,17 +333,10 @@ def main() -> int:
     for executable in (arguments.old_executable, arguments.new_executable):
         if not (executable.is_file() and os.access(executable, os.X_OK)):
             parser.error(f"{executable} is not an executable file")
-    directory = Path(tempfile.mkdtemp(prefix="kairn-upgrade-"))
-    print(f"The network is in {directory}, which a failure keeps.", file=sys.stderr)
-    rehearsal = Rehearsal(arguments, directory)
-    try:
+    with create_rehearsal_directory("kairn-upgrade-") as (directory, stack):
+        rehearsal = Rehearsal(arguments, directory)
+        stack.callback(rehearsal.network.kill_nodes)
         print(json.dumps(rehearsal.run_steps()))
-    except (CheckError, KairnError) as error:
-        print(f"error: {type(error).__name__}: {error}", file=sys.stderr)
-        return 1
-    finally:
-        rehearsal.network.kill_nodes()
-    shutil.rmtree(directory)
     return 0
 
 
