@@ -4,7 +4,7 @@ use crate::schedule::PipelineView;
 
 /// One core closes this many trades in about a second.
 const TRADES_PER_CORE: u64 = 4_000_000;
-/// Keeps a replica with one core within 3 GiB, which a batch of 4 million trades exceeded by 0.5 GiB.
+/// Leaves time and memory for the work that does not depend on trades, which matters on one core.
 const RESERVED_TRADES: u64 = 1_000_000;
 /// The memory of a replica apart from its batches.
 const BASE_MEMORY_BYTES: u64 = 1 << 30;
