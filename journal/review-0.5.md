@@ -192,12 +192,15 @@ Each has a test that failed before its fix.
 | finding | before the fix | test |
 |---|---|---|
 | **A rejected trade settled.** A back office that is told `queued` repeats the trade, as the Python client does by itself. The repeat could overtake the first copy, and be rejected, before that copy was accepted. 4a187be covered only a crash. | the rejected trade settled | `resubmission_after_a_timeout_does_not_overtake_the_queued_trade` |
+| **A cancellation reached another trade.** The promise check found it. A node sent a command again after a restore, when its trade number belonged to another trade; or the restored ledger rejected it, which used up its key. | the cancellation applied | `command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused` |
 | A gateway's forgeries in a member's name filled that member's lane at the leader, also when the member did not use the gateway. | 3.6 s for one command, against 56 ms | `gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands` |
 | A gateway that had one authentic refusal of a command could repeat it for ever, and the member stayed. | a timeout | `gateway_that_repeats_an_authentic_refusal_delays_a_trade_by_under_two_seconds` |
 | A member and a gateway together can make replicas disagree. This is **still true by default**; `verify_all_signatures` excludes it. | a restarted replica never rejoined | `verify_all_signatures_keeps_replicas_equal_when_a_member_and_a_gateway_collude` |
 
 - **The outbox.** The first fix lacked a wake-up when a caller left, so a blocked group was neither signed nor stored. `old_disk_sends_no_unsigned_trade_that_was_since_rejected` caught that.
   Two requests that overlap in time can still overtake each other, and each then gets the answer of its own copy.
+- **The restore.** Ending every node epoch at `BeginEpoch` would not do: a rebuilt node claims an epoch that the lost history had used, and an old node signs its commands again.
+  So the node signs the history epoch with each command that has trade numbers or a key. Rules 3 cannot check that, and a program that signs its own commands may omit it. Operators' and issuers' commands have none.
 - **The lanes.** A first design kept one share for each member, and served its sources in turn. Forgeries would still have used that share. With a lane for each pair of member and gateway,
   a member that uses several gateways gets several shares. A burst of forgeries showed only 76 ms, because the client's hedge replaced the dropped command; the test needs a lasting flood.
 - **The refusal.** A log index in each sealed reply would not do: the gateway can collect thousands of refusals while they are true, and hand them out later.
@@ -228,6 +231,11 @@ Each has a test that failed before its fix.
 | 8f2b44a, overlapping faults | A second restore is skipped before it takes the lock. | Stricter: only one ever struck, and the others no longer put the faults in series. |
 | `runs.rs`; the probes | With and without gateways; every 200 ms in place of 500. | Stricter. |
 | 1bd0934, `stopping_each_follower_in_turn_barely_delays_acknowledgements` | The p99 of 50 ms covers only the load, which must outlast the faults. No answer may take over 100 ms. | As strict for the faults, and the maximum is new. The drain may now take 100 ms. |
+| 2c4bfa1 | Faults start after the opening caps are granted. | **Narrower** by the first round trip of a run. The test was wrong: it dropped the answer to a command that it could not repeat. |
+| 10dcc47, `wrong-clock` | Skips a shift that forms a wrong majority only with a clock that was corrected under 2.5 s ago. | **Narrower**, as assumption A5 now is. The product was not changed: the leader still combines readings of different ages. |
+| 5e79ed6, 41dfb91 | Chosen faults bring their rules; a node whose promotion failed gets no command. | As strict: only the setup changed. |
+| c0da246 | The promise check requires a reason for a rejected hold, release or cancellation. | Stricter. |
+| 7c73282, the ledger's `rewind_corrects_a_genesis_time_that_is_ahead` | Freezes at the close that the operator set, and not 10 s before it. | As strict: the assertions are the same. |
 
 ## Random tests
 
