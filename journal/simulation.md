@@ -114,3 +114,7 @@ A seed costs 1.0 to 1.4 s of CPU in the `simulation` profile. The profile is sti
 
 `--faults restore` also failed on every seed of rules 3 that reached the restore, with no defect planted. The script of the planted defects could have counted that as a catch.
 Chosen faults now bring the rules that they need, and the script runs each failing seed again without its defect.
+
+A new kind of fault changes every seed's choice of faults. After `postpone-close` was added, none of the 200 default seeds caught `unsealed-page-accepted`, which seed 22 had caught.
+A run with only `faulty-gateway` caught it in 19 of 60 seeds. That kind has five misbehaviors and had the weight of one fault, so it now has five times the weight.
+Three of the default seeds then caught the defect, which is still a thin margin.
