@@ -90,7 +90,7 @@ impl Default for Tuning {
             forward_interval_ms: 2,
             proposal_interval_ms: 4,
             tick_interval_ms: 12,
-            broadcast_bytes_per_second: 2 << 20,
+            broadcast_bytes_per_second: 768 << 10,
             member_bytes_per_second_per_core: 4 << 20,
             history_bytes_per_second_per_core: 32 << 20,
             snapshot_interval_bytes: 64 << 20,
