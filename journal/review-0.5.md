@@ -249,7 +249,9 @@ The proofs of statements and the manifests had no random test, and packed log re
 | A submission's body, against serde_json | 1,000,000 |
 | Envelopes of the log, the history and the index | 60,000 each |
 | Trade tables; entries that are packed and unpacked | 600,000; 10,000 |
+| Row formats and blocks of the index | 300,000 |
 | Events of rules 4 and checkpoints; books that restart | 200; 1,000 seeds |
 | The ledger's entries and backlogs | 2,000 seeds each |
 
+The storage rows were run again after 3540759, which changed the packing of the log, the tables and the index.
 The outbox's records, the stored carried positions and the commit point have none. They are read only from the node's own checksummed files.
