@@ -31,3 +31,32 @@ The wrong guess was that omitting them would cost 2 ms. It saves 7 to 11% of the
 [the common tick](gateways.md#a-common-tick) reduces the messages instead. A follower delays its reply to a notice until the next entry, so both share a packet.
 
 Not measured by themselves: preparing small entries on the thread of `Admission`, and compressing a trade's SHA-256 blocks directly.
+
+## The budget of one core
+
+At 40,000 trades/s with the tick, ten gateways and 320 members, in percent of a core. The threads are from runs on typical machines; slow ones take a third more.
+
+| Work | Leader | Follower | Gateway | What sets it |
+|---|--:|--:|--:|---|
+| Raft, preparation and their sockets | 15 | 12 | | 83 entries a second, and 10,000 keyed hashes |
+| gateways' links; for a gateway, all its work | 6 | 5 | 16 | 830 bundles a second at the leader. A gateway verifies 1,000 signatures, which is 4%. |
+| log and history, with their syncs | 7 | 7 | | 83 syncs a second |
+| `Admission`, netting and `Settlement` | 9 | 10 | | 2.4 µs a trade, against 0.55 in large entries |
+| outside the process: the kernel's network path and the tunnel | 20 to 30 | 15 to 20 | 30 | The leader sends 24 MB/s, because a group has four trades and 150 bytes of signature and endorsement. |
+| idle | 29 to 51 | 32 to 60 | 50 | |
+
+The fixed cost is the tick: at 2,000 trades/s a replica's threads still take 10 to 24% of its core, for the same 83 entries and syncs a second. A leader on a slow
+machine has no slack. Its steal time then rises to 12 to 19%, probably because the host charges the emulation of its network device to the same core.
+
+## When to broadcast
+
+Gateways began to broadcast at 8 MiB/s of payload in total, which is 280,000 trades/s. A 1-core leader saturates before that, so it never got the relief.
+One run each, on the same machines, with eight gateways:
+
+| Offered | From 8 MiB/s | From 1 MiB/s |
+|---|--:|--:|
+| an overload | 143,000/s accepted, with the followers 12 to 38% idle | 222,000/s, with all five saturated |
+| 40,000/s (two runs each, alternately) | ack p99 70 and 70 ms | 124 and 88 ms |
+
+So broadcasting gains half again under overload, and costs latency at the brief's peak, where each follower would receive ten more packets in a tick. The threshold
+is now 3 MiB/s in total, or about 100,000 trades/s.
