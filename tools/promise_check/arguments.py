@@ -22,6 +22,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--rate", type=int, default=3000, help="the most new trades per second")
     parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
+    parser.add_argument(
+        "--recoveries", action="store_true", help="repeat losses of data for all of --duration"
+    )
     remote_group = parser.add_argument_group("replicas on other machines")
     mode_group = remote_group.add_mutually_exclusive_group()
     mode_group.add_argument(
@@ -44,8 +47,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"the directory of --create, {arguments.create}, already exists")
     if arguments.attach and not (arguments.attach / "network/network.toml").is_file():
         parser.error(f"{arguments.attach} has no network/network.toml; write it with --create")
-    if arguments.attach and arguments.duration <= 0:
-        parser.error("--attach needs a positive --duration")
+    if (arguments.attach or arguments.recoveries) and arguments.duration <= 0:
+        parser.error("--attach and --recoveries need a positive --duration")
+    if arguments.attach and arguments.recoveries:
+        parser.error("--recoveries needs control of the replicas, which --attach lacks")
     if shutil.which(arguments.executable.resolve()) is None:
         parser.error(f"{arguments.executable} is not an executable file")
     return arguments

@@ -36,7 +36,10 @@ from .member_faults import (
     MEMBER_FAULTS,
     MEMBER_PROCESS_FAULTS,
     crash_every_node,
+    default_dealer,
     fail_over_to_standbys,
+    promote_both_nodes,
+    rotate_member_key,
 )
 from .network import RoutedNetwork
 from .recorder import Recorder, map_concurrently
@@ -51,6 +54,8 @@ from .replica_faults import (
     crash_all_replicas,
     damage_replica_files,
     erase_replica_disks,
+    isolate_minority,
+    overlap_replica_faults,
     replace_replica,
 )
 from .workload import Workload, end_shortages, list_steps, open_account
@@ -67,6 +72,19 @@ CONSECUTIVE_FAULTS: list[Fault] = [
     crash_all_replicas,
     crash_every_node,
     damage_replica_files,
+]
+DATA_LOSSES: list[Fault] = [
+    restore_backup,
+    *[lose_majority_of_disks] * 2,
+    lose_majority_after_deposing_leader,
+    return_replica_after_restore,
+]
+FAULTS_AFTER_RECOVERY: list[Fault] = [
+    overlap_replica_faults,
+    replace_replica,
+    damage_replica_files,
+    promote_both_nodes,
+    rotate_member_key,
 ]
 
 
@@ -197,6 +215,18 @@ class Run:
                 self._inject_faults(injector, [losses[index]], 0)
 
 
+class RecoveryRun(Run):
+    """Alternates a loss of data with another fault, to repeat the races of a recovery."""
+
+    def _inject_faults_until(self, deadline: float) -> None:
+        injector = Injector(self.recorder, self._fork_generator())
+        # Some promises are checked only during these.
+        self._inject_faults(injector, [default_dealer, isolate_minority, crash_every_node], 0)
+        while time.monotonic() < deadline:
+            faults = list(map(injector.generator.choice, (DATA_LOSSES, FAULTS_AFTER_RECOVERY)))
+            self._inject_faults(injector, faults, 0)
+
+
 class RemoteRun(Run):
     """Runs only the members and the gateways. Others run the replicas, and inject their faults."""
 
@@ -236,7 +266,8 @@ def main() -> int:
     # A build during the run must not change the executable of restarted nodes.
     executable = Path(shutil.copy(arguments.executable, directory / "kairn"))
     recorder = Recorder(RoutedNetwork(directory, executable))
-    run = (RemoteRun if arguments.attach else Run)(recorder, arguments)
+    run_class = RemoteRun if arguments.attach else RecoveryRun if arguments.recoveries else Run
+    run = run_class(recorder, arguments)
     error = run.record_history()
     if error:
         traceback.print_exception(error)
