@@ -245,6 +245,8 @@ class RemoteRun(Run):
             shuffled_faults = itertools.cycle(injector.generator.sample(faults, len(faults)))
             return lambda: self._inject_faults(injector, [next(shuffled_faults)], max_delay)
 
+        # Only this fault checks a suspension, and a short run might not reach it.
+        self._inject_faults(Injector(self.recorder, self._fork_generator()), [default_dealer], 0)
         steps = [build_step(MEMBER_PROCESS_FAULTS, 5.0), build_step(GATEWAY_PROCESS_FAULTS, 8.0)]
         stop_faults = self._start_loops(steps)
         time.sleep(max(0.0, deadline - time.monotonic()))
