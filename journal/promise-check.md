@@ -12,6 +12,7 @@ with the documented commands, and uses only the command line and the Python clie
 
 ```sh
 python3 tools/promise_check target/release/kairn --seed 1    # about 5 minutes; --duration SECONDS repeats the faults
+python3 tools/promise_check target/release/kairn --seed 1 --recoveries --duration 300 --rate 600    # one loss of data after another
 ```
 
 It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the 29 promises. A promise without any check fails the run.
@@ -22,12 +23,12 @@ It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `repor
   batch, daily and standing caps, holds, cancellations, funding stops, and deposits and withdrawals that are repeated under their keys.
 - **Faults.** Three sequences run concurrently, with a restore and a lost majority between their parts.
   - Replicas: kills, also during a rebuild; pauses; restarts in turn; a restart of all with one declared lost; erased and old disks in turn; flipped bits and
-    removed history; a replacement; partitions (minority, no majority, one-way); a slow link; and wrong clocks of a minority and of a majority.
+    removed history; a replacement; partitions (minority, no majority, one-way); a slow link; independent kills, pauses and cuts of all five at once; and wrong clocks of a minority and of a majority.
   - Members: kills; pauses; old, erased and partly copied disks; a corrupt checkpoint; takeovers with the old node resumed; two nodes that promote at once;
     a wrong clock; a kill during a key rotation; a key recovery; and the default and suspension of the dealer.
   - Gateways: loss of all, pauses, one-way partitions, removal and readmission, and 64,000 trades at once against a quota of 10,000 a batch.
 - **Runbooks in succession.** A replacement, a restore, a lost majority, takeovers, erased disks and a kill of every process then follow each other without a delay.
-- **Loss of data.** Answers from the start of the backup until the recovery are exempt. Their requests are repeated, and those answers are checked.
+- **Loss of data.** Replicas are killed again while they recover. Answers from the start of the backup until the recovery are exempt. Their requests are repeated, and those answers are checked.
 
 ### Replicas on other machines
 
@@ -42,7 +43,7 @@ python3 tools/promise_check kairn --attach genesis --duration 240
 
 The faults may start once it prints `the load has started`, and must end within `--duration`. No outage may last 90 s. Each run needs new replicas.
 
-## Findings
+## The first findings
 
 Three runs of a debug build of 5cac632, concurrently on a busy machine, took 180 to 190 s, and had 181,000 to 207,000 trades each.
 
@@ -74,6 +75,70 @@ The first run of the new faults (seed 103) reported six violations, and all were
 
 - Three balances were read at batch 277, after that member's reader of events had stopped at 276. The readers of events now stop last.
 - Three trades without an agreement came from a superseded node's outbox, and were rightly rejected, but the check knew no such reason. It now requires that rejection.
+
+## A command from before a restore
+
+With four losses of data in a run, seeds 101 to 106 passed. With a loss every 25 s or so (`--recoveries`), three of four runs of 072f125 failed (seeds 201, 203 and 204).
+A member's node had a release or a cancellation in flight when the replicas died, and sent it to the restored ledger. That ledger did not know the trade's number, so the
+rejection used up the idempotency key, and the runbook's repeat was rejected too. Two trades stayed held, and one settled although both parties had cancelled it.
+
+The restored ledger also gives lost numbers to other trades. In a directed test on one replica, the cancellation then applied to a trade that the member had never named.
+
+| | 072f125 | 4f4ffba, which [binds commands to the history epoch](review-0.5.md) |
+|---|--:|--:|
+| Directed runs that cancelled the wrong trade | 7 of 8 | 0 of 8 |
+| Seeds 201, 203 and 204 that failed | 3 | 0 |
+
+At first only a trade that stayed held showed the fault, because the check accepted any rejection of a command. It now requires that a hold, release or cancellation misses its trade only after
+the trade's batch has closed. That rule found three cases in the record of seed 201, in place of one. Before rules 4 the fault remains, and the runbook says to stop the nodes first.
+
+## The check of release 0.5.0
+
+Release builds ran on one machine of 32 cores, whose load average was mostly above 100, so the runs say nothing about speed.
+
+| commit | runs that passed | runs that failed |
+|---|---|---|
+| 01cbc6c | 101 (the first 25 promises), 102, 103; 104 and 105 with `--duration 300 --rate 1500` | the first run of 103, by the check's own errors |
+| 072f125 | 106; 202 with recoveries | 201, 203 and 204, as above |
+| 4f4ffba | 107; 201, 203 and 204 with recoveries | |
+| 838a52c | 108, 109; 205 with recoveries; `--attach` on loopback, with kills of one to five replicas | the first `--attach`, which was too short to reach a suspension |
+
+These are the numbers of checks on 838a52c. None was violated.
+
+| promise | seed 108 | seed 109 | seed 205, `--recoveries` |
+|---|--:|--:|--:|
+| TradeDurability | 1,152,836 | 1,130,723 | 158,361 |
+| ExactlyOnce | 1,186,749 | 1,119,900 | 147,210 |
+| Outbox | 1 | 1 | 1 |
+| Rejections | 204,537 | 14,581 | 1,492 |
+| Agreements | 293 | 287 | 184 |
+| Suspension | 10 | 10 | 6 |
+| FrozenPositions | 8,939 | 8,865 | 5,073 |
+| Atomicity | 335,927 | 322,496 | 46,390 |
+| OrderedFinality | 11,958 | 11,709 | 7,077 |
+| Exclusion | 231,370 | 196,098 | 17,284 |
+| Liveness | 331,554 | 318,174 | 44,025 |
+| Balances | 5,228 | 5,285 | 3,051 |
+| Conservation | 1,026 | 981 | 646 |
+| Authorisation | 646 | 600 | 387 |
+| DailyLimit | 32 | 27 | 72 |
+| FundingStop | 69 | 67 | 23 |
+| CommandsOnce | 2,138 | 2,119 | 1,404 |
+| Holds | 338 | 316 | 233 |
+| Cancellation | 414 | 402 | 287 |
+| Matching | 75,590 | 71,638 | 12,339 |
+| SingleActiveNode | 33 | 31 | 8 |
+| LinearizableReads | 3,072 | 2,886 | 1,836 |
+| IdenticalStreams | 886,309 | 668,852 | 100,845 |
+| Privacy | 663,694 | 636,898 | 88,703 |
+| MinorityRefusal | 47 | 34 | 37 |
+| Clocks | 285 | 287 | 167 |
+| History | 1,075 | 1,015 | 585 |
+| Restore | 467 | 520 | 1,170 |
+| Audit | 8 | 8 | 8 |
+
+On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 executable under load, activated rules 4, and audited all 134 batches and 7,283 trades.
+`tools/rehearse_runbooks.py` passed too.
 
 ## Not covered
 

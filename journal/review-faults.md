@@ -51,6 +51,9 @@ A test is cited with its crate, or with `python` for `clients/python/tests`.
 | 32 | Old suspicions depose a leader | `consensus::followers_that_once_suspected_the_leader_keep_it_when_one_link_breaks` | port | The leader is deposed. |
 | 33 | Self-repair after a package upgrade | `kairn::a_replica_restarts_itself_after_its_executable_was_replaced` | port | The replica does not start again. |
 
+A second model repeated both sides. All 26 Rust tests and 14 Python cases fail on 5af8ed3, and pass on 01cbc6c. At first the port of fault 16 only ended with an error, because
+0.4.0 lacks its fixtures. The script now copies them, and that test fails as the table says.
+
 ## The limits of earlier reviews
 
 These come from [review.md](review.md), [safe-defaults.md](safe-defaults.md), [rejoin.md](rejoin.md) and [review-0.5.md](review-0.5.md). "Stated" means in [docs/guarantees.md](../docs/guarantees.md).
