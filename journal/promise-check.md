@@ -78,7 +78,7 @@ The first run of the new faults (seed 103) reported six violations, and all were
 
 ## A command from before a restore
 
-With four losses of data in a run, seeds 101 to 106 passed. With a loss every 25 s or so (`--recoveries`), three of four runs of 072f125 failed (seeds 201, 203 and 204).
+With four to six losses of data in a run, seeds 101 to 106 passed. With a loss every 25 s or so (a draft of `--recoveries`), three of four runs of 072f125 failed (seeds 201, 203 and 204).
 A member's node had a release or a cancellation in flight when the replicas died, and sent it to the restored ledger. That ledger did not know the trade's number, so the
 rejection used up the idempotency key, and the runbook's repeat was rejected too. Two trades stayed held, and one settled although both parties had cancelled it.
 
