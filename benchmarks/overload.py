@@ -25,7 +25,24 @@ ONE_CORE_CAPACITY = 300_000
 CORE_SETS = ["0-7", "8-15", "16-23", "24-31"]
 OUTAGE_START_SECONDS = 16
 OUTAGE_SECONDS = 180
-COLUMNS = ["version", "case", "offered_rate", "result", "accepted", "settled_in_first_batch", "settled_per_second", "ack_p99_ms", "light_ack_p50_ms", "light_ack_p99_ms", "finality_p99_ms", "replica_peak_mib", "max_excluded", "max_exclusion_us", "last_batch_with_backlog", "batch_finality_ms"]
+COLUMNS = [
+    "version",
+    "case",
+    "offered_rate",
+    "result",
+    "accepted",
+    "settled_in_first_batch",
+    "settled_per_second",
+    "ack_p99_ms",
+    "light_ack_p50_ms",
+    "light_ack_p99_ms",
+    "finality_p99_ms",
+    "replica_peak_mib",
+    "max_excluded",
+    "max_exclusion_us",
+    "last_batch_with_backlog",
+    "batch_finality_ms",
+]
 BATCH_LINE = re.compile(
     r"([\d.]+) s +batch \d+ final after (\d+) ms: (\d+) of \d+ trades(?:.*; (\d+) members excl)?"
 )
