@@ -104,7 +104,7 @@ updates, got the original trace up to the wait, and saw the seed pass for the in
 
 ## Seeds from 2,000,000, before release 0.5.0
 
-A seed costs 1.0 to 1.4 s of CPU in the `simulation` profile. The profile is still flat: no function has over 4%. Nine of the first 9,000 seeds failed, all for the harness.
+A seed costs 1.0 to 1.4 s of CPU in the `simulation` profile. The profile is still flat: no function has over 4%. Nine of the first 9,000 seeds failed, all for the harness. After the first two fixes below, the next 8,000 passed.
 
 | seeds | symptom | cause and fix |
 |---|---|---|

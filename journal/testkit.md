@@ -39,11 +39,11 @@ The harness then gained gateways and their faults, overload, lost machines, the 
 
 | | 0.4.0 | now |
 |---|--:|--:|
-| `kairn-sim`, `kairn-dst` and `kairn-verification`, or `kairn-testkit` | 14,255 | 15,179 |
+| `kairn-sim`, `kairn-dst` and `kairn-verification`, or `kairn-testkit` | 14,255 | 15,183 |
 | `kairn-scenario` | 3,986 | 2,720 |
-| the harness | 18,241 | 17,899 |
-| `kairn-audit`, a product of its own | 4,425 | 6,959 |
-| all five crates | 22,666 | 24,858 |
+| the harness | 18,241 | 17,903 |
+| `kairn-audit`, a product of its own | 4,425 | 6,999 |
+| all five crates | 22,666 | 24,902 |
 
 So the harness is 2% smaller, and with the auditor 10% larger. A search of `kairn-testkit` for repeated runs of four lines found only declarations and calls of `check!`, and
 reading it found three small copies of helpers, which are gone. A quarter less would need the removal of features, such as `bench-history` and the steps of `load`.
