@@ -138,7 +138,8 @@ These are the numbers of checks on 838a52c. None was violated.
 | Audit | 8 | 8 | 8 |
 
 On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 executable under load, activated rules 4, and audited all 134 batches and 7,283 trades.
-`tools/rehearse_runbooks.py` passed too.
+`tools/rehearse_runbooks.py` passed too. `kairn bench --batches 12 --faults all` settled and audited all 4,800,000 trades, without gateways (seed 420; 11 of 12 faults struck
+under load) and with four (seed 424; 13 of 16).
 
 ## Not covered
 
