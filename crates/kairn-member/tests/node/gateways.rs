@@ -156,15 +156,18 @@ async fn faulty_gateway_makes_no_member_miss_a_funding_call() {
 
 #[tokio::test(start_paused = true)]
 async fn member_funds_in_time_although_every_gateway_is_late() {
-    for misbehavior in [Misbehavior::Delay, Misbehavior::Drop] {
-        let network = Network::start(&[1; 6]).await;
-        let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else {
-            panic!()
-        };
-        network.gateways.iter().for_each(|it| _ = it.misbehavior.send_replace(misbehavior));
-        await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
-        assert_buyer_books(&network.buyer, 10, 0).await;
+    let network = Network::start(&[1; 6]).await;
+    let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else { panic!() };
+    // Pages and heartbeats still arrive, so no gateway seems to have failed.
+    let (links, delay) = (&network.fixture.cluster.network, Duration::from_secs(3));
+    for gateway in &network.gateways {
+        for replica in network.buyer.client().list_replicas() {
+            let (source, destination) = (get_host(gateway.info.id), get_replica_host(replica.id));
+            links.set_link_delay(&source, &destination, Some(delay..=delay));
+        }
     }
+    await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+    assert_buyer_books(&network.buyer, 10, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
