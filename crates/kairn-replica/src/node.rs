@@ -12,7 +12,7 @@ use kairn_protocol::{
 };
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Faults, ReplicaConfig,
@@ -63,6 +63,8 @@ pub(crate) struct Node {
     /// Whether the replica is in contact with a majority and has caught up. It then answers
     /// members, but reports itself serving only if it also has no pending repair.
     pub is_serving: watch::Sender<bool>,
+    /// When `is_serving` last changed while batches were scheduled, which a new network's start is not.
+    pub serving_change_time: Mutex<Option<Instant>>,
     pub is_disk_low: AtomicBool,
     pub faults: watch::Sender<Faults>,
 }
@@ -113,6 +115,8 @@ impl Node {
         self.consensus.update_report(|report| report.is_serving = is_serving);
         let was_serving = *self.is_serving.borrow();
         if was_serving != is_serving {
+            let is_scheduled = self.pipeline.borrow().pipeline.next_close_ms.is_some();
+            *self.serving_change_time.lock() = is_scheduled.then(Instant::now);
             self.is_serving.send_replace(is_serving);
         }
         was_serving

@@ -201,6 +201,7 @@ pub(crate) async fn run_replica_with_console(
         pipeline: watch::Sender::default(),
         urgent_events: watch::Sender::default(),
         is_serving: watch::Sender::default(),
+        serving_change_time: Mutex::default(),
         is_disk_low: Default::default(),
         faults: watch::Sender::default(),
         config,

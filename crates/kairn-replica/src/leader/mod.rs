@@ -27,6 +27,8 @@ const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the followers' reports are read while a batch awaits funding.
 const FUNDING_POLL_INTERVAL_MS: u64 = 20;
+/// After an outage all members reconnect at once. No funding timeout starts for this many of its length.
+const RECONNECTION_TIMEOUTS: u32 = 3;
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// About a second of entries at the peak rate.
 const MAX_LAG_ENTRIES: u64 = 250;
@@ -179,8 +181,7 @@ async fn schedule_batches(
             .unwrap_or_default();
         let mut view = PipelineView { last_certified, ..*pipeline.borrow_and_update() };
         let is_funding = view.last_called > view.pipeline.last_closed;
-        view.last_called =
-            view.last_funded.max(node.consensus.compute_network_progress().last_called);
+        view.last_called = view.last_funded.max(find_last_readable_call(node, &view));
         let now = Now {
             monotonic_ms: start.elapsed().as_millis() as u64,
             own_time_ms: node.consensus.get_own_time_ms(),
@@ -221,6 +222,15 @@ async fn schedule_batches(
             () = tokio::time::sleep(Duration::from_millis(wake_after_ms)) => {}
         }
     }
+}
+
+/// Returns the last batch whose funding calls every member can read.
+fn find_last_readable_call(node: &Node, view: &PipelineView) -> BatchId {
+    let reconnection_time = Duration::from_millis(view.funding_timeout_ms) * RECONNECTION_TIMEOUTS;
+    if node.serving_change_time.lock().is_some_and(|time| time.elapsed() < reconnection_time) {
+        return BatchId(0);
+    }
+    node.consensus.compute_network_progress().last_called
 }
 
 fn propose_entry(node: &Node, entry: &Entry) -> Proposal {

@@ -120,6 +120,21 @@ async fn outbox_of_a_long_outage_drains_without_a_rolled_trade() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn member_that_reconnects_slowly_after_an_outage_is_not_excluded() {
+    let mut fixture = Fixture::start().await;
+    revoke_standing_cap(&fixture).await;
+    fixture.wait_for_batch(ReplicaId(1), BatchId(1)).await;
+    fixture.purchase("before-the-outage").await;
+    (1..=5).for_each(|id| fixture.cluster.kill_replica(ReplicaId(id)));
+    sleep_ms(20_000).await;
+    (1..=5).for_each(|id| fixture.cluster.start_replica(ReplicaId(id)));
+    fixture.wait_for_status(ReplicaId(1), |it| it.is_serving).await;
+    // Twice the funding timeout.
+    sleep_ms(400).await;
+    fund_until_settled(&fixture, ReplicaId(1), 1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn stalled_majority_stops_trades_and_not_other_commands() {
     let mut fixture = Fixture::start().await;
     let (leader, followers) = (fixture.find_leader().await, list_followers(&fixture).await);
