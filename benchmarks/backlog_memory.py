@@ -3,7 +3,8 @@
 
 One member buys from four others at prices above its balance, until each pair is at its quota. The
 replica runs on one core. Linux only. Prints each node's peak resident MiB per phase as JSON, and
-fails if a node exits or a trade is missing.
+fails if a node exits or a trade is missing. RLIMIT_DATA also counts memory that the allocator has
+mapped and not touched, so a cap must be higher than the expected resident size.
 """
 
 import argparse
@@ -123,8 +124,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=Path, help="a release build of kairn")
     parser.add_argument("--trades", type=int, default=3_000_000, help="trades per seller")
-    parser.add_argument("--replica-mib", type=int, default=4096, help="the replica's RLIMIT_DATA")
-    parser.add_argument("--member-mib", type=int, default=1024, help="each seller's RLIMIT_DATA")
+    parser.add_argument("--replica-mib", type=int, default=3072, help="the replica's RLIMIT_DATA")
+    parser.add_argument("--member-mib", type=int, default=1536, help="each seller's RLIMIT_DATA")
     parser.add_argument("--first-port", type=int, default=7400, help="as for kairn init")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -69,7 +69,7 @@ def list_stages(is_release_0_4: bool) -> dict[str, Stage]:
     default_batches = 12 if is_release_0_4 else 20
     default = f"--workload dealer-default --outage-batches {default_batches}"
     outage_fault = "" if is_release_0_4 else "--faults outage"
-    outage = Case("outage", 40_000, f"{ONE_CORE} --batches 20 {outage_fault}", 270, is_release_0_4)
+    outage = Case("outage", 40_000, f"{ONE_CORE} --batches 20 {outage_fault}", 420, is_release_0_4)
     flood = Case("flood", 40_000, f"{ONE_CORE} --workload unpayable-flood --batches 12")
 
     def create_load(name: str, rate: int, batch_count: int, options: str = ONE_CORE) -> Case:

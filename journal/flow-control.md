@@ -17,13 +17,13 @@ call after its timeout. Adaptive intervals reacted to the latency, but limited m
 |---|---|
 | Reports | A follower's reply to an append or heartbeat says what both stages have applied. That adds no packet. While a window is full, the leader asks every 15 ms. A 0.4.0 follower sends none, and counts as level with the leader. |
 | Windows | The trades that a majority has not acknowledged are at most what it acknowledged in 80 ms. Those that it has not published are at most one second's. |
-| Batch | At most 4 million trades a core, and what fits the smallest replica's memory. A quarter is available at once, and the rest evenly until the close. |
+| Batch | At most 4 million trades a core less 1 million, and what fits the smallest replica's memory. A quarter is available at once, and the rest evenly until the close. |
 | Order | Other commands go first, in their own window. Trade groups leave by fair queueing over bytes. |
 | Funding timeout | It starts when every serving replica has published the calls and those are a majority, and starts again after an outage. |
 | A slow replica | An overloaded leader pauses for it, for at most a third of the time. It stops serving when `Admission` is 0.5 s behind a majority's, or `Settlement` 1.5 s. |
 
 The memory limit assumes 768 bytes for each trade of a batch. That is an estimate from about 300 bytes for a funded batch,
-with room for three batches in flight; it was not tried under a memory cap.
+with room for three batches in flight. A 1-core replica with batches of 3 million peaked at 1.5 GiB.
 
 ## Options
 
@@ -60,3 +60,45 @@ Fairness was visible there. The dealer offered 600,000 trades/s, and got about 3
 
 The pause for a slow replica is shown only in a model (`windows.rs`): a follower that is 10% slower stays within 200 ms and sets the rate, and one at half
 the speed costs under 2%.
+
+## Starved machines
+
+On separate, noisy machines, 600,000 trades/s through gateways did not drain in 100 s, and in other runs funded members were excluded. On a quiet host neither happened.
+Both appeared once three 1-core replicas, or four gateways, shared their cores with busy loops. Each figure is one run of `kairn load` on a host with a load of 40 to 190,
+so only the large differences count.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each member kept 65,536 trades in flight: 20 million in all, or minutes of work. A fair round over 320 full groups outlasted the gateways' 3 s timeout, so they sent everything again. | A member's window is what was answered in the last second, and its groups shrink with it. A gateway's timeout is 3 s more than the longest recent wait. These were measured only together. | A replica received 5.8 GB for 5.9 million trades. The rate fell from 149,000 to 24,000/s. | 1.0 GB for 12 million, and no decline. A replica's CPU time per trade fell from 6 to 3.6 µs. |
+| Before an overload every member saved a full share, so all counted as light, and went ahead of the busiest. | An empty queue leaves each a 32nd. | At 600,000/s, in two runs: light p99 13.8 and 14.2 s; 224,000/s | 8.1 and 8.7 s; 255,000 and 297,000/s |
+| A dealer's node had trades acknowledged faster than it could book them, so its call waited behind them. | Acknowledged trades that are not in the books are limited to half a second of booking. | With a dealer at nice 12 beside a busy loop, its trades rolled in 5 batches; 2.7 million at most | 3 batches; 1.2 million |
+| A funding answer tried one slow gateway after another, for a second each. A late batch was looked for at doubling intervals. | The answer also goes to a replica after 400 ms. The interval is a quarter of the lateness. | Gateways at nice 15: 9, 1 and 7 members excluded, in batches 1, 4 and 7 | 35 and 1, in batches 1 and 3. The test in virtual time fails without the copy. |
+| After an outage, the funding timeout ran while 320 members reconnected to slow replicas. | No timeout starts until the leader has served for three of its lengths. | 113 and 47 members excluded | none |
+
+A wrong guess: the replicas' 3.3 to 3.6 GiB with starved gateways were blamed on batches of 4 million. With 3 million they took the same, and the cause is not known.
+The lower limit stayed, because all later measurements used it. Its own gain was not measured.
+
+| Not built | Why |
+|---|---|
+| Start the timeout when half of the members have answered | It does not help the members of one slow gateway, and a silent half would cost the others more than one timeout. |
+| Let gateways report that they have delivered the calls | An untrusted party could then delay every batch. |
+| Limit unbooked trades by the achieved rate, and not by the books' speed | A healthy dealer would wait whenever it verifies a statement. |
+
+What remains:
+
+- A node looks for an overdue call only after it has seen one call. A slow gateway can therefore cost it the first batch after its start.
+- A member's window does not limit the trades that its counterparties submit. A node too slow for those is excluded.
+- The light members' ack p99 is seconds. The class includes members just below the equal share, whose bursts exceed it; that this is the cause was not shown.
+- Rates of 600,000/s and more settle 276,000/s and not 300,000. The last batches hold few trades, probably the dealer's alone at its byte quota.
+
+## Tests of the known faults
+
+| | fault of 0.4.0 | test |
+|--:|---|---|
+| 34 | Overload excludes funded members | `replica::followers_that_publish_calls_after_the_funding_timeout_exclude_nobody`, `replica::stalled_majority_stops_trades_and_not_other_commands` |
+| 35 | So does the drain after an outage | `replica::outbox_of_a_long_outage_drains_without_a_rolled_trade`, `replica::member_that_reconnects_slowly_after_an_outage_is_not_excluded` |
+| 36 | A slow disk delays funding | `member::funds_every_batch_while_the_disk_stalls_and_then_stores_them_in_one_file` |
+| 37 | A swap larger than a slice never settles | `ledger::swap_larger_than_a_slice_settles_whole_when_its_member_returns` |
+| 38 | A swap waits for another member's backlog | `ledger::swap_does_not_wait_for_the_backlog_of_another_member` |
+| 39 | An unchanged backlog fills disks | `ledger::unchanged_backlog_is_neither_read_nor_listed` |
+| 40 | A flood exhausts a counterparty's memory | `ledger::quotas_count_rolled_trades_and_the_unsettled_trades_of_a_pair`; `benchmarks/backlog_memory.py` checks the sizes |
