@@ -88,6 +88,10 @@ What remains:
 
 - A node looks for an overdue call only after it has seen one call. A slow gateway can therefore cost it the first batch after its start.
 - A member's window does not limit the trades that its counterparties submit. A node too slow for those is excluded.
+- On separate 1-core machines, before the time to reconnect was added, the first batch after a pause of 180 s excluded 130 funded members. The drain then ran at 50,000 to 80,000/s
+  for 50 s, a third of the capacity. The cause of that rate is not known. The smaller groups are now below the size limit of hedging, which may add copies.
+- On separate 8-core machines at 2,000,000/s, ack p99 was 0.5 to 4.2 s after these windows and 194 ms before. In the worst run the dealer was 5 s behind during the first 25 s.
+  A window grows slowly while a round trip takes most of its period, and the limit on unbooked trades delays a dealer whose books lag. Neither was isolated.
 - The light members' ack p99 is seconds. The class includes members just below the equal share, whose bursts exceed it; that this is the cause was not shown.
 - Rates of 600,000/s and more settle 276,000/s and not 300,000. The last batches hold few trades, probably the dealer's alone at its byte quota.
 
