@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kairn_protocol::{
     BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, HistoryEpochId,
     LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId,
-    TradeAcks, TradeGroup, decode, decode_sequence, encode_into, prefetch_line,
+    TradeAcks, TradeGroup, decode, decode_sequence, encode_into,
 };
 
 use crate::{
@@ -172,10 +172,7 @@ impl<'a> Streams<'a> {
     /// Consumes the next event of `stream`, which the current entry must have caused.
     #[inline]
     pub(crate) fn take_event(&mut self, stream: StreamId, name: &'static str) -> Check<&'a [u8]> {
-        let frames = self.frames.get_mut(stream.to_index());
-        // Hundreds of streams are read in turn, which is more than the processor prefetches.
-        let frames = frames.inspect(|frames| prefetch_line(frames.as_slices().0, 128));
-        match frames.and_then(VecDeque::pop_front) {
+        match self.frames.get_mut(stream.to_index()).and_then(VecDeque::pop_front) {
             Some((log_index, Some(event))) if log_index == self.log_index => Ok(event),
             _ => Err(ViolationKind::MissingEvent { stream, event: name }),
         }

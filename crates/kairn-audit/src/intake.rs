@@ -2,8 +2,7 @@
 
 use kairn_protocol::{
     AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, Trade, TradeAck,
-    TradeDate, TradeGroup, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
-    prefetch_line,
+    TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
@@ -46,16 +45,6 @@ impl Intake {
     ) -> &mut AgreementState {
         get_or_extend(get_or_extend(&mut self.agreements, submitter), counterparty)
     }
-
-    /// Loads the agreements of all rows ahead of the replay, so that their cache misses overlap.
-    fn prefetch_agreements(&self, submitter: MemberId, group: &TradeGroup) {
-        let Some(agreements) = self.agreements.get(submitter.to_index()) else { return };
-        for row in group.iter_rows().map_while(Result::ok) {
-            prefetch_line(row.id_suffix, 512);
-            let offset = row.terms.counterparty.to_index() * size_of::<AgreementState>();
-            prefetch_line(agreements, offset);
-        }
-    }
 }
 
 #[inline]
@@ -80,7 +69,6 @@ impl Auditor {
                 (decoded.recorded.command.signer, "it has no answer for each row");
             return Err(ViolationKind::InvalidCommand { signer, cause });
         };
-        self.intake.prefetch_agreements(submitter, group);
         let trade_date = group.trade_date;
         let (first_index, mut effects) = (self.pending.collecting.len(), GroupEffects::default());
         for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
