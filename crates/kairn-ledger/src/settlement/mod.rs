@@ -236,12 +236,6 @@ impl Settlement {
             .map(|batch| batch.frozen.batch_id)
     }
 
-    /// Returns whether the batch of [`Self::get_funding_batch`] has retried or carried trades.
-    pub fn is_funding_retried_trades(&self) -> bool {
-        let frozen = self.get_funding_batch().map(|_| &self.open_batches[0].frozen);
-        frozen.is_some_and(|frozen| frozen.retried_count > 0 || frozen.carried.is_some())
-    }
-
     /// Returns the result of the batch whose funding has closed, until it settles.
     pub fn proposal(&self) -> Option<&Arc<Proposal>> {
         self.closed_batch.as_ref().map(|batch| &batch.proposal)

@@ -3,7 +3,6 @@
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use kairn_ledger::{AdmittedEntry, Progress, Settlement, SettlementOutput, Step};
-use kairn_platform::Threading;
 use kairn_protocol::{BatchId, BatchTimings, EventBuffer, LogIndex};
 use kairn_storage::History;
 use tokio::{
@@ -26,8 +25,6 @@ const FREEZE_STEP_PAUSE_FACTOR: u32 = 8;
 const MIN_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(50);
 /// A step that page faults made slow must not postpone the others beyond the `Freeze`.
 const MAX_FREEZE_STEP_PAUSE: Duration = Duration::from_millis(250);
-/// At the peak, a replica that keeps up starts to close a million retried trades within this time.
-const MAX_LOW_PRIORITY_TIME: Duration = Duration::from_millis(300);
 
 /// What `Admission` hands to `Settlement`, in log order.
 pub(super) enum Admitted {
@@ -52,7 +49,6 @@ pub(super) struct SettlementStage {
     history: History,
     events: EventBuffer,
     next_freeze_step: Instant,
-    last_freeze: Instant,
 }
 
 /// How long an entry and its steps took.
@@ -66,33 +62,20 @@ struct EntryTimes {
 impl SettlementStage {
     pub fn new(node: Arc<Node>, history: History, index: LogIndex) -> Self {
         publish_restored(&node, &mut node.settlement.lock(), index);
-        let now = Instant::now();
         Self {
             node,
             history,
             events: EventBuffer::with_implicit_trades(),
-            next_freeze_step: now,
-            last_freeze: now,
+            next_freeze_step: Instant::now(),
         }
     }
 
     pub async fn run(mut self, mut input: mpsc::Receiver<Admitted>) -> Result<(), ReplicaError> {
         while let Some(admitted) = input.recv().await {
-            self.run_step(|stage| stage.apply_admitted(admitted))?;
-            while input.is_empty() && self.run_step(Self::prepare_step) {}
+            self.apply_admitted(admitted)?;
+            while input.is_empty() && self.prepare_step() {}
         }
         Ok(())
-    }
-
-    /// A batch with retried trades takes several times the usual work to close, and on one core
-    /// acknowledgements would queue behind it. So its steps run in the netting pool, which has a
-    /// lower priority, until the batch is late.
-    fn run_step<T: Send>(&mut self, step: impl FnOnce(&mut Self) -> T + Send) -> T {
-        let is_low_priority = self.node.core_count == 1
-            && self.node.environment.threading == Threading::Threads
-            && self.last_freeze.elapsed() < MAX_LOW_PRIORITY_TIME
-            && self.node.settlement.lock().is_funding_retried_trades();
-        if is_low_priority { rayon::scope(|_| step(self)) } else { step(self) }
     }
 
     fn apply_admitted(&mut self, admitted: Admitted) -> Result<(), ReplicaError> {
@@ -165,12 +148,8 @@ impl SettlementStage {
             let times = EntryTimes { total_us: get_elapsed_us(start), ..times.take() };
             self.history.append(index, events)?;
             if let Some(progress) = output.progress {
-                match &progress {
-                    Progress::Frozen { .. } => self.last_freeze = start,
-                    Progress::FundingClosed(_) => {}
-                    Progress::Settled { report, .. } => {
-                        self.history.seal(report.certificate.result.batch_id, index)?
-                    }
+                if let Progress::Settled { report, .. } = &progress {
+                    self.history.seal(report.certificate.result.batch_id, index)?;
                 }
                 record_progress(node, progress, &times);
             }
