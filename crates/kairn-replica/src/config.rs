@@ -77,9 +77,10 @@ pub struct Tuning {
     /// Has no effect. It is read so that the files of release 0.4.0 load.
     #[serde(rename = "prefault_bytes", skip_serializing)]
     pub obsolete_prefault_bytes: u64,
-    /// Has no effect either.
-    #[serde(rename = "min_prefault_bytes", skip_serializing)]
-    pub obsolete_min_prefault_bytes: u64,
+    /// The heap memory that is touched at start, whatever the network's size. With 4 GiB, a cold start
+    /// at 2,000,000 trades/s had an ack p99 of 93 to 112 ms instead of 171 to 578. It is 0 because the
+    /// memory stays resident; set it if a new process must take such a rate at once. See `journal/memory.md`.
+    pub min_prefault_bytes: u64,
     /// A sorted run of the trade-id index holds 2 to this power records; from 6 to 20.
     pub index_run_bits: u32,
 }
@@ -99,7 +100,7 @@ impl Default for Tuning {
             local_history_batches: 8_640,
             scrub_bytes_per_second: 4 << 20,
             obsolete_prefault_bytes: 0,
-            obsolete_min_prefault_bytes: 0,
+            min_prefault_bytes: 0,
             index_run_bits: kairn_storage::TradeIndexOptions::default().run_bits,
         }
     }
@@ -196,10 +197,10 @@ mod tests {
         let path = directory.path().join("replica.toml");
         let text = "id = 1\nnetwork_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\n\
             listen_address = '127.0.0.1:7400'\nallow_lost_majority = false\n\
-            [tuning]\nprefault_bytes = 536870912\nmin_prefault_bytes = 0\n";
+            [tuning]\nprefault_bytes = 536870912\n";
         std::fs::write(&path, text).unwrap();
         kairn_api::save_toml(&path, &ReplicaConfig::load(&path).unwrap()).unwrap();
         let written = std::fs::read_to_string(&path).unwrap();
-        assert!(!written.contains("prefault") && !written.contains("majority"), "{written}");
+        assert!(!written.contains("\nprefault") && !written.contains("majority"), "{written}");
     }
 }
