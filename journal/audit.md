@@ -158,3 +158,15 @@ With those changed, the two agreed on 4,000 random histories of 900 steps; the t
 None of the others was built. **Ids per party** kept the 56-byte claim: the row index shrank to 16 bits, which made
 room for the counterparty. **Request keys and deposit references** stay in memory. They are few beside the trades, and
 a deferred check would have needed a second kind of claim.
+
+## Keeping up with 2,000,000 trades/s
+
+The history of `kairn bench --replicas 1 --gateways 4 --rate 2000000 --batches 3` has 60 million trades in format 2. `kairn audit --directory` on a quiet 32-core host, three alternating runs:
+
+| version | seconds | CPU seconds |
+|---|---|---|
+| kept | 22.0, 24.2, 22.2 | 148 to 156 |
+| prefetches of agreements and events, and each member's trades hashed in parallel before a `Freeze` | 22.5, 22.9, 23.6 | 167 to 175 |
+
+That is 2.5 to 2.7 million trades/s. **Wrong guess:** from a profile on a busy host, where the serial replay took 450 ns a trade, that it could not keep up. The changes shortened that thread's work, but it
+then waited for the hashing, in which every job decodes all rows. They were dropped.

@@ -63,3 +63,45 @@ One event for a run of received trades would remove the per-trade frames from th
 
 Both versions are read in place, and each chunk and each trade date has one. A replica starts to write version 2 when it loads or builds a snapshot under rules 4,
 because no 0.4.0 replica can exist then, and none can return.
+
+The tests crash the log, the index and history at every disk operation across that change. A member node does convert its checkpoint and its funding switch, and
+`migration.rs` of the command-line tests crashes that at each of the 25 or 33 operations of a start. Its first version passed with the switch removed before the stop was written,
+because the fixture's stream records the stop too. It now checks the files.
+
+## Towards 75 bytes
+
+The table above is from before two further changes. The log packs the ids of large records. Decoding every number of a row saved 1.7 bytes more, but cost the log's thread as much as history's, so
+that was taken back. The index's rows instead got widths that follow their values, which gives 25.1 bytes a key.
+
+`kairn bench --replicas 1 --replica-cores 8 --gateways 4 --rate 2000000 --batches 3`, three alternating runs on a quiet host. "After" also reuses buffers (`memory.md`), which touches neither thread.
+
+| per trade | before | after |
+|---|---|---|
+| the log's thread, ns | 131, 122, 113 | 67, 67, 68 |
+| the index's thread, ns | 200, 134, 126 | 141, 142, 141 |
+| bytes written, with provisioning | 79.2, 78.3, 78.8 | 77.3, 77.8, 78.2 |
+| the whole replica, µs | 2.37, 1.87, 1.77 | 1.73, 1.78, 1.80 |
+
+So the log's thread gains 55 ns and the index's loses about 10, and a byte is saved. The total is within the noise. Both budgets are still **missed**. History holds 23.9 bytes a trade and the index 25.1.
+The other 29 are the log, its partly filled pages, which each sync writes again, and the snapshots' state. The index stores 91 bits of each key, which a fingerprint and a reference into history
+would replace; that makes every duplicate read a tile, and was not built.
+
+## Each stage at 2,000,000 trades/s
+
+From the "after" runs. The one replica serves every member's events, which four followers otherwise share. The last column is the rate at which the stage fills one core.
+
+| threads | ns a trade | serial | limit, million trades/s |
+|---|--:|---|--:|
+| clients: links, replies and events | 472 to 500 | no | |
+| preparation and Raft | 410 to 426 | no | |
+| `Admission` | 202 to 214 | yes | 4.7 |
+| `Settlement` | 188 to 192 | yes | 5.2 |
+| the index | 141 to 142 | yes | 7.0 |
+| history | 126 to 130 | yes | 7.7 |
+| netting | 97 to 99 | no | |
+| the log | 67 to 68 | yes | 14 |
+| all, on 8 cores | 1,730 to 1,800 | | 4.4 |
+| a disk of 200 MB/s, at 78 bytes | | | 2.6 |
+
+The disk is still the first limit. The profile is flat: apart from page faults and the backlog, no function had more than 3.5% of the samples, on a busy host. Compiling with one code generation unit gave 1.72, 1.76 and 1.70 µs,
+which is within the noise. It was not adopted.

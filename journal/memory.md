@@ -65,7 +65,7 @@ held 146 to 159 MiB for 64 MiB of events), and a member's array of balances has 
 ## Choice
 
 jemalloc with one arena, never purged (`crates/kairn/src/allocator.rs`). A replica touches 32 bytes per
-(member, asset), up to `prefault_bytes`, on a low-priority thread: a test network of four members touches
+(member, asset), up to 512 MiB, on a low-priority thread: a test network of four members touches
 nothing, and the association's gets 512 MiB.
 
 The page cache needs fresh pages too. History leaves it 48 spans after it is written, so that its pages
@@ -76,4 +76,38 @@ fingerprint and makes `Admission` read a block.
 
 At 1,000,000 trades/s the heap grows by 2 GiB in the first seconds of load, and touching it cost acknowledgements up to 2.8 s
 (`capacity.md`). Touching that much by default would break the 2 GiB limit of the association's replicas. So it is a setting,
-`min_prefault_bytes`, which `kairn init` and `kairn bench` fill in for such a rate.
+`min_prefault_bytes`, which `kairn init` and `kairn bench` filled in for such a rate until release 0.5.0.
+
+## Reusing the batch's buffers
+
+The aim was no fresh page under a steady load, with no setting. The collecting batch now starts small, and moves into the buffers of the batch that has just settled,
+so one large buffer serves where two alternated. The headroom thread and the key `prefault_bytes` are gone. At 40,000 trades/s a replica's resident size stayed at
+740 to 741 MiB through six batches. The fixed 512 MiB stay: on separate 1-core machines, ack p99 was 140 to 183 ms without any prefaulting, against 91 to 120 (before the reuse).
+
+`kairn bench --replicas 1 --replica-cores 8 --gateways 4 --rate 2000000 --batches 3`, three alternating runs on a quiet host:
+
+| | ack p99, ms | finality p99, ms | peak resident, MiB | resident MiB every 10 s, in one run |
+|---|---|---|---|---|
+| headroom thread, and 4 GiB prefaulted | 95, 93, 112 | 2,624, 684, 653 | 6,776 to 7,553 | 5,404, 6,444, 6,757 |
+| reuse, and 512 MiB prefaulted | 171, 578, 516 | 721, 772, 743 | 2,745 to 2,777 | 1,448, 2,602, 2,728, 2,744 |
+
+**Wrong guess:** that the first batch could then do without prefaulting. It came from one run on separate machines, in which prefaulting had an ack p99 of 2,343 ms against 184.
+Three later runs of 12 batches there, without it, had 481, 1,999 and 4,227 ms, nearly all from the first 13 s; one with 4 GiB had 194. The heap grows by 2 GiB or more in the first
+batch, through huge-page faults of 4 ms or more on the stages' threads. So `min_prefault_bytes` was removed and then restored. **With the defaults, a cold start at this rate misses the target.**
+
+Not built: following the accepted rate with `MADV_POPULATE_WRITE` on a freed range of the heap, from several threads. Unlike allocating and touching, it would not take the
+free memory away from the stages meanwhile.
+
+## Priorities
+
+Three 1-core replicas with two gateways on a quiet host and a tmpfs; the four variants side by side, on eight cores each, in three rounds.
+
+| variant | 100,000/s: ack p99, ms | finality p99, ms | a default at 80,000/s: ack p99, ms | finality p50, ms |
+|---|---|---|---|---|
+| as before | 102, 99, 101 | 280, 285, 288 | 96, 97, 91 | 355, 327, 300 |
+| a close with a backlog at the usual priority | 93, 97, 100 | 273, 255, 258 | 90, 92, 95 | 328, 340, 314 |
+| niceness 5, whatever the cores | 102, 110, 98 | 281, 283, 274 | 89, 96, 94 | 344, 317, 334 |
+| no niceness | 101, 98, 105 | 283, 281, 313 | 99, 91, 98 | 351, 330, 322 |
+
+No variant differs beyond the noise: the second row runs the first one's code at 100,000/s. The low-priority close, with its timer and its core-count branch, was removed. The niceness stays,
+unproven either way. These replicas were about half idle, and 320 members shared five cores with the gateways, so the runs say nothing of a saturated core, which is what it is for.
