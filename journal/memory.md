@@ -91,7 +91,7 @@ so one large buffer serves where two alternated. The headroom thread and the key
 | headroom thread, and 4 GiB prefaulted | 95, 93, 112 | 2,624, 684, 653 | 6,776 to 7,553 | 5,404, 6,444, 6,757 |
 | reuse, and 512 MiB prefaulted | 171, 578, 516 | 721, 772, 743 | 2,745 to 2,777 | 1,448, 2,602, 2,728, 2,744 |
 
-**Wrong guess:** that the first batch could then do without prefaulting. It came from one run on separate machines, in which prefaulting had an ack p99 of 2,343 ms against 184.
+**Wrong guess:** that the first batch could then do without prefaulting. It came from a comparison on separate machines, in which prefaulting had an ack p99 of 2,343 ms against 184.
 Three later runs of 12 batches there, without it, had 481, 1,999 and 4,227 ms, nearly all from the first 13 s; one with 4 GiB had 194. The heap grows by 2 GiB or more in the first
 batch, through huge-page faults of 4 ms or more on the stages' threads. So `min_prefault_bytes` was removed and then restored. **With the defaults, a cold start at this rate misses the target.**
 
