@@ -109,3 +109,25 @@ keep to one, because the order decides between rows with the same id.
   `Trade` and `TradeResult`, which are now structs that the garbage collector does not track. Per trade, building
   fell from 2.91 to 0.59 us and decoding from 2.23 to 0.36 us, and a request without retries skips 0.3 us of
   merging. The building thread also yields the interpreter lock every 500 trades; that was not measured alone.
+
+## Release 0.5.0
+
+[Performance](../docs/performance.md#interfaces) has the figures. The nine submissions of 1,000,000 trades through each interface took these seconds.
+In each group of three, the first two went to one cluster on a tmpfs, and the third to a new cluster on disk.
+
+| interface | round 1 | round 2 | round 3 |
+|---|--:|--:|--:|
+| `kairn submit` | 1.75, 1.62, 0.86 | 0.89, 0.82, 0.87 | 1.64, 1.37, 1.45 |
+| HTTP | 0.99, 1.42, 1.07 | 0.95, 1.00, 1.05 | 1.69, 1.41, 1.50 |
+| Python | 2.73, 3.17, 2.47 | 2.81, 2.51, 2.83 | 3.68, 4.26, 3.63 |
+
+- **Repeated ids.** `kairn submit` checks a whole file before it sends anything. In a profile, its hash table of keys took 230 of the 415 ms of the main thread.
+  The parsing threads now hash each key, and the main thread sorts the hashes in 17 ms. It builds a table only if two are equal. The whole command was not timed
+  against the earlier version on a quiet host.
+- **The spread between runs** is probably page faults. On a busy host, clearing new pages was 56% of the nodes' samples in a first submission of 2.7 s, and under 5% in
+  the fifth, of 1.4 s. The quiet runs were not profiled.
+- **A stall of 7 s** in one trial looked like a fault of flow control. The pair had reached its quota of 3,000,000 unsettled trades, and waited for the next batch.
+- **Not done: `kairn verify`** is the slowest step of a reconciliation. 58% of its time is serde_json's reader, which takes one byte at a time from a stream. A faster one needs
+  the whole file mapped, or a splitter of our own in front of the verifier.
+
+`kairn status 2>&1 | head -1` aborted during an outage, because `eprintln!` panics on a closed pipe. No test had closed standard error.
