@@ -124,7 +124,7 @@ In each group of three, the first two went to one cluster on a tmpfs, and the th
 - **Repeated ids.** `kairn submit` checks a whole file before it sends anything. In a profile, its hash table of keys took 230 of the 415 ms of the main thread.
   The parsing threads now hash each key, and the main thread sorts the hashes in 17 ms. It builds a table only if two are equal. The whole command was not timed
   against the earlier version on a quiet host.
-- **The spread between runs** is probably page faults. On a busy host, clearing new pages was 56% of the nodes' samples in a first submission of 2.7 s, and under 5% in
+- **The spread between runs** is probably page faults. On a busy host, clearing new pages was 56% of the nodes' samples in a first submission of 2.7 s, and under 6% in
   the fifth, of 1.4 s. The quiet runs were not profiled.
 - **A stall of 7 s** in one trial looked like a fault of flow control. The pair had reached its quota of 3,000,000 unsettled trades, and waited for the next batch.
 - **Not done: `kairn verify`** is the slowest step of a reconciliation. 58% of its time is serde_json's reader, which takes one byte at a time from a stream. A faster one needs
