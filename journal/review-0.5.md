@@ -180,10 +180,10 @@ with 2 probes. The ledger's model and its restored twin then passed 300 seeds of
 
 # Review of the last changes, and of the gateways' authentication
 
-A fourth review, by a model that wrote none of the code, began at c281109. It read the packed log records, the derived `TradeReceived` events and the trade tables;
+A fourth review covered c281109 to 65db052. The model that did it wrote only the fixes below, which no second model has read. It read the packed log records, the derived `TradeReceived` events and the trade tables;
 the summary of terms; the commit point; the changes to netting; the outbox; the splitting of a submission's body; the statements with gaps and their verifier; the
 manifests with endorsements; and the transport of `kairn-api`, `kairn-http` and `kairn-consensus`. It read the authentication again from the member's tags to the opened page.
-It did not read the console, the command line, the CSV reader, or most of the process harness.
+It did not read the console, most of the command line, the CSV reader, or most of the process harness. It did not open the source of openraft, tonic, hyper or rustls.
 
 ## Findings
 
@@ -192,7 +192,7 @@ Each has a test that failed before its fix.
 | finding | before the fix | test |
 |---|---|---|
 | **A rejected trade settled.** A back office that is told `queued` repeats the trade, as the Python client does by itself. The repeat could overtake the first copy, and be rejected, before that copy was accepted. 4a187be covered only a crash. | the rejected trade settled | `resubmission_after_a_timeout_does_not_overtake_the_queued_trade` |
-| **A cancellation reached another trade.** The promise check found it. A node sent a command again after a restore, when its trade number belonged to another trade; or the restored ledger rejected it, which used up its key. | the cancellation applied | `command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused` |
+| **A cancellation reached another trade.** The promise check found it. A node sent a command again after a restore, when its trade number belonged to another trade; or the restored ledger rejected it, which used up its key. | wrong in 7 of the check's 8 runs, and then in none | `command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused` |
 | A gateway's forgeries in a member's name filled that member's lane at the leader, also when the member did not use the gateway. | 3.6 s for one command, against 56 ms | `gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands` |
 | A gateway that had one authentic refusal of a command could repeat it for ever, and the member stayed. | a timeout | `gateway_that_repeats_an_authentic_refusal_delays_a_trade_by_under_two_seconds` |
 | A member and a gateway together can make replicas disagree. This is **still true by default**; `verify_all_signatures` excludes it. | a restarted replica never rejoined | `verify_all_signatures_keeps_replicas_equal_when_a_member_and_a_gateway_collude` |
@@ -234,6 +234,8 @@ Each has a test that failed before its fix.
 | 2c4bfa1 | Faults start after the opening caps are granted. | **Narrower** by the first round trip of a run. The test was wrong: it dropped the answer to a command that it could not repeat. |
 | 10dcc47, `wrong-clock` | Skips a shift that forms a wrong majority only with a clock that was corrected under 2.5 s ago. | **Narrower**, as assumption A5 now is. The product was not changed: the leader still combines readings of different ages. |
 | 5e79ed6, 41dfb91 | Chosen faults bring their rules; a node whose promotion failed gets no command. | As strict: only the setup changed. |
+| abed5f0 | A faulty gateway has five times the weight in a seed. | Stricter for gateways; in those seeds the other faults strike less often. |
+| bfd17bf, `member_funds_in_time_although_every_gateway_is_late` | Delays the gateways' links by 3 s, in place of misbehaviors. | Stricter: the old form passed without the fix that it tests. |
 | c0da246 | The promise check requires a reason for a rejected hold, release or cancellation. | Stricter. |
 | 7c73282, the ledger's `rewind_corrects_a_genesis_time_that_is_ahead` | Freezes at the close that the operator set, and not 10 s before it. | As strict: the assertions are the same. |
 
