@@ -94,7 +94,7 @@ the trade's batch has closed. That rule found three cases in the record of seed 
 
 ## The check of release 0.5.0
 
-Release builds ran on one machine of 32 cores, whose load average was mostly above 100, so the runs say nothing about speed.
+Release builds ran on one machine of 32 cores, whose load average was often above 100, so the runs say nothing about speed.
 
 | commit | runs that passed | runs that failed |
 |---|---|---|
@@ -102,43 +102,48 @@ Release builds ran on one machine of 32 cores, whose load average was mostly abo
 | 072f125 | 106; 202 with recoveries | 201, 203 and 204, as above |
 | 4f4ffba | 107; 201, 203 and 204 with recoveries | |
 | 838a52c | 108, 109; 205 with recoveries; `--attach` on loopback, with kills of one to five replicas | the first `--attach`, which was too short to reach a suspension |
+| a428588 | 110; 206 with recoveries | 111, with one violation of Restore |
 
-These are the numbers of checks on 838a52c. None was violated.
+**Seed 111.** The runbook said that a replica stops if its disk holds an abandoned batch. One returned with the log of abandoned batches, but with a snapshot from before the backup.
+It replaced the end of its log, settled the new batches, and served. Every digest that was read from it was the new history's, and no other rule was violated. Its files were not audited,
+because the check erased them. The runbook now describes this case. The check still requires a stop, so it can fail in this way again; a replacement would have to audit those files.
 
-| promise | seed 108 | seed 109 | seed 205, `--recoveries` |
+These are the numbers of checks on a428588. That was the only violation.
+
+| promise | seed 110 | seed 111 | seed 206, `--recoveries` |
 |---|--:|--:|--:|
-| TradeDurability | 1,152,836 | 1,130,723 | 158,361 |
-| ExactlyOnce | 1,186,749 | 1,119,900 | 147,210 |
+| TradeDurability | 1,136,096 | 1,404,983 | 142,588 |
+| ExactlyOnce | 1,061,691 | 1,364,506 | 133,379 |
 | Outbox | 1 | 1 | 1 |
-| Rejections | 204,537 | 14,581 | 1,492 |
-| Agreements | 293 | 287 | 184 |
-| Suspension | 10 | 10 | 6 |
-| FrozenPositions | 8,939 | 8,865 | 5,073 |
-| Atomicity | 335,927 | 322,496 | 46,390 |
-| OrderedFinality | 11,958 | 11,709 | 7,077 |
-| Exclusion | 231,370 | 196,098 | 17,284 |
-| Liveness | 331,554 | 318,174 | 44,025 |
-| Balances | 5,228 | 5,285 | 3,051 |
-| Conservation | 1,026 | 981 | 646 |
-| Authorisation | 646 | 600 | 387 |
-| DailyLimit | 32 | 27 | 72 |
-| FundingStop | 69 | 67 | 23 |
-| CommandsOnce | 2,138 | 2,119 | 1,404 |
-| Holds | 338 | 316 | 233 |
-| Cancellation | 414 | 402 | 287 |
-| Matching | 75,590 | 71,638 | 12,339 |
-| SingleActiveNode | 33 | 31 | 8 |
-| LinearizableReads | 3,072 | 2,886 | 1,836 |
-| IdenticalStreams | 886,309 | 668,852 | 100,845 |
-| Privacy | 663,694 | 636,898 | 88,703 |
-| MinorityRefusal | 47 | 34 | 37 |
-| Clocks | 285 | 287 | 167 |
-| History | 1,075 | 1,015 | 585 |
-| Restore | 467 | 520 | 1,170 |
+| Rejections | 346,476 | 13,683 | 1,558 |
+| Agreements | 220 | 249 | 148 |
+| Suspension | 6 | 6 | 6 |
+| FrozenPositions | 5,221 | 5,676 | 2,852 |
+| Atomicity | 328,544 | 402,995 | 40,883 |
+| OrderedFinality | 8,304 | 9,129 | 4,909 |
+| Exclusion | 115,717 | 188,811 | 15,452 |
+| Liveness | 325,988 | 400,170 | 39,549 |
+| Balances | 4,440 | 5,257 | 2,637 |
+| Conservation | 1,070 | 1,227 | 707 |
+| Authorisation | 421 | 490 | 233 |
+| DailyLimit | 29 | 30 | 43 |
+| FundingStop | 52 | 49 | 20 |
+| CommandsOnce | 2,233 | 2,622 | 1,465 |
+| Holds | 264 | 328 | 215 |
+| Cancellation | 307 | 397 | 227 |
+| Matching | 73,686 | 94,373 | 10,954 |
+| SingleActiveNode | 31 | 32 | 10 |
+| LinearizableReads | 3,772 | 4,736 | 2,292 |
+| IdenticalStreams | 1,014,057 | 833,309 | 90,191 |
+| Privacy | 652,459 | 800,879 | 79,722 |
+| MinorityRefusal | 77 | 78 | 39 |
+| Clocks | 149 | 158 | 82 |
+| History | 660 | 740 | 375 |
+| Restore | 1,016 | 866 | 2,354 |
 | Audit | 8 | 8 | 8 |
 
-On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 executable under load, activated rules 4, and audited all 134 batches and 7,283 trades.
-`tools/rehearse_runbooks.py` passed too. `kairn bench --batches 12 --faults all` settled and audited all 4,800,000 trades, without gateways (seed 420; 11 of 12 faults struck
+On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 executable under load, activated rules 4, and audited all 73 batches and 6,007 trades.
+`tools/rehearse_runbooks.py` passed too. On 838a52c, `kairn bench --batches 12 --faults all` settled and audited all 4,800,000 trades, without gateways (seed 420; 11 of 12 faults struck
 under load) and with four (seed 424; 13 of 16).
 
 ## Not covered
