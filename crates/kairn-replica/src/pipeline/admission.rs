@@ -6,7 +6,7 @@ use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
 use kairn_protocol::LogIndex;
-use kairn_storage::{PartialLookup, TradeIndex};
+use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{Prepared, prepare_committed, settlement::Admitted};
@@ -64,8 +64,8 @@ impl AdmissionStage {
                             self.replace_state(state).await;
                         }
                         Err(Ok(fatal_error)) => return Err(fatal_error.into()),
-                        // The sender offers a snapshot again.
-                        Err(Err(_)) => {}
+                        // After any other error, the sender offers a snapshot again.
+                        Err(Err(error)) => find_disk_failure(error).map_or(Ok(()), Err)?,
                     }
                     let _ = done.send(result);
                 }
@@ -158,6 +158,13 @@ impl AdmissionStage {
         publish_directory(&self.node, &current);
         publish_progress(&self.node, &current, index);
     }
+}
+
+/// Returns a download's `error` if this replica's disk caused it. Its store then refuses every write.
+fn find_disk_failure(error: anyhow::Error) -> Option<ReplicaError> {
+    let error =
+        error.downcast().map(ReplicaError::Storage).or_else(anyhow::Error::downcast).ok()?;
+    matches!(error, ReplicaError::Storage(StorageError::Io(_))).then_some(error)
 }
 
 /// Stops a build that would collect a batch under older rules than the log demands.
