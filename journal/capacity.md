@@ -168,3 +168,23 @@ heartbeats, and the pacer is off without new trades. What remains is a stall of 
 the check does not retry, and a connection has 3 s. Its error now says how far the stream got, and in what time.
 
 A chunk that no peer supplies was requested from each of them every 250 ms. That interval now doubles up to 8 s, per chunk.
+
+## Release 0.5.0 at two million, and on a thousand machines
+
+[Performance](../docs/performance.md#b-capacity) has the final runs. B's three runs and its variants, the table by members, A's other rates, and E and H on separate machines used e2eb673. A's runs on 41 machines used
+e770532 with a trace. The runs on 320 machines added the lower broadcast threshold to 65272d4. G also had the time to reconnect, and the runs with `min_prefault_bytes` used 5b065a1.
+G has one clean run, because the cluster's time ended before the second was merged. The following runs came before all those, one run each of three batches.
+
+| Build, at 2,000,000/s | Gateways | Members' machines | Ack p50 / p99 | Finality p99 |
+|---|---|--:|--:|--:|
+| no tick; the dealer uses four gateways; 4 GiB prefaulted | 32 of 1 core | 61 | 56 / 3,981 ms, with an election | 3.0 s |
+| the tick; the dealer uses eight gateways and reads its events from a replica; 4 GiB prefaulted | the same | 61 | 40 / 194 ms | 3.7 s |
+| no prefaulting; the members' windows follow their rates; eight partial groups (six batches) | 8 of 4 cores | 7 | 42 / 3,670 ms | 1.7 s |
+| the same with a tick of 6 ms | the same | 7 | 134 / 6,357 ms | 4.2 s |
+| the same with the tick of 12 ms, at 3,000,000/s | the same | 7 | 2,136,639/s accepted | 6.7 s |
+
+The guess was that the end of prefaulting alone made the first batch slow. With 4 GiB prefaulted again, the final build still had an ack p99 of 537 ms, against 194 in the second row.
+The two also differ in the members' windows, and in having 53 members in one process, each with cold memory. Neither was isolated. A window that starts at its largest size is the next thing to try.
+
+On 1,000 machines, the mixed workload at 1,000,000/s showed the next bottleneck. Its low balances excluded 275 to 685 of 957 members in every batch. Exclusion took at most 50 ms, but readmission took 21 s
+on the first batch's 10 million trades, and 3 to 6 s on batches of two million. Flow control then held the intake at about 100,000/s. Readmission needs a bound on its work in a batch, which is a change of the rules.

@@ -146,6 +146,11 @@ On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 
 `tools/rehearse_runbooks.py` passed too. On 838a52c, `kairn bench --batches 12 --faults all` settled and audited all 4,800,000 trades, without gateways (seed 420; 11 of 12 faults struck
 under load) and with four (seed 424; 13 of 16).
 
+## Power loss on separate machines
+
+`--attach` ran on 35ec2cf with five 2-core replicas on their own machines, for 150 s (seed 301). All five lost power four times, once 3 s after their restart, and single replicas lost it
+during a one-way partition and during a full one. Unsynced writes were dropped each time. The check found no violation of the 27 promises that this mode covers, with 480,616 settled trades.
+
 ## Not covered
 
 Dishonest nodes, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.

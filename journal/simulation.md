@@ -118,3 +118,13 @@ Chosen faults now bring the rules that they need, and the script runs each faili
 A new kind of fault changes every seed's choice of faults. After `postpone-close` was added, none of the 200 default seeds caught `unsealed-page-accepted`, which seed 22 had caught.
 A run with only `faulty-gateway` caught it in 19 of 60 seeds. That kind has five misbehaviors and had the weight of one fault, so it now has five times the weight.
 Three of the default seeds then caught the defect, which is still a thin margin.
+
+## The run of 100,000 seeds for release 0.5.0
+
+Seeds from 10,000,000 ran at a428588. None of the failures showed a wrong answer or a loss.
+
+| Seed | Symptom | Cause | State |
+|---|---|---|---|
+| 10078204 | A follower never caught up after its disk had been full. | A write failed during a snapshot download. The store then refused every later write, and the replica retried for ever. | Fixed: it stops, as after any other failed write. |
+| 10041422 | After a restore, a replica stopped and reported an abandoned history that it did not have. | Probably it had applied entries between the fork point and `BeginEpoch`, so it still had the old epoch when a snapshot arrived. | Open. The error's instruction repairs it. |
+| 10007909 | A member's only node stopped as superseded, after an empty disk and then a failed one. | Not isolated. Probably it had no record of its own claim of the node epoch. | Open. The member must promote the node. |
