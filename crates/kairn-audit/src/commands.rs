@@ -218,7 +218,7 @@ impl Auditor {
                 directory.remove_key(Principal::Replica(*replica));
             }
             Command::SetSchedule { first_close_ms } => {
-                self.schedule.next_close_ms = Some(*first_close_ms)
+                self.schedule.set_next_close(*first_close_ms)
             }
             Command::SetPaused { is_paused } => self.replay_pause(*is_paused, streams)?,
             Command::SetGateway(info) => directory.set_key(Principal::Gateway(info.id), info.key),

@@ -9,7 +9,9 @@ const MIN_EARLY_TOLERANCE_MS: u64 = 60_000;
 
 pub(crate) struct Schedule {
     /// `None` until the operator sets the schedule.
-    pub(crate) next_close_ms: Option<u64>,
+    next_close_ms: Option<u64>,
+    /// Whether the operator set `next_close_ms`, and no batch has frozen since.
+    is_close_from_operator: bool,
     pub(crate) is_paused: bool,
     /// Each rules version, by its first batch.
     rules_versions: BTreeMap<BatchId, u32>,
@@ -19,15 +21,20 @@ impl Schedule {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         Self {
             next_close_ms: None,
+            is_close_from_operator: false,
             is_paused: false,
             rules_versions: [(BatchId(0), genesis.rules_version)].into(),
         }
     }
 
+    pub(crate) fn set_next_close(&mut self, close_ms: u64) {
+        (self.next_close_ms, self.is_close_from_operator) = (Some(close_ms), true);
+    }
+
     /// Returns the close of `batch_id`, which freezes at `time_ms`, and schedules the next.
     ///
     /// Closes stay whole intervals apart. The next is the first one after `time_ms`, but a freeze
-    /// that is slightly early counts as on time.
+    /// that is slightly early counts as on time. From rules 4, none may precede the operator's close.
     pub(crate) fn take_close_time_ms(
         &mut self,
         batch_id: BatchId,
@@ -38,6 +45,9 @@ impl Schedule {
         let (lateness_ms, interval_ms) =
             (i128::from(time_ms) - i128::from(close_ms), i128::from(parameters.batch_interval_ms));
         let has_rules_4 = self.get_rules_version(batch_id) >= RULES_4;
+        if std::mem::take(&mut self.is_close_from_operator) && has_rules_4 && lateness_ms < 0 {
+            return None;
+        }
         let tolerance_ms = match has_rules_4 {
             true => parameters.batch_interval_ms.max(MIN_EARLY_TOLERANCE_MS),
             false => parameters.max_clock_step_ms,

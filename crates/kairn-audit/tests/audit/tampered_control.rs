@@ -4,7 +4,7 @@ use kairn_audit::ViolationKind::*;
 use kairn_protocol::*;
 
 use crate::{
-    history::{assert_last_ack, assert_last_invalid, audit_last_edit},
+    history::{assert_last_ack, assert_last_invalid, audit_last_edit, audit_last_payload},
     network::{BANK, BOND, BUYER, Network, TRADE_DATE, build_purchase},
 };
 
@@ -60,6 +60,16 @@ fn detects_a_close_that_is_dated_after_an_early_freeze() {
     network.freeze_batch_at_offset(-60_001);
     let kind = audit_last_edit(network, |chunk, _| chunk.get_call_mut(0).close_time_ms += 60_001);
     assert_eq!(kind, WrongFundingCall { member: MemberId(0), field: "close_time_ms" });
+}
+
+#[test]
+fn detects_a_freeze_before_a_postponed_close() {
+    let mut network = Network::default();
+    let close_ms = network.get_pipeline().next_close_ms.unwrap();
+    network.execute(Principal::Operator, &Command::SetSchedule { first_close_ms: close_ms });
+    let postponement = Command::SetSchedule { first_close_ms: close_ms + DAY_MS };
+    let kind = audit_last_payload(network, encode(&postponement).to_vec());
+    assert_eq!(kind, WrongPhase { step: "Freeze", batch_id: BatchId(1) });
 }
 
 /// Begins history epoch 5, and resumes settlement.
