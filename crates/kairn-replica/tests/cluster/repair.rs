@@ -89,6 +89,26 @@ async fn failed_sync_stops_the_replica() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_disk_during_a_snapshot_download_stops_the_replica() {
+    let mut fixture = Fixture::start().await;
+    let (first, replica) = (fixture.purchase("first").await, fixture.find_follower().await);
+    fixture.wait_for_batch(replica, BatchId(10)).await;
+    fixture.cluster.replace_disk(replica, None);
+    fixture.cluster.start_replica(replica);
+    let disk = fixture.cluster.get_machine(replica).disk.clone();
+    while list_files_named(&disk, "snapshots/files").is_empty() {
+        sleep_ms(1).await;
+    }
+    disk.set_capacity(0);
+    sleep_ms(100).await;
+    disk.set_capacity(u64::MAX);
+    let error = fixture.cluster.take_failure(replica).await;
+    assert!(matches!(error, Some(ReplicaError::Storage(_))), "{error:?}");
+    fixture.cluster.start_replica(replica);
+    check_rebuilt(&mut fixture, replica, first).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_the_data_directory_of_another_replica() {
     let mut fixture = Fixture::start().await;
     let image = fixture.cluster.get_machine(ReplicaId(1)).disk.clone_image();
