@@ -149,6 +149,23 @@ fn stopping_each_follower_in_turn_barely_delays_acknowledgements() {
 }
 
 #[test]
+fn fault_record_separates_the_members_of_a_killed_follower_from_the_others() {
+    // No follower lags here, so either has none of the 32 members with a probability of 2^-32.
+    let mut settings = Settings { replica_count: 3, ..build_settings(1, 6) };
+    settings.workload.member_count = 32;
+    let result =
+        simulate(&settings, async |cluster| cluster.inject_in_turn(&[FaultKind::Kill]).await);
+    let fault = &result.unwrap().report.faults[0];
+    assert_eq!(fault.struck_members.member_count + fault.other_members.member_count, 32);
+    for group in [&fault.struck_members, &fault.other_members] {
+        assert!(
+            group.member_count > 0 && group.trade_count > 0 && group.finality_count > 0,
+            "{fault:?}"
+        );
+    }
+}
+
+#[test]
 fn resubmission_after_an_outage_across_midnight_duplicates_nothing() {
     check_faults(5, 30, async |cluster, replicas| {
         let genesis = &cluster.monitor.endpoint.network.genesis;

@@ -190,7 +190,6 @@ fn check_member_faults(gateway_count: usize) {
 
 #[test]
 fn bench_reports_the_members_of_a_killed_follower_apart_from_the_others() {
-    // With 32 members on two followers, either has none with a probability of 2^-32.
     let arguments = "bench --rate 400 --members 32 --instruments 30 --batch-interval-ms 1000 \
                      --batches 6 --replicas 3 --faults kill";
     let report = get_report(&Workspace::new(), arguments);
@@ -200,8 +199,11 @@ fn bench_reports_the_members_of_a_killed_follower_apart_from_the_others() {
     let get_counts =
         |key: &str| ["struck_members", "other_members"].map(|it| fault[it][key].as_u64().unwrap());
     assert_eq!(get_counts("member_count").iter().sum::<u64>(), 32);
-    for key in ["member_count", "trade_count", "finality_count"] {
-        assert!(!get_counts(key).contains(&0), "{key} in {fault}");
+    // Members leave a follower that lags, so on a busy host either group can be empty.
+    // `fault_record_separates_the_members_of_a_killed_follower_from_the_others` requires both.
+    let find_zeros = |key| get_counts(key).map(|count| count == 0);
+    for key in ["trade_count", "finality_count"] {
+        assert_eq!(find_zeros(key), find_zeros("member_count"), "{key} in {fault}");
     }
 }
 
