@@ -40,3 +40,15 @@ crash. So a replica whose vote is of a later epoch than its ledger stores neithe
 
 `kairn-replica/tests/cluster/history_epochs.rs` builds such a tail, with a `Settle` that asks for a snapshot. With the second design its first test got a fork at index 1 in place of 24,
 and its second a certified snapshot of the tail. The auditor now keeps the index of each `Settle`, 8 bytes a batch, and requires the exact `last_settled`.
+
+## A replica that falls behind before `BeginEpoch`
+
+A replica installs a snapshot only if its own state is in that snapshot's history. Seed 10041422 cut one off after it had applied the new leader's first entries, and before `BeginEpoch`.
+Its ledger still had the old epoch, at an index beyond the fork, so it stopped and reported an abandoned history.
+
+| the replica's own epoch is | result |
+|---|---|
+| That of its vote | Not built. A replica that missed the restore stores the new vote before it is offered a snapshot, and would pass. |
+| **That of its last entry's term, if the ledger's is earlier** | Chosen. Only a leader of that epoch can have appended the entry, and Raft's log matching covers all earlier ones. |
+
+One case still stops a sound replica: it has applied part of the old leader's tail but no entry of the new leader, and is then cut off until the log is purged. The error's instruction repairs it.

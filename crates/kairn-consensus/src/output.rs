@@ -24,6 +24,11 @@ impl ApplyPoint {
         self.log_id.index
     }
 
+    /// Returns the term of the leader that appended the entry.
+    pub fn get_term(&self) -> u64 {
+        self.log_id.ballot.term
+    }
+
     /// Returns the voters, of both halves if the membership is joint.
     pub fn get_voters(&self) -> BTreeSet<ReplicaId> {
         self.membership.collect_voters()

@@ -27,6 +27,8 @@ pub(super) struct AdmissionStage {
     trade_index: TradeIndex,
     settlement: mpsc::Sender<Admitted>,
     backlog: Arc<Semaphore>,
+    /// The term of the last applied entry, unless a snapshot covers it.
+    applied_term: Option<u64>,
 }
 
 impl AdmissionStage {
@@ -38,7 +40,7 @@ impl AdmissionStage {
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
-        Self { node, trade_index, settlement, backlog }
+        Self { node, trade_index, settlement, backlog, applied_term: None }
     }
 
     pub async fn run(mut self, mut input: mpsc::Receiver<Prepared>) -> Result<(), ReplicaError> {
@@ -55,7 +57,13 @@ impl AdmissionStage {
                     }
                 }
                 Prepared::InstallSnapshot { snapshot, sender, done } => {
-                    let state = snapshot::download_snapshot(&self.node, &snapshot, sender).await;
+                    let state = snapshot::download_snapshot(
+                        &self.node,
+                        &snapshot,
+                        sender,
+                        self.applied_term,
+                    )
+                    .await;
                     let result = state.as_ref().map(drop).map_err(|error| format!("{error:#}"));
                     tracing::info!(index = snapshot.point.get_index(), %sender, ?result, "snapshot download ended");
                     match state.map_err(anyhow::Error::downcast::<FatalError>) {
@@ -83,6 +91,7 @@ impl AdmissionStage {
         // The genesis state has index 0 too, like the log's first entry.
         let last_index = node.admission_progress.borrow().index;
         assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
+        self.applied_term = Some(point.get_term());
         let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
@@ -152,7 +161,7 @@ impl AdmissionStage {
         // The other stage ends only when the whole replica does.
         let _ = replaced.await;
         *self.node.trade_index.write() = trade_index.get_reader();
-        self.trade_index = trade_index;
+        (self.trade_index, self.applied_term) = (trade_index, None);
         let mut current = self.node.admission.lock();
         *current = admission;
         publish_directory(&self.node, &current);

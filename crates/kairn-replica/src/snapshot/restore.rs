@@ -5,11 +5,12 @@ use std::{io, path::PathBuf};
 use anyhow::ensure;
 use bytes::Bytes;
 use kairn_consensus::{FatalError, SnapshotPoint};
+use kairn_coordinator::rejoin::compute_epoch;
 use kairn_ledger::{Admission, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Digest, Genesis, LogIndex, NetworkId, RULES_4, ReplicaId, decode, is_attested_by_majority,
-    is_in_history,
+    Digest, Genesis, HistoryEpochId, LogIndex, NetworkId, RULES_4, ReplicaId, decode,
+    is_attested_by_majority, is_in_history,
 };
 use kairn_storage::{
     Manifest, Snapshot, SnapshotStore, StorageError, StoredFile, TradeIndex, TradeIndexOptions,
@@ -130,6 +131,7 @@ pub(crate) async fn download_snapshot(
     node: &Node,
     offer: &SnapshotPoint,
     sender: ReplicaId,
+    applied_term: Option<u64>,
 ) -> anyhow::Result<LedgerState> {
     let (store, index) = (&node.snapshots.store, offer.point.get_index());
     let last_file = Mutex::new(None);
@@ -154,7 +156,9 @@ pub(crate) async fn download_snapshot(
     let state = load_snapshot(&node.environment, &node.config.tuning, store, &snapshot)?;
     verify_snapshot(&snapshot, &state, node.network_id)?;
     // An installation keeps the local history chunks, which are wrong if a restore abandoned them.
+    // An epoch's leader commits entries before its `BeginEpoch`, and only their term shows that epoch.
     let own_epoch = node.pipeline.borrow().history_epoch;
+    let own_epoch = own_epoch.max(HistoryEpochId(applied_term.map_or(0, compute_epoch)));
     let own_index = node.admission_progress.borrow().index;
     ensure!(
         is_in_history(state.admission.history_epochs(), own_epoch, own_index),

@@ -94,11 +94,10 @@ async fn epoch_forks_between_the_applied_entries_and_a_deposed_leaders_tail() {
     check_fork(loss).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn tail_that_commits_before_the_epoch_begins_is_neither_served_nor_recorded_as_shared() {
-    let mut loss = lose_all_disks_but_the_deposed_leaders(1).await;
+/// Starts the cluster, and returns a voter that stops after the others have rejoined. The leader has
+/// then committed the tail, and waits for that voter's commit point before it begins the epoch.
+async fn start_with_delayed_epoch(loss: &mut Loss) -> ReplicaId {
     let (fixture, survivor) = (&mut loss.fixture, &loss.survivor);
-    // The leader waits for the commit point of a voter that stops after the others have rejoined.
     let stopped_replica = list_others(survivor.replica).last().unwrap();
     for id in list_others(stopped_replica) {
         let hosts = [stopped_replica, id].map(get_replica_host);
@@ -114,6 +113,14 @@ async fn tail_that_commits_before_the_epoch_begins_is_neither_served_nor_recorde
     }
     fixture.cluster.kill_replica(stopped_replica);
     sleep_ms(2_000).await;
+    stopped_replica
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_that_commits_before_the_epoch_begins_is_neither_served_nor_recorded_as_shared() {
+    let mut loss = lose_all_disks_but_the_deposed_leaders(1).await;
+    start_with_delayed_epoch(&mut loss).await;
+    let (fixture, survivor) = (&mut loss.fixture, &loss.survivor);
     let status = fixture.get_status(survivor.replica).await.unwrap();
     assert_eq!(status.pipeline.last_settled, survivor.pipeline.last_settled.next());
     assert!(!status.is_serving && status.snapshot_index < loss.abandoned_index, "{status:?}");
@@ -122,4 +129,28 @@ async fn tail_that_commits_before_the_epoch_begins_is_neither_served_nor_recorde
     fixture.cluster.network.heal();
     fixture.cluster.start_all();
     check_fork(loss).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_was_cut_off_just_before_the_epoch_began_installs_a_snapshot() {
+    let mut loss = lose_all_disks_but_the_deposed_leaders(1).await;
+    let stopped_replica = start_with_delayed_epoch(&mut loss).await;
+    let fixture = &mut loss.fixture;
+    let leader = fixture.get_status(loss.survivor.replica).await.unwrap().leader.unwrap();
+    let follower = list_others(leader).find(|id| *id != stopped_replica).unwrap();
+    let status = fixture.get_status(follower).await.unwrap();
+    assert!(!status.is_serving && status.applied_index > loss.abandoned_index, "{status:?}");
+    for id in list_others(follower) {
+        let hosts = [id, follower].map(get_replica_host);
+        fixture.cluster.network.set_link_blocked(&hosts[0], &hosts[1], true);
+    }
+    fixture.cluster.start_replica(stopped_replica);
+    fixture.wait_for_status(leader, |status| status.is_serving).await;
+    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    let batch_id = BatchId(status.pipeline.last_settled.0 + 25);
+    fixture.wait_for_batch(leader, batch_id).await;
+
+    fixture.cluster.network.reset_connections(&get_replica_host(follower));
+    fixture.cluster.network.heal();
+    fixture.wait_for_batch(follower, batch_id).await;
 }
