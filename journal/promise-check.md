@@ -28,6 +28,8 @@ It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `repor
     a wrong clock; a kill during a key rotation; a key recovery; and the default and suspension of the dealer.
   - Gateways: loss of all, pauses, one-way partitions, removal and readmission, and 64,000 trades at once against a quota of 10,000 a batch.
 - **Runbooks in succession.** A replacement, a restore, a lost majority, takeovers, erased disks and a kill of every process then follow each other without a delay.
+- **Control files.** Last, two leaders die at a `Freeze` with three batches in flight, one after its commit and one before, and a third computes a wrong result and must be outvoted.
+  The brief names both cases. They need an executable with the test harness.
 - **Loss of data.** Replicas are killed again while they recover. Answers from the start of the backup until the recovery are exempt. Their requests are repeated, and those answers are checked.
 
 ### Replicas on other machines
@@ -106,7 +108,7 @@ Release builds ran on one machine of 32 cores, whose load average was often abov
 
 **Seed 111.** The runbook said that a replica stops if its disk holds an abandoned batch. One returned with the log of abandoned batches, but with a snapshot from before the backup.
 It replaced the end of its log, settled the new batches, and served. Every digest that was read from it was the new history's, and no other rule was violated. Its files were not audited,
-because the check erased them. The runbook now describes this case. The check still requires a stop, so it can fail in this way again; a replacement would have to audit those files.
+because the check erased them. The runbook now describes this case. The check was [replaced](#a-replica-that-missed-a-restore).
 
 These are the numbers of checks on a428588. That was the only violation.
 
@@ -146,6 +148,40 @@ On the same commit, `tools/rehearse_upgrade.py` upgraded a network of the 0.4.0 
 `tools/rehearse_runbooks.py` passed too. On 838a52c, `kairn bench --batches 12 --faults all` settled and audited all 4,800,000 trades, without gateways (seed 420; 11 of 12 faults struck
 under load) and with four (seed 424; 13 of 16).
 
+## A replica that missed a restore
+
+In seed 111 the check was wrong. The promise is that no replica serves an abandoned history, and a stop is only one way to keep it. A replica with a snapshot from before the backup
+has no abandoned state after its start, and Raft replaces its log. The old check had two more gaps. Chance decided on which side of the backup the snapshot was. And the others kept
+64 MiB of log, so a wait of 12 batches did not make them offer a snapshot.
+
+`abandoned_disks.py` returns two replicas at once, and reads the abandoned batches from both throughout. In some runs the others first purge their logs.
+
+- One has a snapshot from after the backup, and must stop.
+- The other has abandoned chunks, and usually an earlier snapshot. Only then may it rejoin. The audit must then pass on its files, and from a host that reaches no other replica, with a peer's last digest.
+  None of its files may equal an abandoned chunk, and it must publish a new snapshot, which needs a majority with the same state. It keeps that disk for the rest of the run.
+
+| premise removed | violations |
+|---|---|
+| The first replica keeps its current disk. | It did not stop. |
+| An abandoned chunk is copied into the replica that rejoined. | Both audits, and the search of its files. |
+
+| run on b33a73f | result |
+|---|---|
+| 111, before the control files were added | passed; the replica rejoined |
+| 112 | passed; it rejoined after a purge |
+| 207, with `--recoveries --duration 200 --rate 600` | passed; three rejoined, two of them after a purge |
+
+### An abandoned chunk with a valid certificate
+
+Reading how a replica judges its old chunks suggested a fault that no seed had reached. A directed run reproduced it on b33a73f.
+
+1. With `delay_settle`, a backup ended between the `CloseFunding` and the `Settle` of batch 7. A deposit followed, so it was in chunk 7. One replica's disk was saved, with an earlier snapshot.
+2. After the restore, batch 7 settled with the same certificate, but its chunk had other events. The replicas took a snapshot there, and purged their logs.
+3. The saved disk returned, and installed that snapshot. `is_own_chunk_valid` compared only the certificate, and put the old chunk 7 back.
+
+The replica served, and `kairn status` exited with 0. The audit failed at batch 8, both on its files and through it. So a certificate does not identify a chunk across a restore.
+The new check would report this state, but its random timing is unlikely to produce it.
+
 ## Power loss on separate machines
 
 `--attach` ran on 35ec2cf with five 2-core replicas on their own machines, for 150 s (seed 301). All five lost power four times, once 3 s after their restart, and single replicas lost it
@@ -153,5 +189,5 @@ during a one-way partition and during a full one. Unsynced writes were dropped e
 
 ## Not covered
 
-Dishonest nodes, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
+Dishonest nodes, delayed commands, earlier rules, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
 [The upgrade](upgrade.md) has its own script. Signatures are checked only by `kairn audit` and `kairn verify`.

@@ -31,11 +31,14 @@ REPLICA_COUNT, GATEWAY_COUNT = 5, 2
 FIRST_API_PORT, FIRST_GATEWAY_PORT = 7300, 7600
 
 COMMON_CONFIG = 'network_file = "../../network.toml"\nkey_file = "key.pem"\n'
+# The defaults of docs/deployment.md.
+LOG_RETENTION_OPTIONS = {"retained_log_bytes": 64 << 20, "max_retained_log_bytes": 4 << 30}
 REPLICA_CONFIG = """data_directory = "data"
 lost_replicas = []
 [tuning]
 snapshot_interval_batches = 5
-"""
+[consensus]
+""" + "".join(f"{key} = {value}\n" for key, value in LOG_RETENTION_OPTIONS.items())
 
 
 def list_member_nodes(bic: str) -> list[str]:

@@ -159,6 +159,14 @@ class RoutedNetwork(LocalNetwork):
         with self._process_lock:
             return self._processes.pop(node)
 
+    @contextmanager
+    def allow_exit(self, node: str) -> Iterator[subprocess.Popen[bytes]]:
+        """Detach the node's process for the duration of the block."""
+        process = self.detach_process(node)
+        yield process
+        with self._process_lock:
+            self._processes[node] = process
+
     def crash_nodes(self, *nodes: str) -> None:
         self.check_nodes_running()
         processes = [self.detach_process(node) for node in nodes]

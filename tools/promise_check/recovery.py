@@ -19,8 +19,8 @@ EXIT_TIMEOUT_SECONDS = 30
 LOSS_SECONDS = 2.5
 
 
-def restore_backup(injector: Injector, saved_node: str | None = None) -> None:
-    """Keep an image of the abandoned disk of `saved_node`."""
+def restore_backup(injector: Injector, before_crash: Callable[[], None] = lambda: None) -> None:
+    """`before_crash` runs after the backup, on the history that will be lost."""
     network = injector.network
     interval = injector.record.begin_interval("data_loss")
     shutil.rmtree(network.directory / "backup", ignore_errors=True)
@@ -28,10 +28,8 @@ def restore_backup(injector: Injector, saved_node: str | None = None) -> None:
     # The second backup is incremental, and holds everything that was acknowledged before it.
     interval.start = injector.record.get_time()
     network.run_command("backup", "backup")
+    before_crash()
     time.sleep(LOSS_SECONDS)
-    if saved_node:
-        network.wait_for_batches(2)
-        network.save_disk_image(saved_node)
 
     def restore_replica(node: str) -> None:
         network.erase_disk(node)
@@ -43,25 +41,6 @@ def restore_backup(injector: Injector, saved_node: str | None = None) -> None:
 
     crash_replicas(injector.recorder)
     recover_network(injector, interval, restore_replica)
-
-
-def return_replica_after_restore(injector: Injector) -> None:
-    """A replica whose disk holds abandoned batches must stop."""
-    network, record = injector.network, injector.record
-    node = injector.generator.choice(network.replicas)
-    restore_backup(injector, node)
-    # After enough batches, the others offer it a snapshot instead of their log.
-    network.wait_for_batches(injector.generator.choice((0, 12)))
-    interval = record.begin_interval("abandoned_disk")
-    interval.replicas = [get_node_id(node)]
-    with network.crash_and_restart(node):
-        network.restore_disk_image(node)
-    has_stopped = has_stopped_with(network, node, network.detach_process(node), "abandoned entries")
-    record.add_observation("Restore", f"whether {node} stopped", has_stopped, True)
-    interval.end = record.get_time()
-    network.erase_disk(node)
-    network.start_nodes(node)
-    network.wait_for_all_replicas()
 
 
 def has_stopped_with(

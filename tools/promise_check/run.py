@@ -21,8 +21,10 @@ from functools import partial
 from pathlib import Path
 
 from . import readers
+from .abandoned_disks import return_replicas_after_restore
 from .arguments import parse_arguments
 from .checker import check_record
+from .control_faults import compute_wrong_result, crash_leaders_at_freeze
 from .founding import (
     MEMBERS,
     create_genesis,
@@ -47,7 +49,6 @@ from .recovery import (
     lose_majority_after_deposing_leader,
     lose_majority_of_disks,
     restore_backup,
-    return_replica_after_restore,
 )
 from .replica_faults import (
     REPLICA_FAULTS,
@@ -72,12 +73,14 @@ CONSECUTIVE_FAULTS: list[Fault] = [
     crash_all_replicas,
     crash_every_node,
     damage_replica_files,
+    crash_leaders_at_freeze,
+    compute_wrong_result,
 ]
 DATA_LOSSES: list[Fault] = [
     restore_backup,
     *[lose_majority_of_disks] * 2,
     lose_majority_after_deposing_leader,
-    return_replica_after_restore,
+    return_replicas_after_restore,
 ]
 FAULTS_AFTER_RECOVERY: list[Fault] = [
     overlap_replica_faults,
@@ -195,7 +198,7 @@ class Run:
     def _inject_every_fault(self) -> None:
         """Run the sequences concurrently in three parts, with a loss of data between the parts."""
         generator = self._generator
-        losses = generator.sample([return_replica_after_restore, lose_majority_of_disks], 2)
+        losses = generator.sample([return_replicas_after_restore, lose_majority_of_disks], 2)
         sequences = [
             (generator.sample(faults, len(faults)), delay) for faults, delay in FAULT_SEQUENCES
         ]
