@@ -182,6 +182,10 @@ Reading how a replica judges its old chunks suggested a fault that no seed had r
 The replica served, and `kairn status` exited with 0. The audit failed at batch 8, both on its files and through it. So a certificate does not identify a chunk across a restore.
 The new check would report this state, but its random timing is unlikely to produce it.
 
+A replica now reuses such a chunk only if its last log index is also in the surviving history. Under earlier rules a certificate names no epoch, so after a restore the replica copies
+the chunk from a peer instead, and keeps its own file until then. `abandoned_chunk_is_replaced_although_its_certificate_survived_the_restore` has the steps. The archive compares
+a chunk's events, and a backup its log indexes, so neither relies on the certificate alone.
+
 ## Power loss on separate machines
 
 `--attach` ran on 35ec2cf with five 2-core replicas on their own machines, for 150 s (seed 301). All five lost power four times, once 3 s after their restart, and single replicas lost it

@@ -5,7 +5,9 @@
 //! has that batch.
 
 use anyhow::{Context, ensure};
-use kairn_protocol::{BatchId, Digest, ReplicaId, is_in_history};
+use kairn_protocol::{
+    BatchId, Digest, Event, HistoryEpochId, ReplicaId, StreamId, decode_events, is_in_history,
+};
 use kairn_storage::{Chunk, HistoryHandle};
 
 use super::{
@@ -53,14 +55,29 @@ fn check_certificate(
 }
 
 /// Returns whether `chunk`, which this replica wrote before it restarted, was not abandoned since.
+///
+/// Its certificate does not show that: a batch whose `CloseFunding` survives a restore settles with
+/// the same one, but with other events before its `Settle`.
 pub(super) fn is_own_chunk_valid(node: &Node, chunk: &Chunk) -> bool {
-    let Ok(result) = chunk.read_certificate().map(|it| it.result) else { return false };
-    if let Some(digest) = find_settlement_digest(node, chunk.get_batch_id()) {
-        return digest == result.compute_digest();
-    }
-    let (admission, epoch) = (node.admission.lock(), result.context.unwrap_or_default().epoch);
+    let digest = find_settlement_digest(node, chunk.get_batch_id());
+    let Ok(epoch) = check_certificate(node, chunk, digest).and_then(|_| read_last_epoch(chunk))
+    else {
+        return false;
+    };
+    let admission = node.admission.lock();
     admission.chain().batch_id >= chunk.get_batch_id()
         && is_in_history(admission.history_epochs(), epoch, chunk.get_through_index())
+}
+
+/// Returns the last history epoch that `chunk` names. A certificate before rules 4 names none.
+fn read_last_epoch(chunk: &Chunk) -> anyhow::Result<HistoryEpochId> {
+    let mut epoch_id = chunk.read_certificate()?.result.context.unwrap_or_default().epoch;
+    for event in decode_events(&chunk.read(StreamId::NETWORK, 0, usize::MAX)?.frames) {
+        if let (_, Event::EpochBegan(epoch)) = event? {
+            epoch_id = epoch.id;
+        }
+    }
+    Ok(epoch_id)
 }
 
 /// Checks `chunks` from `source`, which are consecutive and newest first.

@@ -261,6 +261,22 @@ async fn replica_without_a_majority_supplies_no_history() {
     fixture.wait_for_status(leader, |status| status.is_serving).await;
 }
 
+/// Starts replica 1 on `image`, and replicas 2 to 4 on empty disks. None of them retains its log.
+fn restore_without_the_last_replica(fixture: &mut Fixture, image: MemoryFileSystem) {
+    let ([restored @ .., absent], mut image) = (REPLICAS, Some(image));
+    for replica in restored {
+        fixture.cluster.replace_disk(replica, image.take());
+        let disk = get_disk(fixture, replica);
+        let environment = fixture.cluster.create_environment(&disk);
+        let config = &mut fixture.cluster.get_machine(replica).config;
+        config.lost_replicas = vec![absent.0];
+        config.consensus.max_retained_log_bytes = 0;
+        allow_lost_majority(&environment, config).unwrap();
+        fixture.cluster.start_replica(replica);
+    }
+    fixture.operator = create_client(&mut fixture.cluster, "operator");
+}
+
 /// Stops replica 5 after `last_batch`, and restores the others to batch 8. It starts again once they
 /// have purged their logs, and lack the chunks that could be compared with its own.
 async fn start_replica_that_missed_a_restore(last_batch: u64) -> Fixture {
@@ -275,18 +291,7 @@ async fn start_replica_that_missed_a_restore(last_batch: u64) -> Fixture {
             fixture.cluster.kill_replica(absent);
         }
     }
-    images.truncate(1);
-    for replica in restored {
-        fixture.cluster.replace_disk(replica, images.pop());
-        let disk = get_disk(&mut fixture, replica);
-        let environment = fixture.cluster.create_environment(&disk);
-        let config = &mut fixture.cluster.get_machine(replica).config;
-        config.lost_replicas = vec![absent.0];
-        config.consensus.max_retained_log_bytes = 0;
-        allow_lost_majority(&environment, config).unwrap();
-        fixture.cluster.start_replica(replica);
-    }
-    fixture.operator = create_client(&mut fixture.cluster, "operator");
+    restore_without_the_last_replica(&mut fixture, images.swap_remove(0));
     fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
     for replica in restored {
         fixture.wait_for_batch(restored[0], BatchId(25)).await;
@@ -317,6 +322,44 @@ async fn replica_that_stopped_before_the_restored_state_rejoins_and_supplies_its
     let mut fixture = start_replica_that_missed_a_restore(5).await;
     fixture.wait_for_batch(REPLICAS[4], BatchId(25)).await;
     assert!(!get_storage(&fixture, REPLICAS[0]).await.history.is_missing(BatchId(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_chunk_is_replaced_although_its_certificate_survived_the_restore() {
+    let (mut fixture, [restored @ .., absent]) = (start_with_snapshot_interval(4).await, REPLICAS);
+    let set_settle_delay = |fixture: &mut Fixture, delay_settle| {
+        let faults = Faults { delay_settle, ..Faults::default() };
+        REPLICAS.into_iter().for_each(|replica| fixture.cluster.set_faults(replica, &faults));
+    };
+    // The image ends between the `CloseFunding` and the `Settle` of batch 8, which takes a snapshot.
+    fixture.wait_for_batch(absent, BatchId(7)).await;
+    set_settle_delay(&mut fixture, true);
+    fixture.wait_for_status(restored[0], |it| it.pipeline.last_closed == BatchId(8)).await;
+    let image = get_disk(&mut fixture, restored[0]).clone_image();
+    fixture.purchase("abandoned").await;
+    fixture.cluster.kill_replica(absent);
+    set_settle_delay(&mut fixture, false);
+    fixture.wait_for_batch(restored[0], BatchId(9)).await;
+    // This is the disk of a replica that has sealed the chunk, and has not published that snapshot.
+    let chunk = read_chunk(&get_disk(&mut fixture, restored[0]), HISTORY_DIRECTORY, 8).unwrap();
+    let disk = get_disk(&mut fixture, absent);
+    disk.replace_file(&Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(8)), &chunk).unwrap();
+    let abandoned_result = open_chunk(&disk, 8).read_certificate().unwrap().result;
+
+    restore_without_the_last_replica(&mut fixture, image);
+    for replica in restored {
+        fixture.wait_for_batch(replica, BatchId(8)).await;
+        sleep_ms(1_000).await;
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.lost_replicas.clear();
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, BatchId(8)).await;
+    }
+    fixture.cluster.start_replica(absent);
+    fixture.wait_for_batch(absent, BatchId(8)).await;
+    let peer_disk = get_disk(&mut fixture, restored[0]);
+    assert_eq!(open_chunk(&peer_disk, 8).read_certificate().unwrap().result, abandoned_result);
+    assert!(read_events(&disk, 8) == read_events(&peer_disk, 8), "the abandoned chunk is served");
 }
 
 fn open_chunk(disk: &MemoryFileSystem, batch: u64) -> Chunk {
