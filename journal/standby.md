@@ -32,6 +32,38 @@ The directory stores the claim before it is sent. Otherwise a crash in between w
 One case stays: two copies of the active directory take over from each other at each start, unless the loser ran long
 enough to record its loss. That cannot be told from a restored disk, and only one of them acts at a time.
 
+## A claim that outlives its node
+
+In seed 10007909, a member's only node started as superseded. **Wrong guess:** its failed disk had lost the record of its own claim.
+Logging each claim's node id showed that the record was intact, and that the claim was another node's:
+
+| time | event |
+|--:|---|
+| 10.114 s | Node A, on an empty disk, reads epoch 4 and claims 5. Its machine is lost at 10.228 s. |
+| 10.609 s | Node B, on an empty disk, still reads epoch 4. It stores and sends its own claim of 5. |
+| until 12.054 s | A's claim applies, and B crashes. Any crash would do: the failed disk is incidental. |
+| 12.054 s | B reads that another node holds an epoch above 4, and concludes that it was replaced. |
+
+Without the crash, B would have claimed 6, because the start remembered that the directory had been empty. The file did not.
+
+| option | verdict |
+|---|---|
+| Store the first claim only after it applies | A node that crashed in between held an epoch, but looks empty, and would take over from any successor. One with a full disk would fence the active node at every restart. Not built. |
+| Search the stream for a claim with this node's id | The start would depend on one replica's uncertified events. Not built. |
+| The first claim stores the claimed epoch, not the one before it, as the highest that a predecessor may hold | Chosen. It needs no further write, and the file's encoding is unchanged. |
+
+A predecessor can claim at most the epoch that B claims. If another node holds that epoch, B's claim did not apply, so B has never acted, and may claim again. Any later epoch
+of another node supersedes B as before, and so does a promotion at any epoch. A restart keeps the stored limit, because the delayed claim can also apply after the restart has
+read the epoch. The seed now has the same faults at the same times, and B becomes active with epoch 6.
+
+With `run_seeds --first-seed 0 --seed-count 1200 --faults empty-member-disk,failed-member-disk,kill-member,old-member-disk,kill,slow-disk`, 8 seeds failed
+with a superseded node before the change, and none failed after it.
+
+The cost: B cannot tell a predecessor's claim from that of a node on another empty disk which started after B's crash, and takes over from that one too. It would also have done so after a crash just before it wrote the file.
+
+Two similar races remain on purpose, and each needs `kairn promote`. A node that has been active, or a standby whose promotion got no answer, is superseded if it crashes and another node's claim of the same epoch applies.
+The same allowance would let the first act after its replacement, and the second undo a confirmed promotion.
+
 ## Commands are not stored
 
 A stored command is of an earlier epoch after a restart, so it would have to be signed again. From an old disk, a release

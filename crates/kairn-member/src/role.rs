@@ -82,11 +82,12 @@ pub(crate) type PromotionReply = oneshot::Sender<Result<NodeEpoch, MemberError>>
 /// The last decision about this data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum StoredRole {
-    /// The node set out to claim, as `node`, the epoch after `previous_epoch`.
+    /// The node set out to claim an epoch as `node`.
     Active {
         node: NodeId,
         is_promoted: bool,
-        previous_epoch: NodeEpoch,
+        /// The highest epoch that an earlier node may hold. Another node's claim above it replaces this node.
+        max_predecessor_epoch: NodeEpoch,
     },
     Superseded,
 }
@@ -99,8 +100,10 @@ fn decide_start_role(stored: Option<StoredRole>, is_standby: bool, view: &NodeVi
     match stored {
         // This is a standby on a copy of the active node's directory.
         Some(StoredRole::Active { is_promoted: false, .. }) if is_standby => NodeRole::Standby,
-        Some(StoredRole::Active { node, previous_epoch, .. })
-            if view.node == Some(node) || view.epoch <= previous_epoch =>
+        Some(StoredRole::Active { node, .. }) if view.node == Some(node) => NodeRole::Active,
+        // This node's claim has not applied. Only a promotion replaces a promoted node.
+        Some(StoredRole::Active { is_promoted, max_predecessor_epoch, .. })
+            if view.epoch <= max_predecessor_epoch && (is_promoted || !view.is_promoted) =>
         {
             NodeRole::Active
         }
@@ -207,7 +210,15 @@ impl RoleManager {
             _ => (NodeId(context.disk.environment.generate_u64()), is_promotion),
         };
         let previous_epoch = view.unwrap_or_default().epoch;
-        self.store_role(StoredRole::Active { node, is_promoted, previous_epoch }).await?;
+        let max_predecessor_epoch = match self.stored {
+            _ if is_promotion || view.is_none() => previous_epoch,
+            Some(StoredRole::Active { max_predecessor_epoch, .. }) => {
+                max_predecessor_epoch.clamp(previous_epoch, previous_epoch.next())
+            }
+            // A lost predecessor's claim of the same epoch may be in flight, and apply first.
+            _ => previous_epoch.next(),
+        };
+        self.store_role(StoredRole::Active { node, is_promoted, max_predecessor_epoch }).await?;
         let was_active = context.role.check_active().is_ok();
         let mut state = RoleState { role: NodeRole::Active, ..RoleState::default() };
         if view.is_some() {
@@ -301,7 +312,7 @@ mod tests {
             Some(StoredRole::Active {
                 node,
                 is_promoted: node == promoted,
-                previous_epoch: NodeEpoch(3),
+                max_predecessor_epoch: NodeEpoch(3),
             })
         };
         // Stored role, `standby` setting, the ledger's epoch and node, expected role.
@@ -311,6 +322,8 @@ mod tests {
             (None, true, 4, primary, Standby),
             (store(primary), false, 9, primary, Active),
             (store(primary), false, 3, NodeId(8), Active),
+            (store(primary), false, 4, NodeId(8), Superseded),
+            (store(primary), false, 3, promoted, Superseded),
             (store(primary), false, 5, promoted, Superseded),
             (store(primary), true, 4, primary, Standby),
             (store(promoted), true, 4, promoted, Active),

@@ -162,10 +162,12 @@ impl Fixture {
     }
 
     pub fn cut_power(&mut self, node: MemberNode) {
-        let member = node.member_id();
+        self.cut_machine_power(node.member_id());
+    }
+
+    pub fn cut_machine_power(&mut self, member: MemberId) {
         let disk = &mut self.disks[member.to_index()];
         *disk = disk.cut_power();
-        drop(node);
         self.cluster.network.reset_connections(&get_bic(member));
     }
 

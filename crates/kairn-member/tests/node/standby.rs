@@ -1,13 +1,17 @@
 //! Several nodes of one member: the standby, its promotion, and the node that it replaces.
 
-use std::time::Duration;
+use std::{future::poll_fn, task::Poll, time::Duration};
 
+use kairn_client::Client;
 use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use tokio::time::sleep;
 
 use crate::fixture::*;
+
+/// In simulated time.
+const MAX_CRASH_DELAY_MS: u64 = 160;
 
 async fn start_standby(
     fixture: &mut Fixture,
@@ -83,6 +87,101 @@ async fn replaced_node_never_acts_again_on_its_own_an_old_or_an_empty_disk() {
     standby.shut_down().await;
     let standby = start_standby(&mut fixture, &standby_disk, UNLIMITED_FUNDING).await;
     assert_eq!((standby.role(), standby.node_epoch()), (NodeRole::Active, NodeEpoch(3)));
+}
+
+/// Starts the buyer's node, and cuts its power after it has stored its claim and before it sends it.
+async fn crash_before_claim(fixture: &mut Fixture) {
+    let disk = fixture.disks[0].clone();
+    // The `select!` polls this after each step of the start, so it needs no waker.
+    let role_stored = poll_fn(|_| match disk.list_files().contains(&"/member/role".into()) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    });
+    tokio::select! {
+        biased;
+        _ = fixture.start_node(BUYER) => panic!("the node started without a role file"),
+        () = role_stored => {}
+    }
+    fixture.cut_machine_power(BUYER);
+}
+
+/// Starts the buyer's node, and cuts its power after `delay` or at the end of the start.
+async fn crash_during_start(fixture: &mut Fixture, delay: Duration) {
+    let has_started = tokio::time::timeout(delay, fixture.start_node(BUYER)).await.is_ok();
+    let is_last_delay = delay == Duration::from_millis(MAX_CRASH_DELAY_MS);
+    assert!(has_started || !is_last_delay, "MAX_CRASH_DELAY_MS does not cover the whole start");
+    fixture.cut_machine_power(BUYER);
+}
+
+/// Applies the claim of `epoch` that a node of the buyer sent before its machine was lost.
+async fn deliver_delayed_claim(client: &Client, epoch: NodeEpoch) -> Outcome {
+    let claim = Command::ClaimEpoch { node: NodeId(7), is_promoted: false, nonce: 0 };
+    let (signer, sequence) = (Principal::Member(BUYER), epoch.claim_sequence());
+    let claim = SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
+    await_bounded(client.submit_without_timeout(claim)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_that_crashed_takes_over_after_a_delayed_claim_of_its_predecessor() {
+    let mut fixture = Fixture::start(7, create_parameters()).await;
+    crash_before_claim(&mut fixture).await;
+    let outcome = deliver_delayed_claim(&fixture.connect(&get_bic(BUYER)), NodeEpoch(1)).await;
+    assert!(matches!(outcome, Outcome::Applied(_)), "{outcome:?}");
+    let buyer = fixture.start_node(BUYER).await;
+    assert_eq!((buyer.role(), buyer.node_epoch()), (NodeRole::Active, NodeEpoch(2)));
+    buyer.execute_command(create_withdrawal(1), None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_takes_over_if_a_delayed_claim_applies_at_any_time_of_its_restart() {
+    for (delay_ms, crashes_again) in
+        (0..=MAX_CRASH_DELAY_MS).step_by(2).flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut fixture = Fixture::start(8, create_parameters()).await;
+        crash_before_claim(&mut fixture).await;
+        let (predecessor, delay) =
+            (fixture.connect(&get_bic(BUYER)), Duration::from_millis(delay_ms));
+        if crashes_again {
+            crash_during_start(&mut fixture, delay).await;
+            deliver_delayed_claim(&predecessor, NodeEpoch(1)).await;
+        }
+        let (buyer, _) = tokio::join!(fixture.start_node(BUYER), async {
+            sleep(delay).await;
+            deliver_delayed_claim(&predecessor, NodeEpoch(1)).await
+        });
+        assert_eq!(buyer.role(), NodeRole::Active, "{delay:?}, crashes_again = {crashes_again}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_crashed_before_its_first_claim_yields_to_a_promotion_or_a_later_epoch() {
+    for is_promoted in [false, true] {
+        let mut fixture = Fixture::start(9, create_parameters()).await;
+        crash_before_claim(&mut fixture).await;
+        let disk = MemoryFileSystem::new(9);
+        let (successor, expected_epoch) = if is_promoted {
+            (start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await, NodeEpoch(1))
+        } else {
+            deliver_delayed_claim(&fixture.connect(&get_bic(BUYER)), NodeEpoch(1)).await;
+            (fixture.start_buyer_on("successor", &disk).await, NodeEpoch(2))
+        };
+        assert_eq!(successor.promote().await.unwrap(), expected_epoch);
+        assert_eq!(fixture.start_node(BUYER).await.role(), NodeRole::Superseded);
+        successor.execute_command(create_withdrawal(1), None).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_is_superseded_after_a_crash_at_any_time_of_a_restart() {
+    for delay in (0..=MAX_CRASH_DELAY_MS).map(Duration::from_millis) {
+        let mut fixture = Fixture::start(10, create_parameters()).await;
+        let buyer = fixture.start_node(BUYER).await;
+        fixture.cut_power(buyer);
+        crash_during_start(&mut fixture, delay).await;
+        let successor = fixture.start_buyer_on("successor", &MemoryFileSystem::new(9)).await;
+        assert_eq!(fixture.start_node(BUYER).await.role(), NodeRole::Superseded, "{delay:?}");
+        successor.execute_command(create_withdrawal(1), None).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
