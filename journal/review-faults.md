@@ -64,7 +64,7 @@ These come from [review.md](review.md), [safe-defaults.md](safe-defaults.md), [r
 | Fences that read the stream; holds known from one replica; unaudited retry slices; terms compared by xxh3 | Only under earlier rules. Rules 4 have keys and matching in the ledger, and no slices. |
 | Holds that 0.1.0's policy made stay held | Kept. Nothing settles by it, and `kairn pending` shows them. |
 | Strangers' TLS handshakes | Kept. It affects only progress. |
-| SIGKILL of a member's command without `--idempotency-key` | Stated. Two equal withdrawals are legitimate, so only the caller knows which is a repeat. |
+| SIGKILL of a member's command without `--idempotency-key` | The command now prints its generated key first. With `--json`, the limit is stated. Two equal withdrawals are legitimate, so only the caller knows which is a repeat. |
 | Every holder of an entry returns with an old disk; a memory image | Stated, as A1 and A2. No evidence remains. |
 | A padded id of 0.4.0, repeated without its spaces | Stated. The index has only hashes, so the ledger would have to try up to 1,300 paddings of each id. A member node could find them in its stream, but would have to refuse trades until it had read five days of it. |
 | A deposit from a second machine before rules 4 | Stated. Rules 3 store no reference. Refusing every deposit that the journal cannot vouch for would refuse the first one after each upgrade. |

@@ -89,6 +89,9 @@ returned. Its idempotency key was random, so a repeat would have withdrawn again
 | Print the key before each request | It also covers SIGKILL, but adds a line to standard error, where `--json` promises one object. |
 | Treat SIGINT, SIGTERM and SIGHUP as an unknown outcome | Chosen: exit code 3, with the usual message. |
 
+Release 0.5.0 also prints a generated key before the request, except with `--json`. A log line or a second JSON line would cover that case too,
+but would break a program that parses all of standard error as the error object. Such a program can choose its key.
+
 **A replica that missed a restore kept the abandoned history**, if it was far enough behind to get a snapshot. It then served old
 batches with valid certificates and lost trades. It now asks the snapshot's sender for the digest of its own last settled batch, and stops
 if that differs, or if the snapshot is of an earlier batch. Withholding the local chunks until one equals a peer's, as for the archive, was
@@ -112,7 +115,7 @@ Trimming would do the same to a padded id that is already in the ledger, so the 
 
 - A rebuilt node does not release the holds that the policy of release 0.1.0 made. They stay held.
 - A replica that missed a restore still keeps its history if the snapshot's sender lacks that batch's chunk, or runs 0.3.0 or earlier.
-- SIGKILL for `deposit` or a member's command prints nothing. A script should choose `--idempotency-key` itself, and check the balance before it repeats a deposit.
+- A member's command with `--json` that gets SIGKILL has not printed its key. A script should choose `--idempotency-key` itself.
 - `allow_lost_majority` stays in force until the operator unsets it. It is off by default.
 
 ## Input files

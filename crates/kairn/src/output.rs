@@ -31,6 +31,13 @@ impl Output {
             result => Ok(result.is_ok()),
         }
     }
+
+    /// Prints `text` on standard error, unless `--json` reserves that for one error object.
+    pub fn print_notice(self, text: &str) {
+        if !self.is_json {
+            print_diagnostic(text);
+        }
+    }
 }
 
 /// Prints a line on standard error. Unlike `eprintln!`, it does not panic if that is closed or full,

@@ -6,6 +6,11 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::*;
 
+fn find_key_option(message: &str) -> &str {
+    let start_index = message.find("--idempotency-key").expect("stderr names no idempotency key");
+    &message[start_index..message.find(')').unwrap()]
+}
+
 /// Waits until `process` catches SIGINT, which it does from the start of its request.
 fn wait_for_interrupt_handler(process: &Child) {
     wait_for_condition("the command does not catch SIGINT", || {
@@ -103,11 +108,37 @@ fn an_interrupted_withdrawal_prints_the_key_with_which_it_applies_once() {
     let output = process.wait_with_output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(3) && message.contains("a signal"), "{message}");
-    let option = &message[message.find("--idempotency-key").unwrap()..message.find(')').unwrap()];
+    let option = find_key_option(&message);
 
     (1..=2).for_each(|id| workspace.start_replica(id));
     workspace.wait_until(&format!("{withdrawal} {option}"), |_| true);
     workspace.expect_error(&format!("withdraw EUR 9901 --as {BUYER}"), 1, "only 9900");
+}
+
+#[test]
+fn a_withdrawal_that_is_repeated_after_sigkill_with_its_printed_key_applies_once() {
+    let mut workspace = Workspace::start_trading_network("");
+    (1..=2).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    let withdrawal = format!("withdraw EUR 100 --as {BUYER}");
+    let mut process = workspace.create_command(&withdrawal).stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_interrupt_handler(&process);
+    process.kill().unwrap();
+    let killed_output = process.wait_with_output().unwrap();
+    assert_eq!(killed_output.status.code(), None);
+    (1..=2).for_each(|id| workspace.start_replica(id));
+    let repeat_withdrawal = |stderr| {
+        let message = String::from_utf8(stderr).unwrap();
+        workspace.wait_until(&format!("{withdrawal} {}", find_key_option(&message)), |_| true);
+    };
+    repeat_withdrawal(killed_output.stderr);
+
+    // SIGKILL may have preceded the request. This one is known to apply before its repeat.
+    let completed_output = workspace.run_command(&withdrawal);
+    assert_eq!(completed_output.stdout, b"withdrew 100 EUR\n");
+    repeat_withdrawal(completed_output.stderr);
+    let error =
+        workspace.expect_error(&format!("withdraw EUR 9801 --json --as {BUYER}"), 1, "only 9800");
+    serde_json::from_str::<serde_json::Value>(&error).expect("stderr must be one JSON value");
 }
 
 #[test]

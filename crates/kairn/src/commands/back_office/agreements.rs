@@ -105,7 +105,7 @@ pub async fn update_agreements(
     agreements.extend(single.map(|(submitter, limit)| AgreementView { submitter, limit, mode }));
     if !agreements.is_empty() {
         let request = CommandRequest::SetAgreements { agreements };
-        args.idempotency.execute_command(client, &request).await?;
+        args.idempotency.execute_command(client, &request, output).await?;
     }
 
     let current = client.list_agreements().await?;

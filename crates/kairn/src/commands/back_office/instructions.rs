@@ -11,7 +11,8 @@ use crate::{exit::OutcomeUnknown, names::parse_amount, output::Output};
 
 #[derive(Debug, clap::Args)]
 pub struct IdempotencyArgs {
-    /// Any unique text. A command that is repeated with the same one applies once [default: random]
+    /// Any unique text. A command that is repeated with the same one applies once [default: random,
+    /// and printed on standard error unless --json is given]
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
 }
@@ -48,12 +49,19 @@ impl IdempotencyArgs {
         self,
         client: &ApiClient,
         request: &CommandRequest,
+        output: Output,
     ) -> anyhow::Result<CommandResult> {
-        let generate_key = || format!("cli-{:016x}", Environment::from_system().generate_u64());
-        let key = self.idempotency_key.unwrap_or_else(generate_key);
+        let key = self.idempotency_key.unwrap_or_else(|| generate_key(output));
         let unknown = OutcomeUnknown(format!("--idempotency-key {key}"));
         send_repeatable_request(client, client.execute_command(request, &key), unknown).await
     }
+}
+
+/// Prints the key before its request is sent, because a process that gets SIGKILL cannot print it.
+fn generate_key(output: Output) -> String {
+    let key = format!("cli-{:016x}", Environment::from_system().generate_u64());
+    output.print_notice(&format!("new request (to repeat it safely, add --idempotency-key {key})"));
+    key
 }
 
 /// Runs `request`, and adds `unknown` to each failure after which it may have applied.
@@ -92,12 +100,12 @@ pub async fn authorise_debit(
             (text, CommandRequest::Authorise { asset, amount: U64(amount) })
         }
     };
-    output.print(&idempotency.execute_command(client, &request).await?, || text)
+    output.print(&idempotency.execute_command(client, &request, output).await?, || text)
 }
 
 pub async fn revoke_cap(client: &ApiClient, args: AssetArgs, output: Output) -> anyhow::Result<()> {
     let request = CommandRequest::Revoke { asset: args.asset.clone() };
-    let result = args.idempotency.execute_command(client, &request).await?;
+    let result = args.idempotency.execute_command(client, &request, output).await?;
     let amount = result.revoked_amount.map_or(0, |amount| amount.0);
     output.print(&result, || format!("revoked {amount} of the standing cap on {}", args.asset))
 }
@@ -108,7 +116,7 @@ pub async fn withdraw_asset(
     output: Output,
 ) -> anyhow::Result<()> {
     let request = CommandRequest::Withdraw { asset: target.asset.clone(), amount: U64(amount) };
-    let result = target.idempotency.execute_command(client, &request).await?;
+    let result = target.idempotency.execute_command(client, &request, output).await?;
     let asset = target.asset;
     let warning = result.projected_shortfall.map(|shortfall| {
         format!("WARNING: the pending trades now have a projected shortfall of {shortfall} {asset}")

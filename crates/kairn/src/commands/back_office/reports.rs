@@ -6,9 +6,7 @@ use kairn_member::api::{
 };
 use kairn_protocol::TradeDate;
 
-use crate::output::{
-    Output, format_fields, format_optional, format_problem, format_table, print_diagnostic,
-};
+use crate::output::{Output, format_fields, format_optional, format_problem, format_table};
 
 /// The most trades that one request asks for.
 const PAGE_SIZE: usize = 10_000;
@@ -60,10 +58,9 @@ fn describe_pending(view: &PendingTradeView) -> String {
     notes.join("; ")
 }
 
-/// Prints the node's outages on standard error, unless `--json` reserves that for errors.
 pub fn print_outages(status: &NodeStatus, output: Output) {
-    for outage in status.problems.iter().filter(|problem| problem.is_outage && !output.is_json) {
-        print_diagnostic(&format_problem(true, outage.since_ms, &outage.message));
+    for outage in status.problems.iter().filter(|problem| problem.is_outage) {
+        output.print_notice(&format_problem(true, outage.since_ms, &outage.message));
     }
 }
 

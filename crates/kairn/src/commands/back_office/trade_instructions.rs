@@ -124,7 +124,7 @@ async fn instruct_trade(
             "will be cancelled if the counterparty agrees before it settles",
         ),
     };
-    let result = args.idempotency.execute_command(client, &request).await?;
+    let result = args.idempotency.execute_command(client, &request, output).await?;
     let text = if result.is_cancellation_complete == Some(true) { "is cancelled" } else { text };
     output.print(&result, || format!("trade {id} {text}"))
 }
