@@ -42,6 +42,10 @@ struct Arguments {
     /// Gives every member a balance in every instrument.
     #[arg(long)]
     full_register: bool,
+    /// Gives every member this standing cash cap. The trades of a member that does not answer a call
+    /// then go through readmission, almost without cover.
+    #[arg(long)]
+    standing_cash_cap: Option<u64>,
     /// With 1, no thread pool is used.
     #[arg(long, default_value_t = 1)]
     threads: usize,
@@ -85,6 +89,8 @@ struct StageTimes {
     freeze_preparation: Duration,
     /// The time after the events are complete.
     deferred: Duration,
+    /// A part of `settlement`.
+    readmission: Duration,
 }
 
 struct Stages {
@@ -113,8 +119,13 @@ impl Stages {
         events.clear();
         let start = Instant::now();
         let publish = |output, _: &_| (output, start.elapsed());
+        let mut readmission_start = None::<Instant>;
+        let on_step = &mut |step| {
+            times.readmission += readmission_start.map_or(Duration::ZERO, |it| it.elapsed());
+            readmission_start = (step == Some(Step::Readmission)).then(Instant::now);
+        };
         let (applied, duration) =
-            settlement.apply_and_publish(output.admitted, events, &mut |_| {}, publish).unwrap();
+            settlement.apply_and_publish(output.admitted, events, on_step, publish).unwrap();
         times.settlement += duration;
         times.deferred += start.elapsed() - duration;
         measure(&mut times.readiness, || settlement.is_funding_ready());
@@ -274,11 +285,14 @@ fn finish_batch(stages: &mut Stages, workload: &Workload, batch_id: BatchId, is_
     let tried_count = books::count_tried_trades(&stages.events);
     let BatchCounts { trade_count, settled_count, backlog_count, settled_value, .. } =
         report.counts;
+    let BatchCounts { excluded_count, readmission_trade_visits, .. } = report.counts;
+    let readmission_ms = stages.times.readmission.as_secs_f64() * 1e3;
     println!(
         "{batch_id:>5} {trade_count:>9} {settled_count:>9} {backlog_count:>9} {tried_count:>8} {kilobytes:>6} | \
          {prepare:>7.0} {admission:>6.0} {collect:>7.0} | {ahead_ms:>7.1} {freeze_ms:>7.1} {funding_ms:>7.1} \
          {readiness_ms:>6.1} {close_ms:>7.1} {settle_ms:>7.1} {apply_ms:>7.1} | {books_ns:>8.0} \
-         {books_call_ms:>7.1} {books_settle_ms:>9.1} | {settled_value}"
+         {books_call_ms:>7.1} {books_settle_ms:>9.1} | {excluded_count:>8} \
+         {readmission_trade_visits:>9} {readmission_ms:>7.1} | {settled_value}"
     );
     stages.times = StageTimes::default();
 }
@@ -325,15 +339,22 @@ fn run_benchmark(arguments: &Arguments) {
     if arguments.full_register {
         members.clone().for_each(|member| deposit_every_instrument(&mut stages, member));
     }
+    if let Some(amount) = arguments.standing_cash_cap {
+        let command = Command::Authorise(vec![AssetAmount { asset: AssetId::CASH, amount }]);
+        members.clone().for_each(|it| stages.execute(&[(Principal::Member(it), command.clone())]));
+    }
     flood::submit_flood(&mut stages, &workload, &arguments.flood);
     stages.times = StageTimes::default();
     let mut sources: Vec<_> =
         members.map(|member| (member, workload.generate_trades(member).peekable())).collect();
 
-    println!("{:51} | ns a trade{:12} | ms a batch{:44} | books of all members", "", "", "");
+    println!(
+        "{:51} | ns a trade{:12} | ms a batch{:44} | books of all members{:6} | readmission",
+        "", "", "", ""
+    );
     println!(
         "batch    trades   settled   backlog    tried     kB | prepare  admit collect |   ahead  freeze funding  \
-         ready   close  settle   apply | ns/trade call_ms settle_ms | settled value"
+         ready   close  settle   apply | ns/trade call_ms settle_ms | excluded    visits      ms | settled value"
     );
     for time_us in (1..=arguments.batches * interval_us / GROUP_INTERVAL_US)
         .map(|tick| tick * GROUP_INTERVAL_US)
