@@ -12,6 +12,7 @@ use kairn_protocol::{Exclusion, MemberId};
 
 use crate::{
     FrozenBatch,
+    legs::Legs,
     liquidity::{Exposure, Liquidity},
     slots::find_asset,
     trade_graph::TradeGraph,
@@ -37,11 +38,12 @@ pub(crate) fn exclude_members(
     graph: &TradeGraph,
     liquidity: &mut Liquidity,
     exposure: &Exposure,
+    legs: Legs,
     waiting: &WaitingExposure,
 ) -> ExclusionResult {
     let by_member = vec![None; batch.member_count()];
     let result = ExclusionResult { by_member, ..ExclusionResult::default() };
-    let mut cascade = Cascade { batch, graph, liquidity, exposure, waiting, result };
+    let mut cascade = Cascade { batch, graph, liquidity, legs, waiting, result };
     let mut short_slots = cascade.select_lowest_slots(exposure.short_slots.iter().copied());
     for round in 1..=MAX_EXCLUSION_ROUNDS {
         if short_slots.is_empty() {
@@ -65,7 +67,7 @@ struct Cascade<'a> {
     batch: &'a FrozenBatch,
     graph: &'a TradeGraph,
     liquidity: &'a mut Liquidity,
-    exposure: &'a Exposure,
+    legs: Legs,
     waiting: &'a WaitingExposure,
     result: ExclusionResult,
 }
@@ -76,7 +78,7 @@ impl Cascade<'_> {
     }
 
     fn record_exclusion(&mut self, member: MemberId, round: u32, slot: u32, shortfall: u128) {
-        let asset = match (slot as usize).checked_sub(self.graph.worst_cases.len()) {
+        let asset = match (slot as usize).checked_sub(self.legs.worst_cases.len()) {
             Some(index) => self.waiting.extra_slots[index].1,
             None => find_asset(&self.batch.shards, slot as usize),
         };
@@ -119,14 +121,14 @@ impl Cascade<'_> {
                 if *slack < 0 {
                     candidates.push((u32::from(survivor.0), survivor));
                 }
-                if self.exposure.are_securities_at_risk[survivor.to_index()] {
+                if self.legs.are_securities_at_risk[survivor.to_index()] {
                     edges_with_legs.push((edge_index as usize, survivor, is_low));
                 }
             }
         }
         // A survivor that is now short of cash is excluded for cash, whatever its legs hold.
         edges_with_legs.retain(|(_, survivor, _)| self.liquidity.slacks[survivor.to_index()] >= 0);
-        for shard_legs in &self.graph.legs {
+        for (_, shard_legs) in &self.legs.shards {
             for &(edge_index, survivor, is_low) in &edges_with_legs {
                 let legs = shard_legs.get(edge_index);
                 self.result.leg_visits += legs.len() as u64;
@@ -167,7 +169,7 @@ impl Cascade<'_> {
     }
 
     fn run_closing_round(&mut self) {
-        let worst_cases = self.graph.worst_cases.iter().enumerate();
+        let worst_cases = self.legs.worst_cases.iter().enumerate();
         let margins = worst_cases
             .map(|(slot, it)| i128::from(self.liquidity.get_cover(slot)) - i128::from(*it));
         let mut margins: Vec<_> =

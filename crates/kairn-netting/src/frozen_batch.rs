@@ -9,7 +9,7 @@ use crate::{
     amendment::BatchTrades,
     edges::{CashTotals, Edge},
     funding::get_capped_cover,
-    grouping::{Grouped, group_by_member},
+    grouping::group_by_member,
     legs::count_legs,
     slots::Shard,
     trade_graph::TradeGraph,
@@ -147,9 +147,7 @@ impl FrozenBatch {
 
     pub(crate) fn take_graph(&self, parallelism: Parallelism) -> TradeGraph {
         let prepared = self.prepared_graph.lock().expect("no holder panics").take();
-        let graph = prepared.unwrap_or_else(|| TradeGraph::new(self, parallelism));
-        self.leg_count.get_or_init(|| graph.legs.iter().map(Grouped::count_values).sum());
-        graph
+        prepared.unwrap_or_else(|| TradeGraph::new(self, parallelism))
     }
 
     pub(crate) fn count_slots(&self) -> usize {

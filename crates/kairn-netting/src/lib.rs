@@ -29,6 +29,7 @@ mod legs;
 mod liquidity;
 mod netter;
 mod parallelism;
+mod prefetch;
 mod readmission;
 mod resolution;
 mod rolled;

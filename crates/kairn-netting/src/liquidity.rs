@@ -21,8 +21,8 @@ pub(crate) struct Liquidity {
 pub(crate) struct Exposure {
     /// The slots that are short before any member is excluded.
     pub short_slots: Vec<(u32, MemberId)>,
-    /// By member: whether its worst case in any instrument exceeds its cover.
-    pub are_securities_at_risk: Vec<bool>,
+    /// By member: whether its gross sales of any instrument exceed its cover.
+    pub has_uncovered_sales: Vec<bool>,
 }
 
 impl Liquidity {
@@ -39,10 +39,10 @@ impl Liquidity {
             read_covers(shard, graph, cover, covers);
             let mut short_slots = Vec::new();
             let mut is_at_risk = vec![false; batch.member_count()];
-            let worst_cases = &graph.worst_cases[shard.get_slot_range()];
+            let gross_sales = &graph.gross_sales[shard.get_slot_range()];
             for (offset, &member) in shard.members.iter().enumerate() {
                 slacks[offset] = i128::from(covers[offset]) + shard.nets[offset];
-                is_at_risk[member.to_index()] |= worst_cases[offset] > covers[offset];
+                is_at_risk[member.to_index()] |= gross_sales[offset] > covers[offset];
                 if slacks[offset] < 0 {
                     short_slots.push(((shard.first_slot + offset) as u32, member));
                 }
@@ -50,11 +50,11 @@ impl Liquidity {
             (short_slots, is_at_risk)
         });
         let (short_slots, risks_by_shard): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        let are_securities_at_risk = (0..batch.member_count())
+        let has_uncovered_sales = (0..batch.member_count())
             .map(|member| risks_by_shard[1..].iter().any(|is_at_risk| is_at_risk[member]))
             .collect();
         let short_slots = short_slots.concat();
-        (liquidity, Exposure { short_slots, are_securities_at_risk })
+        (liquidity, Exposure { short_slots, has_uncovered_sales })
     }
 
     /// Returns to the frozen positions.

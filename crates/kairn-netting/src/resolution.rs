@@ -9,8 +9,9 @@ use crate::{
     compute_positions,
     exclusion::{ExclusionResult, exclude_members},
     funding::get_capped_cover,
+    legs::Legs,
     liquidity::Liquidity,
-    readmission::readmit_trades,
+    readmission::{WorkLimits, readmit_trades},
     rolled::{Explanation, explain_rolled_trades, list_rolled_trades},
     slots::Shard,
     trade_graph::TradeGraph,
@@ -22,7 +23,7 @@ use crate::{
 pub enum Step {
     /// Removes withheld trades, and checks whether anybody is short.
     Cover,
-    /// Builds the legs, and reads all cover.
+    /// Reads all cover, and builds the legs.
     Legs,
     Exclusion,
     Readmission,
@@ -149,12 +150,14 @@ fn resolve_all_trades(
 
     let graph = &batch.take_graph(parallelism);
     let (mut liquidity, exposure) = Liquidity::new(batch, graph, funding.cover, parallelism);
+    let legs = Legs::new(batch, graph, &liquidity, &exposure, parallelism);
     on_step(Step::Legs);
 
-    let exclusion = exclude_members(batch, graph, &mut liquidity, &exposure, &Default::default());
+    let exclusion =
+        exclude_members(batch, graph, &mut liquidity, &exposure, legs, &Default::default());
     on_step(Step::Exclusion);
     resolve_exclusion(
-        (batch, graph, liquidity, usize::MAX),
+        (batch, graph, liquidity, WorkLimits::BEFORE_RULES_4),
         exclusion,
         funding,
         parallelism,
@@ -162,15 +165,15 @@ fn resolve_all_trades(
     )
 }
 
-/// The steps of [`resolve_all_trades`] after exclusion. See [`readmit_trades`] for `min_flood_count`.
+/// The steps of [`resolve_all_trades`] after exclusion.
 pub(crate) fn resolve_exclusion(
-    (batch, graph, liquidity, min_flood_count): (&FrozenBatch, &TradeGraph, Liquidity, usize),
+    (batch, graph, liquidity, limits): (&FrozenBatch, &TradeGraph, Liquidity, WorkLimits),
     exclusion: ExclusionResult,
     funding: &Funding<impl Cover>,
     parallelism: Parallelism,
     on_step: &mut impl FnMut(Step),
 ) -> Resolution {
-    let readmission = (funding.readmission, min_flood_count);
+    let readmission = (funding.readmission, limits);
     let stays_out = |member: usize| funding.is_staying_out(MemberId(member as u16));
     let selection =
         readmit_trades(batch, graph, liquidity, &exclusion, stays_out, readmission, parallelism);

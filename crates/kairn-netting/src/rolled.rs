@@ -8,7 +8,7 @@ use crate::{
     FrozenBatch, MemberStatus,
     liquidity::Liquidity,
     readmission::{Role, Selection, TradeState},
-    trade_graph::{GraphTrade, TradeGraph},
+    trade_graph::GraphTrade,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +121,7 @@ pub(crate) fn explain_rolled_trades(
     exclusions: &[Option<Exclusion>],
     statuses: &[MemberStatus],
 ) -> Explanation {
-    let Selection { graph, liquidity, states, roles, .. } = selection;
+    let Selection { graph, liquidity, states, roles, absent_trades, .. } = selection;
     let members = roles.iter().zip(exclusions).zip(statuses);
     let absences: Vec<_> = members
         .map(|((role, exclusion), status)| Absence::new(*role, *exclusion, *status))
@@ -145,14 +145,15 @@ pub(crate) fn explain_rolled_trades(
     for (trade, cause) in dropped {
         causes[trade.trade_index as usize] = Some(cause);
         rolled_value += u128::from(trade.amount);
-        let (member, slot, sign) = match cause {
-            RollCause::BuyerCash => (trade.buyer, trade.buyer_slot, 1),
-            _ => (trade.seller, trade.seller_slot, -1),
-        };
-        slacks[slot as usize] += sign * i128::from(trade.quantity);
-        slacks[member.to_index()] -= sign * i128::from(trade.amount);
+        let is_buyer_short = cause == RollCause::BuyerCash;
+        add_trade_to_parties(trade, [is_buyer_short, !is_buyer_short], &mut slacks);
     }
-    add_absent_edges(batch, graph, &absences, &mut slacks);
+    for trade in absent_trades.iter().map(|index| &graph.trades[*index as usize]) {
+        let [buyer_round, seller_round] =
+            [trade.buyer, trade.seller].map(|it| absences[it.to_index()].round);
+        let is_responsible = [buyer_round <= seller_round, seller_round <= buyer_round];
+        add_trade_to_parties(trade, is_responsible, &mut slacks);
+    }
     Explanation {
         rolled: list_rolled_trades(&causes),
         rolled_value,
@@ -170,31 +171,16 @@ fn find_drop_cause(trade: &GraphTrade, state: TradeState, liquidity: &Liquidity)
     if is_cash { RollCause::BuyerCash } else { RollCause::SellerSecurities }
 }
 
-/// Adds each edge that rolled whole to the slacks of the parties that are responsible for it.
-fn add_absent_edges(
-    batch: &FrozenBatch,
-    graph: &TradeGraph,
-    absences: &[Absence],
-    slacks: &mut [i128],
-) {
-    let mut responsible_ends = Vec::new();
-    for (edge_index, edge) in batch.edges.iter().enumerate() {
-        for (member, other, is_low) in [(edge.low, edge.high, true), (edge.high, edge.low, false)] {
-            let round = absences[member.to_index()].round;
-            if round != u32::MAX && round <= absences[other.to_index()].round {
-                slacks[member.to_index()] += if is_low { edge.cash } else { -edge.cash };
-                responsible_ends.push((edge_index, is_low));
-            }
-        }
-    }
-    for shard_legs in &graph.legs {
-        for &(edge_index, is_low) in &responsible_ends {
-            for leg in shard_legs.get(edge_index) {
-                let (slot, receipt) = leg.get_receipt(is_low);
-                slacks[slot as usize] += receipt;
-            }
-        }
-    }
+/// Adds a rolled trade to the slacks of its buyer and of its seller, if that party `is_responsible`.
+#[inline]
+fn add_trade_to_parties(trade: &GraphTrade, is_responsible: [bool; 2], slacks: &mut [i128]) {
+    let [(bought, paid), (sold, received)] = is_responsible.map(|is_responsible| {
+        select_unpredictable(is_responsible, (trade.quantity, trade.amount), (0, 0))
+    });
+    slacks[trade.buyer_slot as usize] += i128::from(bought);
+    slacks[trade.buyer.to_index()] -= i128::from(paid);
+    slacks[trade.seller_slot as usize] -= i128::from(sold);
+    slacks[trade.seller.to_index()] += i128::from(received);
 }
 
 fn list_shortfalls(batch: &FrozenBatch, slacks: &[i128]) -> Vec<Vec<(AssetId, u128)>> {

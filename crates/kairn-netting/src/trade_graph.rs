@@ -7,8 +7,8 @@ use kairn_protocol::MemberId;
 use crate::{
     FrozenBatch, Parallelism,
     deliveries::Delivery,
-    grouping::{Grouped, MemberValues, convert_counts_to_starts, group_by_member, take_prefix},
-    legs::{EdgeIndex, Leg, build_legs},
+    grouping::{MemberValues, convert_counts_to_starts, group_by_member, take_prefix},
+    legs::EdgeIndex,
     slots::Shard,
 };
 
@@ -33,13 +33,9 @@ pub(crate) struct TradeGraph {
     sale_ends: Vec<u32>,
     /// For each member, the graph indexes of its purchases.
     pub purchases: Vec<Vec<u32>>,
-    /// For each slot, the sum of its debit edges or legs. It saturates, above any cover.
-    pub worst_cases: Vec<u64>,
+    /// For each slot, the quantity of its sales. It saturates, above any cover.
+    pub gross_sales: Vec<u64>,
     pub edge_index: EdgeIndex,
-    /// For each instrument shard, its legs grouped by edge.
-    pub legs: Vec<Grouped<Leg>>,
-    /// For each instrument shard, the slot at which it ends.
-    shard_ends: Vec<u32>,
 }
 
 impl TradeGraph {
@@ -48,13 +44,10 @@ impl TradeGraph {
         let edge_index = EdgeIndex::new(&batch.edges, member_count);
         let mut trades = parallelism.allocate(GraphTrade::default(), batch.trades.count_included());
         let mut sale_ends = vec![0; batch.count_slots()];
-        let mut worst_cases = vec![0; batch.count_slots()];
-        for (worst_case, totals) in worst_cases.iter_mut().zip(&batch.cash_totals) {
-            *worst_case = totals.worst_case.try_into().unwrap_or(u64::MAX);
-        }
+        let mut gross_sales = vec![0; batch.count_slots()];
 
         let mut unassigned =
-            (&mut trades[..], &mut sale_ends[member_count..], &mut worst_cases[member_count..]);
+            (&mut trades[..], &mut sale_ends[member_count..], &mut gross_sales[member_count..]);
         let mut next_index = 0;
         let parts = batch.shards[1..].iter().map(|shard| {
             next_index += shard.trade_count;
@@ -63,37 +56,20 @@ impl TradeGraph {
                 first_index: (next_index - shard.trade_count) as u32,
                 trades: take_prefix(&mut unassigned.0, shard.trade_count),
                 sale_ends: take_prefix(&mut unassigned.1, shard.nets.len()),
-                worst_cases: take_prefix(&mut unassigned.2, shard.nets.len()),
+                gross_sales: take_prefix(&mut unassigned.2, shard.nets.len()),
             }
         });
-        let built_parts = parallelism.map(parts, |mut part| {
+        let parts = parallelism.map(parts, |mut part| {
             part.sort_trades(batch);
-            let legs = build_legs(part.trades, &edge_index, |slot, debit| {
-                let worst_case = &mut part.worst_cases[slot as usize - part.shard.first_slot];
-                *worst_case = worst_case.saturating_add(debit.try_into().unwrap_or(u64::MAX));
-            });
-            (part, legs)
+            part
         });
-        let (parts, legs): (Vec<_>, Vec<_>) = built_parts.into_iter().unzip();
         let purchases = group_by_member(&parts, member_count, parallelism);
-        let shard_ends =
-            batch.shards[1..].iter().map(|it| it.get_slot_range().end as u32).collect();
-        Self { trades, sale_ends, purchases, worst_cases, edge_index, legs, shard_ends }
+        Self { trades, sale_ends, purchases, gross_sales, edge_index }
     }
 
-    /// Returns what `member` receives from `counterparty` in its securities slot `slot`, if they have
-    /// a leg there.
-    pub fn find_receipt(
-        &self,
-        slot: u32,
-        member: MemberId,
-        counterparty: MemberId,
-    ) -> Option<i128> {
-        let shard_legs = self.legs.get(self.shard_ends.partition_point(|end| *end <= slot))?;
-        let (legs, is_low) =
-            (shard_legs.get(self.edge_index.get_edge(member, counterparty)), member < counterparty);
-        let index = legs.binary_search_by_key(&slot, |leg| leg.get_receipt(is_low).0).ok()?;
-        Some(legs[index].get_receipt(is_low).1)
+    /// Returns the trades in the instruments of `shard`.
+    pub fn get_shard_trades(&self, shard: &Shard) -> &[GraphTrade] {
+        &self.trades[self.sale_ends[shard.first_slot - 1] as usize..][..shard.trade_count]
     }
 
     /// Returns the graph indexes of the trades that debit the securities slot `slot`.
@@ -129,11 +105,11 @@ struct GraphPart<'a> {
     first_index: u32,
     trades: &'a mut [GraphTrade],
     sale_ends: &'a mut [u32],
-    worst_cases: &'a mut [u64],
+    gross_sales: &'a mut [u64],
 }
 
 impl GraphPart<'_> {
-    /// Fills `trades` and `sale_ends`, by a counting sort of each instrument on the seller.
+    /// Fills the arrays, by a counting sort of each instrument on the seller.
     fn sort_trades(&mut self, batch: &FrozenBatch) {
         let first_slot = self.shard.first_slot as u32;
         let mut offset_by_member = vec![0u32; batch.member_count()];
@@ -143,7 +119,10 @@ impl GraphPart<'_> {
                 offset_by_member[self.shard.members[offset].to_index()] = offset as u32;
             }
             batch.trades.visit_deliveries(asset, |delivery| {
-                self.sale_ends[offset_by_member[delivery.seller.to_index()] as usize] += 1;
+                let offset = offset_by_member[delivery.seller.to_index()] as usize;
+                self.sale_ends[offset] += 1;
+                self.gross_sales[offset] =
+                    self.gross_sales[offset].saturating_add(delivery.quantity);
             });
             next_index = convert_counts_to_starts(&mut self.sale_ends[offsets], next_index);
             batch.trades.visit_deliveries(asset, |delivery| {

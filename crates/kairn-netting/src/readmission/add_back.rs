@@ -5,9 +5,10 @@
 //! for each slot that is short, one of that slot's dropped receipts. The set goes back whole or not
 //! at all.
 
-use std::{cmp::Reverse, ops::Range};
+use std::slice::Iter;
 
 use super::{Selection, TradeState};
+use crate::{grouping::Grouped, trade_graph::GraphTrade};
 
 /// The most receipts that one search reads, by pass. Cheap passes come first, so that long
 /// searches cannot spend the visit limit before the short cycles are found.
@@ -18,17 +19,38 @@ const BASE_VISIT_LIMIT: u64 = 1 << 16;
 /// The most consecutive passes that add single trades.
 const MAX_SINGLE_PASSES: usize = 4;
 
-pub(super) fn add_back_trades(selection: &mut Selection, mut dropped: Vec<u32>) {
-    dropped.sort_by_cached_key(|&graph_index| {
-        let trade = &selection.graph.trades[graph_index as usize];
-        (Reverse(selection.get_age(trade)), Reverse(trade.amount), trade.trade_index)
+/// A copy, so that a pass in order of priority reads memory sequentially.
+#[derive(Clone, Copy)]
+struct DroppedTrade {
+    trade: GraphTrade,
+    graph_index: u32,
+    age: u32,
+}
+
+pub(super) fn add_back_trades(selection: &mut Selection, graph_indexes: Vec<u32>) {
+    if graph_indexes.is_empty() {
+        return;
+    }
+    let dropped = graph_indexes.into_iter().map(|graph_index| DroppedTrade {
+        trade: selection.graph.trades[graph_index as usize],
+        graph_index,
+        age: 0,
+    });
+    let mut dropped: Vec<_> = dropped.collect();
+    // A separate pass, so that the cache misses of the copy overlap.
+    dropped.iter_mut().for_each(|it| it.age = selection.get_age(&it.trade));
+    dropped.sort_unstable_by_key(|DroppedTrade { trade, age, .. }| {
+        (u128::from(!age) << 96) | (u128::from(!trade.amount) << 32) | u128::from(trade.trade_index)
     });
     add_single_trades(selection, &mut dropped);
 
-    let visit_limit = selection.trade_visits
-        + BASE_VISIT_LIMIT
-        + VISIT_LIMIT_PER_DROPPED_TRADE * dropped.len() as u64;
-    let mut search = Search::new(selection, &dropped);
+    let visit_count = BASE_VISIT_LIMIT + VISIT_LIMIT_PER_DROPPED_TRADE * dropped.len() as u64;
+    let visit_limit = selection.trade_visits + visit_count.min(selection.limits.max_search_visits);
+    let receipts = dropped.iter().zip(0..).flat_map(|(DroppedTrade { trade, .. }, priority)| {
+        [(trade.seller.to_index(), priority), (trade.buyer_slot as usize, priority)]
+    });
+    let receipts = Grouped::new(selection.liquidity.slacks.len(), receipts);
+    let mut search = Search::new(selection, &dropped, &receipts);
     let mut priorities: Vec<u32> = (0..dropped.len() as u32).collect();
     for search_limit in SEARCH_LIMITS {
         priorities.retain(|&priority| {
@@ -40,13 +62,12 @@ pub(super) fn add_back_trades(selection: &mut Selection, mut dropped: Vec<u32>) 
 }
 
 /// Includes each trade that fits alone, and removes the included trades from `dropped`.
-fn add_single_trades(selection: &mut Selection, dropped: &mut Vec<u32>) {
-    dropped.retain(|&index| !selection.states[index as usize].is_included());
+fn add_single_trades(selection: &mut Selection, dropped: &mut Vec<DroppedTrade>) {
+    dropped.retain(|it| !selection.states[it.graph_index as usize].is_included());
     for _ in 0..MAX_SINGLE_PASSES {
         let old_length = dropped.len();
         selection.trade_visits += old_length as u64;
-        dropped.retain(|&graph_index| {
-            let trade = &selection.graph.trades[graph_index as usize];
+        dropped.retain(|&DroppedTrade { ref trade, graph_index, .. }| {
             let fits = selection.liquidity.can_pay(trade) && selection.liquidity.can_deliver(trade);
             if fits {
                 selection.set_state(graph_index, TradeState::Included);
@@ -67,35 +88,32 @@ enum SearchResult {
 }
 
 /// One tentatively included trade.
-struct Frame {
+struct Frame<'a> {
     graph_index: u32,
     old_state: TradeState,
     /// The search's state when it chose this trade, to which backtracking returns.
     funded_count: usize,
-    other_receipts: Range<usize>,
+    other_receipts: Iter<'a, u32>,
 }
 
 struct Search<'a, 'b> {
     selection: &'a mut Selection<'b>,
-    /// Graph indexes. A trade's index in this slice is its *priority*; 0 is the highest.
-    dropped: &'a [u32],
-    /// `(credited slot, priority)` for both receipts of each dropped trade, in ascending order.
-    receipts: Vec<(u32, u32)>,
+    /// A trade's index in this slice is its *priority*; 0 is the highest.
+    dropped: &'a [DroppedTrade],
+    /// By slot: the priorities of the dropped trades that credit it, in ascending order.
+    receipts: &'a Grouped<u32>,
     /// By priority: the number of the last search that tried the trade.
     last_searches: Vec<u32>,
     search_number: u32,
-    stack: Vec<Frame>,
+    stack: Vec<Frame<'a>>,
 }
 
 impl<'a, 'b> Search<'a, 'b> {
-    fn new(selection: &'a mut Selection<'b>, dropped: &'a [u32]) -> Self {
-        let mut receipts = Vec::with_capacity(2 * dropped.len());
-        for (&graph_index, priority) in dropped.iter().zip(0..) {
-            let trade = &selection.graph.trades[graph_index as usize];
-            receipts.extend([(trade.seller.0.into(), priority), (trade.buyer_slot, priority)]);
-        }
-        receipts
-            .sort_unstable_by_key(|&(slot, priority)| u64::from(slot) << 32 | u64::from(priority));
+    fn new(
+        selection: &'a mut Selection<'b>,
+        dropped: &'a [DroppedTrade],
+        receipts: &'a Grouped<u32>,
+    ) -> Self {
         let last_searches = vec![0; dropped.len()];
         Self { selection, dropped, receipts, last_searches, search_number: 0, stack: Vec::new() }
     }
@@ -104,7 +122,7 @@ impl<'a, 'b> Search<'a, 'b> {
     fn add_funded_set(&mut self, priority: u32, search_limit: u64) -> SearchResult {
         self.search_number += 1;
         self.stack.clear();
-        if !self.push_trade(priority, 0, 0..0) {
+        if !self.push_trade(priority, 0, [].iter()) {
             return SearchResult::Included;
         }
         let visit_limit = self.selection.trade_visits + search_limit;
@@ -116,14 +134,14 @@ impl<'a, 'b> Search<'a, 'b> {
                 funded_count += 1;
                 continue;
             };
-            let mut receipts = self.find_receipts(slot);
+            let mut receipts = self.receipts.get(slot as usize).iter();
             loop {
                 if self.selection.trade_visits >= visit_limit {
                     while self.pop_trade().is_some() {}
                     return SearchResult::LimitReached;
                 }
-                if let Some(index) = receipts.next() {
-                    if self.push_trade(self.receipts[index].1, funded_count, receipts.clone()) {
+                if let Some(&receipt) = receipts.next() {
+                    if self.push_trade(receipt, funded_count, receipts.clone()) {
                         break;
                     }
                 } else if let Some(frame) = self.pop_trade() {
@@ -141,10 +159,10 @@ impl<'a, 'b> Search<'a, 'b> {
         &mut self,
         priority: u32,
         funded_count: usize,
-        other_receipts: Range<usize>,
+        other_receipts: Iter<'a, u32>,
     ) -> bool {
         self.selection.trade_visits += 1;
-        let graph_index = self.dropped[priority as usize];
+        let graph_index = self.dropped[priority as usize].graph_index;
         let old_state = self.selection.states[graph_index as usize];
         let last_search = &mut self.last_searches[priority as usize];
         if old_state.is_included() || *last_search == self.search_number {
@@ -156,7 +174,7 @@ impl<'a, 'b> Search<'a, 'b> {
         true
     }
 
-    fn pop_trade(&mut self) -> Option<Frame> {
+    fn pop_trade(&mut self) -> Option<Frame<'a>> {
         let frame = self.stack.pop()?;
         self.selection.set_state(frame.graph_index, frame.old_state);
         Some(frame)
@@ -169,10 +187,5 @@ impl<'a, 'b> Search<'a, 'b> {
         [trade.seller_slot, trade.buyer.0.into()]
             .into_iter()
             .find(|&slot| slacks[slot as usize] < 0)
-    }
-
-    fn find_receipts(&self, slot: u32) -> Range<usize> {
-        let start = self.receipts.partition_point(|(credited_slot, _)| *credited_slot < slot);
-        start..self.receipts.partition_point(|(credited_slot, _)| *credited_slot <= slot)
     }
 }

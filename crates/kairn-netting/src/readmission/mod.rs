@@ -1,6 +1,6 @@
 //! Readmission: adds back whole trades of excluded members while every debit stays covered.
 //!
-//! 1. Start from the frozen positions, less the edges of the members that stay out.
+//! 1. Start from the frozen positions, less the trades of the members that stay out.
 //! 2. Drop debits of each short slot until none is short ([`removal`]).
 //! 3. If the batch has retried trades, include all dropped trades again, and repeat step 2 on those
 //!    alone, regardless of age. Keeping an old trade that can never be funded may have unwound many
@@ -14,6 +14,7 @@
 //! bounded by operation counts, which are the same on every replica.
 
 mod add_back;
+mod rank_queue;
 mod removal;
 
 use kairn_protocol::Trade;
@@ -22,7 +23,6 @@ use removal::drop_uncovered_debits;
 use crate::{
     FrozenBatch, Parallelism, Readmission,
     exclusion::ExclusionResult,
-    legs::Leg,
     liquidity::Liquidity,
     trade_graph::{GraphTrade, TradeGraph},
 };
@@ -51,8 +51,31 @@ pub(crate) enum Role {
     Survivor,
     /// Excluded, and its trades may be readmitted.
     Candidate,
-    /// Excluded, and none of its trades is readmitted. They leave by edge, and are never ranked.
+    /// Excluded, and none of its trades is readmitted. They are never ranked.
     StaysOut,
+}
+
+/// The limits on the work of readmission that depend on the rules.
+#[derive(Clone, Copy)]
+pub(crate) struct WorkLimits {
+    /// If a buyer has more than this many purchases that each exceed its cover plus all its sales,
+    /// they are dropped before step 2, and no later step reads them.
+    pub min_flood_count: usize,
+    /// In a long removal, a slot that has read its debits this many times drops them unranked.
+    max_ranking_passes: u64,
+    /// The most trades that the searches of step 4 read.
+    max_search_visits: u64,
+}
+
+impl WorkLimits {
+    pub const BEFORE_RULES_4: Self = Self {
+        min_flood_count: usize::MAX,
+        max_ranking_passes: u64::MAX,
+        max_search_visits: u64::MAX,
+    };
+    /// `journal/readmission.md` compares other values.
+    pub const RULES_4: Self =
+        Self { min_flood_count: 1024, max_ranking_passes: 4, max_search_visits: 1 << 20 };
 }
 
 /// The trades that settle: the included ones of which no party stays out.
@@ -63,7 +86,10 @@ pub(crate) struct Selection<'a> {
     pub roles: Vec<Role>,
     /// By graph index.
     pub states: Vec<TradeState>,
+    /// The graph indexes of the trades of which a party stays out.
+    pub absent_trades: Vec<u32>,
     pub trade_visits: u64,
+    limits: WorkLimits,
     /// The trade index at which each acknowledging batch starts, in ascending order.
     batch_starts: Vec<u32>,
     /// The mean cash amount of the batch's trades.
@@ -71,16 +97,13 @@ pub(crate) struct Selection<'a> {
 }
 
 /// Selects the trades that settle. `stays_out` tells which excluded members are not readmitted.
-///
-/// If a buyer has more than `min_flood_count` purchases that each exceed its cover plus all its sales,
-/// they are dropped before step 2, and no later step reads them.
 pub(crate) fn readmit_trades<'a>(
     batch: &FrozenBatch,
     graph: &'a TradeGraph,
     mut liquidity: Liquidity,
     exclusion: &ExclusionResult,
     stays_out: impl Fn(usize) -> bool,
-    (algorithm, min_flood_count): (Readmission, usize),
+    (algorithm, limits): (Readmission, WorkLimits),
     parallelism: Parallelism,
 ) -> Selection<'a> {
     let roles = exclusion.by_member.iter().enumerate().map(|(member, exclusion)| match exclusion {
@@ -94,12 +117,14 @@ pub(crate) fn readmit_trades<'a>(
         liquidity,
         roles: roles.collect(),
         states: vec![TradeState::Included; graph.trades.len()],
+        absent_trades: Vec::new(),
         trade_visits: 0,
+        limits,
         batch_starts: find_batch_starts([&batch.trades.added, &batch.trades.netted]),
         mean_amount: batch.value() / graph.trades.len().max(1) as u128,
     };
-    selection.subtract_members_staying_out(batch);
-    selection.drop_unpayable_purchases(batch, min_flood_count);
+    selection.subtract_members_staying_out();
+    selection.drop_unpayable_purchases(batch);
     let mut dropped = drop_uncovered_debits(&mut selection, algorithm, TradeState::Included);
     if selection.batch_starts.len() > 1 && !dropped.is_empty() {
         dropped.iter().for_each(|&index| selection.set_state(index, TradeState::Reconsidered));
@@ -151,8 +176,8 @@ impl Selection<'_> {
         }
     }
 
-    fn drop_unpayable_purchases(&mut self, batch: &FrozenBatch, min_count: usize) {
-        let graph = self.graph;
+    fn drop_unpayable_purchases(&mut self, batch: &FrozenBatch) {
+        let (graph, min_count) = (self.graph, self.limits.min_flood_count);
         for (buyer, purchases) in graph.purchases.iter().enumerate() {
             if purchases.len() <= min_count || self.roles[buyer] != Role::Candidate {
                 continue;
@@ -160,6 +185,9 @@ impl Selection<'_> {
             let totals = &batch.cash_totals[buyer];
             let max_amount = totals.gross_purchases.strict_add_signed(totals.net)
                 + u128::from(self.liquidity.get_cover(buyer));
+            if totals.gross_purchases <= max_amount.saturating_mul(min_count as u128) {
+                continue;
+            }
             let is_unpayable = |graph_index: &u32| {
                 let trade = &graph.trades[*graph_index as usize];
                 u128::from(trade.amount) > max_amount && self.get_role(trade) == Role::Candidate
@@ -171,23 +199,14 @@ impl Selection<'_> {
         }
     }
 
-    fn subtract_members_staying_out(&mut self, batch: &FrozenBatch) {
-        let slacks = &mut self.liquidity.slacks;
-        let mut removed_edges = Vec::new();
-        for (edge_index, edge) in batch.edges.iter().enumerate() {
-            let (low, high) = (edge.low.to_index(), edge.high.to_index());
-            if self.roles[low].max(self.roles[high]) == Role::StaysOut {
-                slacks[low] -= edge.cash;
-                slacks[high] += edge.cash;
-                removed_edges.push(edge_index);
-            }
+    fn subtract_members_staying_out(&mut self) {
+        if !self.roles.contains(&Role::StaysOut) {
+            return;
         }
-        for shard_legs in &self.graph.legs {
-            for &edge_index in &removed_edges {
-                for &Leg { quantity, low_slot, high_slot } in shard_legs.get(edge_index) {
-                    slacks[low_slot as usize] -= quantity;
-                    slacks[high_slot as usize] += quantity;
-                }
+        for (trade, graph_index) in self.graph.trades.iter().zip(0..) {
+            if self.get_role(trade) == Role::StaysOut {
+                self.liquidity.remove_trade(trade);
+                self.absent_trades.push(graph_index);
             }
         }
     }

@@ -4,14 +4,21 @@
 //! of the newest batch before older ones, so that no trade starves, and within a batch the one with
 //! the lowest cost per unit of the deficit that it removes. Dropping a trade takes a receipt from
 //! two other slots, so the cost counts the deficits that this creates: that is what stops a cascade.
+//!
+//! A member without cover goes short of cash again after each sale that it drops. From rules 4, a
+//! removal is *long* after `BASE_VISIT_LIMIT` visits, and then limits each slot's passes over its debits.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+use std::collections::VecDeque;
+
+use super::{
+    Role, Selection, TradeState,
+    rank_queue::{Rank, RankQueue},
 };
-
-use super::{Role, Selection, TradeState};
-use crate::{Readmission, trade_graph::GraphTrade};
+use crate::{
+    Readmission,
+    prefetch::{PREFETCH_COUNT, prefetch_values},
+    trade_graph::GraphTrade,
+};
 
 /// Ranking may read this many trades per trade of the batch, plus `BASE_VISIT_LIMIT`. After that,
 /// slots drop their debits unranked, which reads each trade a bounded number of times more.
@@ -28,9 +35,6 @@ const COUNT_COST_DIVISOR: u128 = 16;
 /// The fractional bits of a score.
 const SCORE_SHIFT: u32 = 20;
 
-/// A debit's rank: its priority, then its score, then the complement of its graph index.
-type Rank = u128;
-
 /// Drops trades that are in `droppable_state`, and returns their graph indexes.
 pub(super) fn drop_uncovered_debits(
     selection: &mut Selection,
@@ -43,7 +47,8 @@ pub(super) fn drop_uncovered_debits(
         .filter(|&slot| slacks[slot] < 0)
         .partition(|&slot| graph.is_cash_slot(slot));
     let mut removal = Removal {
-        cursors: vec![0; slacks.len()],
+        progress: vec![SlotProgress::default(); slacks.len()],
+        long_removal_visits: selection.trade_visits + BASE_VISIT_LIMIT,
         visit_limit: selection.trade_visits
             + BASE_VISIT_LIMIT
             + VISIT_LIMIT_PER_TRADE * graph.trades.len() as u64,
@@ -54,13 +59,13 @@ pub(super) fn drop_uncovered_debits(
         securities_queue,
         dropped: Vec::new(),
         candidates: Vec::new(),
-        ranks: Vec::new(),
+        ranks: RankQueue::default(),
     };
     // Securities go first: a slot has few sales to choose from, and dropping one also frees cash.
     while let Some(slot) =
         removal.securities_queue.pop_front().or_else(|| removal.cash_queue.pop_front())
     {
-        if removal.is_short(slot) && removal.can_rank() {
+        if removal.is_short(slot) && removal.can_rank() && removal.has_ranking_passes(slot) {
             removal.drop_ranked_debits(slot);
         } else {
             removal.drop_unranked_debits(slot);
@@ -69,19 +74,28 @@ pub(super) fn drop_uncovered_debits(
     removal.dropped
 }
 
+#[derive(Clone, Copy, Default)]
+struct SlotProgress {
+    /// The number of debits that samples have read. It saturates.
+    sampled_count: u32,
+    /// The number of debits, from the last, that were read unranked.
+    unranked_count: u32,
+}
+
 struct Removal<'a, 'b> {
     selection: &'a mut Selection<'b>,
     algorithm: Readmission,
     droppable_state: TradeState,
     visit_limit: u64,
+    long_removal_visits: u64,
     cash_queue: VecDeque<usize>,
     securities_queue: VecDeque<usize>,
     dropped: Vec<u32>,
-    /// By slot: the number of its debits, from the last, that were read unranked.
-    cursors: Vec<u32>,
+    /// By slot.
+    progress: Vec<SlotProgress>,
     /// Buffers that every slot reuses.
     candidates: Vec<u32>,
-    ranks: Vec<Reverse<Rank>>,
+    ranks: RankQueue,
 }
 
 impl Removal<'_, '_> {
@@ -93,6 +107,15 @@ impl Removal<'_, '_> {
     #[inline]
     fn can_rank(&self) -> bool {
         self.selection.trade_visits < self.visit_limit
+    }
+
+    /// Returns false if the removal is long, and `slot` has used its `max_ranking_passes`.
+    #[inline]
+    fn has_ranking_passes(&self, slot: usize) -> bool {
+        let Selection { graph, limits, trade_visits, .. } = *self.selection;
+        let max_count = limits.max_ranking_passes.saturating_mul(graph.count_debits(slot) as u64);
+        trade_visits < self.long_removal_visits
+            || u64::from(self.progress[slot].sampled_count) < max_count
     }
 
     #[inline]
@@ -132,10 +155,15 @@ impl Removal<'_, '_> {
     fn drop_unranked_debits(&mut self, slot: usize) {
         let graph = self.selection.graph;
         while self.is_short(slot) {
-            self.cursors[slot] += 1;
+            self.progress[slot].unranked_count += 1;
             self.selection.trade_visits += 1;
-            let offset = graph.count_debits(slot).checked_sub(self.cursors[slot] as usize);
-            let graph_index = graph.get_debit(slot, offset.expect("a short slot has a debit"));
+            let offset =
+                graph.count_debits(slot).checked_sub(self.progress[slot].unranked_count as usize);
+            let offset = offset.expect("a short slot has a debit");
+            if graph.is_cash_slot(slot) && offset.is_multiple_of(PREFETCH_COUNT) {
+                self.prefetch_trades(graph.purchases[slot][..offset].iter().rev().copied());
+            }
+            let graph_index = graph.get_debit(slot, offset);
             if self.is_droppable(graph_index) {
                 self.drop_trade(slot, graph_index);
             }
@@ -145,13 +173,12 @@ impl Removal<'_, '_> {
     fn drop_ranked_debits(&mut self, slot: usize) {
         let mut candidates = std::mem::take(&mut self.candidates);
         candidates.clear();
-        self.sample_debits(slot, &mut candidates);
+        let (debit_sum, max_debit) = self.sample_debits(slot, &mut candidates);
         // A partial sample understates `capacity`, but leaves it above every sampled debit.
-        let debit_sum: i128 =
-            candidates.iter().map(|&index| self.get_debit_size(slot, index)).sum();
         let capacity = self.selection.liquidity.slacks[slot] + debit_sum;
         candidates.retain(|&graph_index| {
-            let is_fundable = self.get_debit_size(slot, graph_index) <= capacity;
+            let is_fundable =
+                max_debit <= capacity || self.get_debit_size(slot, graph_index) <= capacity;
             if !is_fundable {
                 self.drop_trade(slot, graph_index);
             }
@@ -164,15 +191,20 @@ impl Removal<'_, '_> {
     }
 
     /// Appends the droppable debits of `slot` to `candidates`: all of them, or a sufficient sample.
-    fn sample_debits(&mut self, slot: usize, candidates: &mut Vec<u32>) {
+    /// Returns the sum and the maximum of their sizes.
+    fn sample_debits(&mut self, slot: usize, candidates: &mut Vec<u32>) -> (i128, i128) {
         let graph = self.selection.graph;
         let slacks = &self.selection.liquidity.slacks;
         let deficit = -slacks[slot];
         let debit_count = graph.count_debits(slot);
         // Varying the start spreads a slot's repeated samples over all its debits.
         let start = (self.selection.trade_visits % debit_count as u64) as usize;
-        let (mut visit_count, mut harmless_count, mut harmless_relief) = (0, 0, 0);
+        let (mut visit_count, mut harmless_count, mut harmless_relief) = (0u32, 0, 0);
+        let (mut debit_sum, mut max_debit) = (0, 0);
         for offset in (start..debit_count).chain(0..start) {
+            if graph.is_cash_slot(slot) && (visit_count as usize).is_multiple_of(PREFETCH_COUNT) {
+                self.prefetch_trades(graph.purchases[slot][offset..].iter().copied());
+            }
             visit_count += 1;
             let graph_index = graph.get_debit(slot, offset);
             if !self.is_droppable(graph_index) {
@@ -180,19 +212,40 @@ impl Removal<'_, '_> {
             }
             candidates.push(graph_index);
             let trade = &graph.trades[graph_index as usize];
+            let size = self.get_debit_size(slot, graph_index);
+            (debit_sum, max_debit) = (debit_sum + size, size.max(max_debit));
             let is_harmless = (slacks[trade.seller.to_index()] >= trade.amount.into())
                 & (slacks[trade.buyer_slot as usize] >= trade.quantity.into())
                 & (self.get_priority(trade) == 0);
             harmless_count += usize::from(is_harmless);
-            harmless_relief +=
-                if is_harmless { deficit.min(self.get_debit_size(slot, graph_index)) } else { 0 };
+            harmless_relief += if is_harmless { deficit.min(size) } else { 0 };
             if harmless_count >= MIN_SAMPLE_COUNT
                 && harmless_relief >= SAMPLE_DEFICIT_MULTIPLE * deficit
             {
                 break;
             }
         }
-        self.selection.trade_visits += visit_count;
+        self.selection.trade_visits += u64::from(visit_count);
+        let sampled_count = &mut self.progress[slot].sampled_count;
+        *sampled_count = sampled_count.saturating_add(visit_count);
+        (debit_sum, max_debit)
+    }
+
+    /// Prefetches those of the first `PREFETCH_COUNT` trades that are not dropped, and their slacks.
+    #[inline]
+    fn prefetch_trades(&self, graph_indexes: impl Iterator<Item = u32>) {
+        let Selection { graph, liquidity, states, .. } = &*self.selection;
+        let (mut included, mut count) = ([0; PREFETCH_COUNT], 0);
+        for graph_index in graph_indexes.take(PREFETCH_COUNT) {
+            included[count] = graph_index;
+            count += usize::from(states[graph_index as usize] == self.droppable_state);
+        }
+        let trades = included[..count].iter().map(|index| &graph.trades[*index as usize]);
+        prefetch_values(trades.clone().map(|trade| trade.buyer_slot));
+        prefetch_values(trades.map(|trade| {
+            liquidity.slacks[trade.buyer_slot as usize]
+                ^ liquidity.slacks[trade.seller_slot as usize]
+        }));
     }
 
     /// Returns the trade's age, or 0 when dropped trades are reconsidered regardless of age.
@@ -203,23 +256,27 @@ impl Removal<'_, '_> {
 
     fn drop_lowest_ranks(&mut self, slot: usize, candidates: &[u32]) {
         let mut ranks = std::mem::take(&mut self.ranks);
-        ranks.clear();
-        ranks.extend(candidates.iter().map(|&index| Reverse(self.rank_debit(slot, index))));
-        let mut heap = BinaryHeap::from(ranks);
+        let blocks = candidates
+            .chunks(PREFETCH_COUNT)
+            .inspect(|block| self.prefetch_trades(block.iter().copied()));
+        ranks.replace_ranks(blocks.flatten().map(|&index| self.rank_debit(slot, index)));
         let first_dropped = self.dropped.len();
         while self.is_short(slot) {
             // A drop can only raise the other debits' ranks, so a stored rank is a lower bound.
-            let Reverse(stored_rank) = heap.pop().expect("a short slot has a debit");
+            let stored_rank = ranks.pop().expect("a short slot has a debit");
+            if ranks.get_run().len().is_multiple_of(PREFETCH_COUNT) {
+                self.prefetch_trades(ranks.get_run().iter().rev().map(|rank| !(*rank as u32)));
+            }
             let graph_index = !(stored_rank as u32);
             let rank = self.rank_debit(slot, graph_index);
             self.selection.trade_visits += 1;
-            if self.can_rank() && heap.peek().is_some_and(|Reverse(next_rank)| *next_rank < rank) {
-                heap.push(Reverse(rank));
+            if self.can_rank() && ranks.peek().is_some_and(|next_rank| next_rank < rank) {
+                ranks.push(rank);
             } else {
                 self.drop_trade(slot, graph_index);
             }
         }
-        self.ranks = heap.into_vec();
+        self.ranks = ranks;
         self.restore_surplus(first_dropped);
     }
 

@@ -26,7 +26,11 @@ use self::{
     nets::MemberNets,
     queue::{Queue, QueueEntry},
 };
-use crate::{Cover, FrozenBatch, edges::get_pair_index};
+use crate::{
+    Cover, FrozenBatch,
+    edges::get_pair_index,
+    prefetch::{PREFETCH_COUNT, prefetch_values},
+};
 
 /// Returns the waiting trades that have the given ascending numbers.
 pub type FindTrades<'a> = &'a dyn Fn(&[TradeNumber]) -> Vec<Trade>;
@@ -185,6 +189,7 @@ impl WaitingTrades {
         let get_nets = |member: MemberId| &self.members[member.to_index()].nets;
         let mut last_asset_by_pair = vec![AssetId::CASH; is_shared.len()];
         let mut leg_count = self.members.iter().map(|it| it.nets.leg_count).sum::<u64>() / 2;
+        let mut keys_by_member = vec![Vec::new(); self.members.len()];
         for (asset, _) in batch.shards[1..].iter().flat_map(|shard| shard.iter_assets()) {
             batch.trades.visit_deliveries(asset, |delivery| {
                 let (mut first, mut second) = (delivery.buyer, delivery.seller);
@@ -192,13 +197,19 @@ impl WaitingTrades {
                 if is_shared[pair]
                     && std::mem::replace(&mut last_asset_by_pair[pair], asset) != asset
                 {
-                    // The larger table gets more of the searches, in order, so it is in the cache.
-                    if get_nets(first).leg_count < get_nets(second).leg_count {
+                    // The member with fewer legs has shorter lists to search.
+                    if get_nets(first).leg_count > get_nets(second).leg_count {
                         (first, second) = (second, first);
                     }
-                    leg_count -= u64::from(get_nets(first).has_leg(asset, second));
+                    keys_by_member[first.to_index()].push((asset, second));
                 }
             });
+        }
+        for (WaitingMember { nets, .. }, keys) in self.members.iter().zip(keys_by_member) {
+            for keys in keys.chunks(PREFETCH_COUNT) {
+                nets.prefetch_legs(keys.iter().copied());
+                leg_count -= keys.iter().filter(|key| nets.has_leg(key.0, key.1)).count() as u64;
+            }
         }
         (edge_count, leg_count)
     }
@@ -279,10 +290,20 @@ impl WaitingTrades {
             });
             let mut keys: Vec<_> = keys.collect();
             keys.sort_unstable();
-            for key in keys {
-                let member = MemberId((key >> 48) as u16);
-                let terms = trades[key as usize % MAX_UPDATE_TRADES].to_terms(member);
-                self.get_member_mut(member).nets.add_trade(&terms, sign);
+            let get_trade = |key: &u64| &trades[*key as usize % MAX_UPDATE_TRADES];
+            let mut block = Vec::with_capacity(PREFETCH_COUNT);
+            let keys_by_member = keys.chunk_by(|left, right| left >> 48 == right >> 48);
+            for keys in keys_by_member.flat_map(|keys| keys.chunks(PREFETCH_COUNT)) {
+                let member = MemberId((keys[0] >> 48) as u16);
+                let nets = &mut self.get_member_mut(member).nets;
+                prefetch_values(keys.iter().map(|key| get_trade(key).buyer));
+                block.clear();
+                block.extend(keys.iter().map(|key| get_trade(key).to_terms(member)));
+                nets.prefetch_legs(
+                    block.iter().map(|terms| (terms.instrument, terms.counterparty)),
+                );
+                prefetch_values(block.iter().map(|terms| nets.get_worst_case(terms.instrument)));
+                block.iter().for_each(|terms| nets.add_trade(terms, sign));
             }
         }
     }

@@ -7,6 +7,8 @@ use hashbrown::HashMap;
 use kairn_protocol::{AssetId, CarriedTotals, MemberId, Position, Side, TradeTerms};
 use smallvec::SmallVec;
 
+use crate::prefetch::{PREFETCH_COUNT, prefetch_values};
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pair {
     /// The net cash that the member receives.
@@ -25,6 +27,11 @@ struct Leg {
     counterparty: MemberId,
 }
 
+/// The sum of an instrument's debit legs. Packed like [`Leg`].
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(4))]
+struct WorstCase(i128);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct MemberNets {
     pub totals: CarriedTotals,
@@ -34,6 +41,8 @@ pub(super) struct MemberNets {
     /// By instrument, in ascending order of counterparty. No list is empty.
     legs: HashMap<AssetId, SmallVec<[Leg; 1]>>,
     pub leg_count: u64,
+    /// By instrument, without zeros. Every new debit is looked up here, and this is smaller than `legs`.
+    worst_cases: HashMap<AssetId, WorstCase>,
     /// A superset of the instruments whose debit legs exceed the member's cover. Without a new
     /// debit, exclusion cannot make it short of any other.
     pub at_risk_assets: FixedBitSet,
@@ -69,7 +78,16 @@ impl MemberNets {
         });
         let mut trade_counts = legs[index].trade_counts;
         trade_counts[side as usize] = trade_counts[side as usize].strict_add_signed(sign);
-        legs[index] = Leg { quantity: legs[index].quantity + quantity, trade_counts, counterparty };
+        let old_quantity = legs[index].quantity;
+        legs[index] = Leg { quantity: old_quantity + quantity, trade_counts, counterparty };
+        let debit_change = old_quantity.min(0) - (old_quantity + quantity).min(0);
+        if debit_change != 0 {
+            let worst_case = self.worst_cases.entry(instrument).or_default();
+            *worst_case = WorstCase(worst_case.0 + debit_change);
+            if matches!(*worst_case, WorstCase(0)) {
+                self.worst_cases.remove(&instrument);
+            }
+        }
         if trade_counts == [0; 2] {
             legs.remove(index);
             self.leg_count -= 1;
@@ -79,6 +97,25 @@ impl MemberNets {
         } else if quantity < 0 {
             self.at_risk_assets.grow_and_insert(instrument.to_index());
         }
+    }
+
+    /// Returns the sum of the debit legs in the instrument `asset`, as a positive number.
+    #[inline]
+    pub fn get_worst_case(&self, asset: AssetId) -> i128 {
+        self.worst_cases.get(&asset).map_or(0, |worst_case| worst_case.0)
+    }
+
+    /// Prefetches the legs that at most `PREFETCH_COUNT` instruments and counterparties identify.
+    #[inline]
+    pub fn prefetch_legs(&self, keys: impl Iterator<Item = (AssetId, MemberId)> + Clone) {
+        let mut lists: [&[Leg]; PREFETCH_COUNT] = [&[]; _];
+        keys.clone().zip(&mut lists).for_each(|((asset, _), legs)| *legs = self.get_legs(asset));
+        prefetch_values(
+            lists.iter().map(|legs| legs.get(legs.len() / 2).map(|leg| leg.counterparty)),
+        );
+        prefetch_values(
+            keys.zip(lists).map(|((_, counterparty), legs)| find_leg(legs, counterparty)),
+        );
     }
 
     #[inline]
@@ -105,25 +142,18 @@ impl MemberNets {
 
     #[inline]
     pub fn record_cover_change(&mut self, asset: AssetId, get_cover: impl FnOnce() -> u64) {
-        let worst_case = sum_debits(self.iter_legs(asset));
+        let worst_case = self.get_worst_case(asset);
         if worst_case > 0 && worst_case > get_cover().into() {
             self.at_risk_assets.grow_and_insert(asset.to_index());
         }
     }
 
     pub fn record_account_change(&mut self) {
-        let debited = self.legs.iter().filter(|(_, legs)| legs.iter().any(|leg| leg.quantity < 0));
-        self.at_risk_assets = debited.map(|(asset, _)| asset.to_index()).collect();
+        self.at_risk_assets = self.worst_cases.keys().map(|asset| asset.to_index()).collect();
     }
 }
 
 #[inline]
 fn find_leg(legs: &[Leg], counterparty: MemberId) -> Result<usize, usize> {
     legs.binary_search_by_key(&counterparty, |leg| leg.counterparty)
-}
-
-/// Returns the sum of the debits among `legs`, as a positive number.
-#[inline]
-pub(super) fn sum_debits(legs: impl Iterator<Item = (MemberId, i128)>) -> i128 {
-    legs.map(|(_, quantity)| -quantity.min(0)).sum()
 }

@@ -19,7 +19,9 @@ use crate::{
     Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution, RollCause,
     RolledTrade, Step,
     exclusion::{ExclusionResult, exclude_members},
+    legs::Legs,
     liquidity::Liquidity,
+    readmission::WorkLimits,
     resolution::{list_withheld_trades, resolve_exclusion, settle_all_trades},
 };
 
@@ -28,7 +30,7 @@ const BASE_COMPLETION_VISITS: u64 = 1 << 22;
 const COMPLETION_VISITS_PER_TRADE: u64 = 4;
 /// A buyer is *flooded* if it cannot pay for more than this many purchases, and its waiting purchases
 /// have more than twice the value of its waiting sales.
-const MIN_FLOOD_TRADES: usize = 1024;
+const MIN_FLOOD_TRADES: usize = WorkLimits::RULES_4.min_flood_count;
 
 #[derive(Debug)]
 pub struct CarriedResolution {
@@ -147,9 +149,12 @@ impl<C: Cover> Resolver<'_, C> {
                         parallelism,
                     )
                 });
-                let waiting = waiting.unwrap_or_default();
+                let mut waiting = waiting.unwrap_or_default();
+                let mut legs = Legs::new(joined, graph, &liquidity, &exposure, parallelism);
+                waiting.add_legs(self.waiting, graph, &mut legs);
                 on_step(Step::Legs);
-                exclusion = exclude_members(joined, graph, &mut liquidity, &exposure, &waiting);
+                exclusion =
+                    exclude_members(joined, graph, &mut liquidity, &exposure, legs, &waiting);
                 on_step(Step::Exclusion);
                 if self.retry_trades_of_survivors(&exclusion) {
                     continue;
@@ -159,7 +164,7 @@ impl<C: Cover> Resolver<'_, C> {
                     .iter()
                     .any(|it| funding.is_staying_out(it.member) && joined.has_trades(it.member));
                 if !is_covered || has_trades_that_stay_out {
-                    let inputs = (joined, graph, liquidity, MIN_FLOOD_TRADES);
+                    let inputs = (joined, graph, liquidity, WorkLimits::RULES_4);
                     break resolve_exclusion(inputs, exclusion, funding, parallelism, on_step);
                 }
             }

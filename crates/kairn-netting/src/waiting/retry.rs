@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use fixedbitset::FixedBitSet;
 use hashbrown::HashMap;
 use kairn_protocol::{AssetId, MemberId, Trade, TradeNumber};
 
@@ -42,6 +43,9 @@ struct Search<'a, C> {
     funding: &'a Funding<'a, C>,
     budgets: HashMap<PositionKey, Budget>,
     scheduled: VecDeque<PositionKey>,
+    /// By member that authorised nothing: its credited assets, which get no budget. Its trades settle
+    /// only if it is not excluded, and then need no retry.
+    inactive_credits: Vec<FixedBitSet>,
 }
 
 pub(super) fn take_retried_trades(
@@ -52,8 +56,14 @@ pub(super) fn take_retried_trades(
 ) -> Retry {
     let changes = waiting.list_changes();
     waiting.members.iter_mut().for_each(|state| state.changed_assets.clear());
-    let mut search =
-        Search { waiting, funding, budgets: HashMap::new(), scheduled: VecDeque::new() };
+    let inactive_credits = vec![FixedBitSet::new(); waiting.members.len()];
+    let mut search = Search {
+        waiting,
+        funding,
+        budgets: HashMap::new(),
+        scheduled: VecDeque::new(),
+        inactive_credits,
+    };
     let mut numbers = Vec::new();
     for position in changes {
         if position.1 == DUE_QUEUE {
@@ -103,7 +113,12 @@ pub(super) fn take_retried_trades(
         }
     }
     let mut changed_positions: Vec<_> = search.budgets.into_keys().collect();
-    changed_positions.sort_unstable();
+    for ((member, state), assets) in search.waiting.iter_members().zip(&search.inactive_credits) {
+        let assets = assets.ones().map(|index| AssetId(index as u32));
+        changed_positions
+            .extend(assets.filter(|it| state.queues.contains_key(it)).map(|it| (member, it)));
+    }
+    changed_positions.sort();
     Retry { trades, changed_positions }
 }
 
@@ -129,9 +144,14 @@ impl<C: Cover> Search<'_, C> {
 
     #[inline]
     fn credit_position(&mut self, position @ (member, asset): PositionKey, size: u128) {
-        if self.funding.readmission == Readmission::Disabled
-            || !self.waiting.members[member.to_index()].queues.contains_key(&asset)
-        {
+        let queues = &self.waiting.members[member.to_index()].queues;
+        if self.funding.readmission == Readmission::Disabled || queues.is_empty() {
+            return;
+        }
+        if self.funding.statuses[member.to_index()] != MemberStatus::Active {
+            return self.inactive_credits[member.to_index()].grow_and_insert(asset.to_index());
+        }
+        if !queues.contains_key(&asset) {
             return;
         }
         let budget = self.budgets.entry(position).or_insert_with(|| {
@@ -140,10 +160,7 @@ impl<C: Cover> Search<'_, C> {
         });
         budget.total += size;
         budget.remainder += size;
-        // A member that authorised nothing settles only if it is not excluded, and then needs no retry.
-        if self.funding.statuses[member.to_index()] == MemberStatus::Active
-            && !std::mem::replace(&mut budget.is_scheduled, true)
-        {
+        if !std::mem::replace(&mut budget.is_scheduled, true) {
             self.scheduled.push_back(position);
         }
     }

@@ -1,10 +1,14 @@
 //! Seeded random batches, checked against the naive recomputation.
 
-use kairn_netting::{MemberStatus, Parallelism, Readmission, Step, resolve_batch};
+use kairn_netting::{
+    MemberStatus, Parallelism, Readmission, Step, WaitingTrades, compute_positions, resolve_batch,
+    resolve_carrying_batch,
+};
 use kairn_protocol::{
-    MemberId,
+    BatchId, MemberId,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
 };
+use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -112,6 +116,54 @@ fn result_is_identical_on_any_thread_count() {
             }
         }
     }
+}
+
+#[test]
+fn members_without_cover_do_not_exhaust_the_visit_limit_under_rules_4() {
+    let trade_count = 200_000;
+    let spec = WorkloadSpec {
+        rate: trade_count,
+        batch_interval_ms: 1000,
+        member_count: 40,
+        instrument_count: 2000,
+        ..WorkloadSpec::new(WorkloadKind::Peak)
+    };
+    let mut problem = Problem {
+        trades: Workload::new(spec).unwrap().generate_batch(BatchId::FIRST),
+        default_covers: (MAX_AMOUNT, MAX_AMOUNT),
+        ..Problem::without_cover(40)
+    };
+    for member in (1..40).step_by(8) {
+        (0..=2000).for_each(|asset| problem.set_cover(member, asset, 0));
+    }
+    let batch = compute_positions(problem.trades.clone(), 40, Parallelism::Sequential);
+    let [resolution, parallel_resolution] = [1, 3].map(|thread_count| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        pool.install(|| {
+            let (parallelism, funding) = (Parallelism::CurrentPool, problem.get_funding());
+            let batch = compute_positions(problem.trades.clone(), 40, parallelism);
+            let waiting = &mut WaitingTrades::default();
+            resolve_carrying_batch(
+                &batch,
+                (waiting, &|_| Vec::new()),
+                &funding,
+                None,
+                parallelism,
+                |_| (),
+            )
+            .resolution
+        })
+    });
+    assert!(resolution == parallel_resolution, "the result depends on the thread count");
+    check_resolution(&problem, &batch, &resolution);
+
+    let counts = resolution.counts;
+    let earlier =
+        resolve_batch(&batch, &problem.get_funding(), Parallelism::Sequential, |_| ()).counts;
+    let max_visits = (1 << 20) + 3 * trade_count;
+    assert!(earlier.readmission_trade_visits > max_visits, "{earlier:?}");
+    assert!(counts.readmission_trade_visits <= max_visits, "{counts:?}");
+    assert!(counts.settled_value >= earlier.settled_value / 100 * 99, "{counts:?} {earlier:?}");
 }
 
 #[test]
