@@ -66,7 +66,8 @@ impl Journal {
         Ok(entry.to_command())
     }
 
-    /// Maps the index of each of `rows` that an earlier run credited to that command's sequence.
+    /// Maps the index of each of `rows` that an earlier run's command credits to that command's
+    /// sequence. A command that had not applied, or that a restore lost, applies now.
     pub(super) async fn find_credited_rows(
         &self,
         client: &Client,

@@ -143,13 +143,13 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     if !has_references && duplicate_count > 0 {
         ensure!(
             deposit_count > 0,
-            "nothing was credited, because the same deposit was applied before without a \
-             reference; if this is a new one, pass --reference TEXT"
+            "the same deposit was made before without a reference, and is credited once; if this \
+             is a second one, pass --reference TEXT"
         );
         bail!(
-            "lines {} were skipped, because the same deposits were applied before without a \
-             reference; the other lines were credited. If the skipped deposits are new, repeat \
-             only those, with --reference TEXT",
+            "lines {} were skipped, because the same deposits were made before without a \
+             reference, and are credited once; the other lines were credited. If the skipped \
+             deposits are further ones, repeat only those, with --reference TEXT",
             format_list(&duplicate_lines)
         );
     }

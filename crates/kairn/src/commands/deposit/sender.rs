@@ -20,6 +20,8 @@ pub(super) struct Sender<'a> {
     has_ledger_references: bool,
     /// From rules 4, it is only read, for the deposits that preceded the activation.
     journal: Option<Journal>,
+    /// No command from this sequence on had applied before this run.
+    first_free_sequence: u64,
     /// The number of leading rows that are known to be credited, now or earlier.
     pub(super) finished_count: usize,
     /// The indexes of the rows that had been credited earlier.
@@ -39,6 +41,7 @@ impl<'a> Sender<'a> {
             client,
             has_ledger_references,
             journal,
+            first_free_sequence: client.get_identity().await?.next_sequence,
             finished_count: 0,
             duplicate_indexes: Vec::new(),
         })
@@ -75,7 +78,9 @@ impl<'a> Sender<'a> {
             None => Default::default(),
         };
         let indexes: Vec<_> = (0..chunk.len()).filter(|it| !credited.contains_key(it)).collect();
-        let duplicates = credited.into_iter().filter(|(_, earlier)| *earlier != sequence);
+        let duplicates = credited
+            .into_iter()
+            .filter(|(_, earlier)| *earlier != sequence && *earlier < self.first_free_sequence);
         let mut duplicates: Vec<_> = duplicates.map(|(index, _)| index).collect();
         if indexes.is_empty() {
             return Ok(duplicates);

@@ -115,14 +115,29 @@ fn an_unsent_journal_entry_is_not_confused_with_an_equal_deposit() {
         workspace.get_json(&deposit)
     };
     run_deposit("R1");
-    // This is the entry of a run that was killed between the write and the send.
-    let journal = workspace.read_file("journal");
-    let mut entry: serde_json::Value = serde_json::from_str(&journal.replace("R1", "R2")).unwrap();
-    entry["sequence"] = (entry["sequence"].as_u64().unwrap() + 1).into();
-    workspace.write_file("journal", &format!("{journal}{entry}\n"));
-
+    append_unsent_entry(&workspace);
     for reference in ["R3", "R2", "R2", "R3"] {
         run_deposit(reference);
     }
     assert_buyer_cash(&workspace, 10_015);
+}
+
+#[test]
+fn an_unsent_journal_entry_is_reported_as_credited_by_the_run_that_sends_it() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let deposit = format!("deposit {BUYER} EUR 5 --journal journal --reference");
+    workspace.get_json(&format!("{deposit} R1"));
+    append_unsent_entry(&workspace);
+    for expected_count in [1, 0] {
+        assert_eq!(workspace.get_json(&format!("{deposit} R2"))["deposit_count"], expected_count);
+    }
+    assert_buyer_cash(&workspace, 10_010);
+}
+
+/// After the entry of R1, adds one for R2, as of a run that was killed between the write and the send.
+fn append_unsent_entry(workspace: &Workspace) {
+    let journal = workspace.read_file("journal");
+    let mut entry: serde_json::Value = serde_json::from_str(&journal.replace("R1", "R2")).unwrap();
+    entry["sequence"] = (entry["sequence"].as_u64().unwrap() + 1).into();
+    workspace.write_file("journal", &format!("{journal}{entry}\n"));
 }
