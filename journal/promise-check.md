@@ -186,6 +186,16 @@ A replica now reuses such a chunk only if its last log index is also in the surv
 the chunk from a peer instead, and keeps its own file until then. `abandoned_chunk_is_replaced_although_its_certificate_survived_the_restore` has the steps. The archive compares
 a chunk's events, and a backup its log indexes, so neither relies on the certificate alone.
 
+### Further directed runs
+
+The same method found three more faults on b33a73f. Each now has a test that fails without its fix.
+
+| fault | cause | fix |
+|---|---|---|
+| Before rules 4, a repeated deposit was credited, but `kairn deposit` said "nothing was credited". Its advice to add a reference then credited it twice. | The repeat sends the journal's command again, and took any success for an earlier one. | A sequence that the ledger had not reached is this run's credit. A gap below that cannot be told from an applied command, so the message now says only that the deposit is credited once. |
+| After a lost majority, a correctly rebuilt member node could not restart. | Its checkpoint had the certificate's epoch, with a cursor beyond that epoch's fork. | The checkpoint stores the epoch in which the node read the stream. |
+| A node that was down during a restore did not notice a lost withdrawal that it had confirmed. | The outbox stored only the answers to trades. | It also stores the sequence of each back office command that applies, with its next write. Syncing before the answer was not built: it would slow every command, for a case that the runbook covers. |
+
 ## Power loss on separate machines
 
 `--attach` ran on 35ec2cf with five 2-core replicas on their own machines, for 150 s (seed 301). All five lost power four times, once 3 s after their restart, and single replicas lost it

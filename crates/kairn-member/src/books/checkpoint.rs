@@ -47,7 +47,7 @@ pub struct CheckpointExtension {
     pub(crate) outbox_end_index: u64,
     /// The sum of the net cash debits, by the date of each batch's close.
     pub(super) cash_paid: BTreeMap<TradeDate, u64>,
-    /// The epoch in the certificate of `settled_batch`. Rules before 4 certify none.
+    /// The epoch in which the stream through `cursor` was read. Rules before 4 certify none.
     pub(super) history_epoch: Option<HistoryEpochId>,
     /// It includes the requests of the tail.
     pub(super) early_requests: EarlyRequests,

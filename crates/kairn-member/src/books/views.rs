@@ -76,6 +76,16 @@ impl Books {
         self.tail_epoch.max(self.checkpoint.history_epoch()).unwrap_or_default()
     }
 
+    /// Returns the checkpoint that a node which started in `start_epoch` stores. A batch that closed
+    /// between a fork and its `BeginEpoch` has a certificate of the previous epoch.
+    pub(crate) fn copy_checkpoint(&self, start_epoch: HistoryEpochId) -> super::Checkpoint {
+        let mut checkpoint = self.checkpoint.clone();
+        if let Some(epoch) = &mut checkpoint.extension.history_epoch {
+            *epoch = self.history_epoch().max(start_epoch);
+        }
+        checkpoint
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.account.is_suspended
     }

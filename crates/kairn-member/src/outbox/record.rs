@@ -50,6 +50,8 @@ pub(super) enum Record {
         group: StoredCommand,
         last_chunk_id: u64,
     },
+    /// A command of the back office applied under this sequence. A restart checks that it still has.
+    Confirmed(u64),
 }
 
 /// A stored group that has no outcome, or whose trades `batch_id` acknowledged.
@@ -66,6 +68,7 @@ pub(crate) struct RecoveredOutbox {
     pub(super) commands: BTreeMap<u64, RecoveredCommand>,
     pub format_1_requests: Vec<FinishedRequest>,
     pub highest_sequence: u64,
+    pub(super) confirmed_sequence: u64,
 }
 
 impl RecoveredOutbox {
@@ -74,7 +77,14 @@ impl RecoveredOutbox {
         let log = Log::open(&disk.environment, &directory, LogOptions::SMALL)?;
         let mut unread = log.get_range();
         let (chunks, commands, format_1_requests) = Default::default();
-        let mut recovered = Self { log, chunks, commands, format_1_requests, highest_sequence: 0 };
+        let mut recovered = Self {
+            log,
+            chunks,
+            commands,
+            format_1_requests,
+            highest_sequence: 0,
+            confirmed_sequence: 0,
+        };
         while !unread.is_empty() {
             for bytes in recovered.log.read(unread.clone(), RECOVERY_READ_BYTES)? {
                 let record = decode(&bytes).map_err(|error| StorageError::Corrupt {
@@ -124,6 +134,9 @@ impl RecoveredOutbox {
             Record::Dequeued { group, last_chunk_id } => {
                 self.chunks = self.chunks.split_off(&(last_chunk_id + 1));
                 self.apply_record(record_index, Record::Signed(group));
+            }
+            Record::Confirmed(sequence) => {
+                self.confirmed_sequence = self.confirmed_sequence.max(sequence)
             }
             Record::RecordedRequest(request) => self.format_1_requests.push(request),
             Record::Requests(requests) => self.format_1_requests = requests,

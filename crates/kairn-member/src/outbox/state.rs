@@ -318,6 +318,9 @@ impl OutboxState {
         } else if !is_in_stream {
             self.unbooked.insert(sequence, Vec::new());
         }
+        if open.back_office_guard.is_some() && result.is_ok() {
+            self.records.append(Record::Confirmed(sequence));
+        }
         self.applied_sequence = self.applied_sequence.max(sequence);
         if let Some(batch_id) = batch_id {
             let outcome = Some(outcome.clone());

@@ -20,6 +20,7 @@ impl OutboxState {
         now: Instant,
     ) {
         self.skip_sequences(recovered.highest_sequence + 1);
+        self.applied_sequence = recovered.confirmed_sequence;
         for group in recovered.commands.into_values() {
             let (sequence, record_index) =
                 (group.stored.command.sequence, Some(group.record_index));

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use kairn_member::{
     BooksError, FundingPolicy, MemberError, Rollback, api::types::TradeState, read_confirmed_page,
 };
-use kairn_platform::MemoryFileSystem;
+use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use kairn_replica::{backup::allow_lost_majority, testing::describe_replica};
 use tokio::time::sleep;
@@ -236,6 +236,17 @@ fn back_up_cluster(fixture: &Fixture) -> Vec<(ReplicaId, MemoryFileSystem)> {
     fixture.cluster.machines.iter().map(|(id, machine)| (*id, machine.disk.clone_image())).collect()
 }
 
+/// Returns disks from which the cluster starts in a new history epoch.
+fn back_up_one_replica(fixture: &mut Fixture) -> Vec<(ReplicaId, MemoryFileSystem)> {
+    let mut backup = back_up_cluster(fixture);
+    backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
+    for (id, disk) in &backup {
+        let environment = fixture.cluster.create_environment(disk);
+        allow_lost_majority(&environment, &fixture.cluster.machines[id].config).unwrap();
+    }
+    backup
+}
+
 fn restore_cluster(fixture: &mut Fixture, backup: Vec<(ReplicaId, MemoryFileSystem)>) {
     backup.into_iter().for_each(|(id, disk)| fixture.cluster.replace_disk(id, Some(disk)));
     fixture.cluster.start_all();
@@ -286,15 +297,10 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     wait_for_batches(&buyer, 1).await;
     sleep(BATCH_INTERVAL).await;
-    let mut backup = back_up_cluster(&fixture);
-    backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
+    let backup = back_up_one_replica(&mut fixture);
     submit_trades(&seller, 0..1).await;
     sleep(BATCH_INTERVAL).await;
     assert_buyer_books(&buyer, 0, 1).await;
-    for (id, disk) in &backup {
-        let environment = fixture.cluster.create_environment(disk);
-        allow_lost_majority(&environment, &fixture.cluster.machines[id].config).unwrap();
-    }
     restore_cluster(&mut fixture, backup);
     let error = await_bounded(buyer.wait_for_failure()).await;
     assert!(matches!(error, MemberError::RolledBack(Rollback::Restored { .. })), "{error}");
@@ -307,14 +313,48 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
+    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
+    let mut fixture = Fixture::start(14, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    sleep(BATCH_INTERVAL).await;
+    let backup = back_up_one_replica(&mut fixture);
+    buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap();
+    buyer.shut_down().await;
+    fixture.cut_power(buyer);
+    restore_cluster(&mut fixture, backup);
+    let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+    assert!(matches!(result, Err(MemberError::RolledBack(Rollback::Acknowledgement(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuilt_node_restarts_if_its_last_batch_froze_between_the_fork_and_the_new_epoch() {
+    let mut fixture = Fixture::start(14, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.cut_power(buyer);
+    let backup = back_up_one_replica(&mut fixture);
+    // Without a commit point, the epoch forks before the batch.
+    backup[0].1.remove_file("/data/commit-point".as_ref()).unwrap();
+    restore_cluster(&mut fixture, backup);
+    fixture.disks[BUYER.to_index()] = MemoryFileSystem::new(9);
+    for _ in 0..2 {
+        let buyer = fixture.start_node(BUYER).await;
+        sleep(Duration::from_secs(25)).await;
+        assert!(buyer.is_ready());
+        fixture.cut_power(buyer);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused() {
     let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
     let mut fixture = Fixture::start(14, parameters).await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     wait_for_batches(&buyer, 1).await;
     sleep(BATCH_INTERVAL).await;
-    let mut backup = back_up_cluster(&fixture);
-    backup[1..].iter_mut().for_each(|(id, disk)| *disk = MemoryFileSystem::new(id.0));
+    let backup = back_up_one_replica(&mut fixture);
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
     fixture.set_isolated(BUYER, true);
     let (command, key) = (Command::Cancel { trade }, Some("key"));
@@ -323,10 +363,6 @@ async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key
         buyer.execute_command(create_withdrawal(1), key),
     ]));
     assert!((&mut stale).now_or_never().is_none());
-    for (id, disk) in &backup {
-        let environment = fixture.cluster.create_environment(disk);
-        allow_lost_majority(&environment, &fixture.cluster.machines[id].config).unwrap();
-    }
     fixture.cut_power(seller);
     restore_cluster(&mut fixture, backup);
     fixture.disks[SELLER.to_index()] = MemoryFileSystem::new(9);
