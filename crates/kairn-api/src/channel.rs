@@ -26,7 +26,8 @@ pub trait Connector: Send + Sync {
 
 type ResponseFuture = BoxFuture<'static, Result<HttpResponse, Status>>;
 
-/// A connection for any tonic client. Clones share the connection.
+/// A connection for any tonic client. Clones share the connection, which closes once they and all
+/// their responses are dropped.
 ///
 /// A call fails with `UNAVAILABLE` if the server cannot be reached, and with `FAILED_PRECONDITION`
 /// if the server has another key, network id or wire version.

@@ -3,12 +3,14 @@
 use std::{error::Error, io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use kairn_protocol::{NetworkId, PublicKey, SecretKey};
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
-use tonic::{Status, transport::Endpoint};
+use tokio_util::sync::CancellationToken;
+use tonic::{Status, body::Body, transport::Endpoint};
 use tower::ServiceExt;
 
 use crate::{
@@ -36,8 +38,10 @@ impl Connector for TlsConnector {
     fn create_channel(&self, address: &str, server_key: PublicKey) -> Channel {
         let config = self.credentials.create_client_config(server_key);
         let address = address.to_owned();
+        let stop_token = CancellationToken::new();
         // The URI only fills the `:authority` header; `connect_tls` chooses the peer and encrypts.
         let channel = Endpoint::from_static("http://kairn")
+            .executor(CancellableExecutor(stop_token.clone()))
             .connect_timeout(CONNECT_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
@@ -47,9 +51,27 @@ impl Connector for TlsConnector {
             .connect_with_connector_lazy(tower::service_fn(move |_| {
                 connect_tls(address.clone(), config.clone())
             }));
+        // The channel, each pending call and each response body share this guard.
+        let guard = Arc::new(stop_token.drop_guard());
         Channel::new(self.network_id, move |request| {
-            channel.clone().oneshot(request).map(|result| result.map_err(convert_error)).boxed()
+            let guard = guard.clone();
+            let attach_guard =
+                |body: Body| Body::new(body.map_frame(move |frame| (&guard, frame).1));
+            let response = channel.clone().oneshot(request);
+            response.map(|result| Ok(result.map_err(convert_error)?.map(attach_guard))).boxed()
         })
+    }
+}
+
+/// Runs the tasks of one channel until its token is cancelled, which closes the connection.
+///
+/// hyper does not reset a call whose response is dropped. It keeps the connection until it has sent
+/// the whole request, which a server that grants no window can prevent for ever.
+struct CancellableExecutor(CancellationToken);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for CancellableExecutor {
+    fn execute(&self, task: F) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
     }
 }
 

@@ -175,6 +175,20 @@ async fn resets_streams_when_the_server_stops_and_reconnects_after_a_restart() {
 }
 
 #[tokio::test]
+async fn dropping_the_channel_and_the_response_ends_a_call_whose_request_is_open() {
+    for fixture in Fixture::start_both().await {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        let requests = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+        let response = fixture.create_client(NETWORK_ID, SERVER_SEED).submit(requests).await;
+        let mut responses = response.unwrap().into_inner();
+        sender.send(SubmitRequest::default()).await.unwrap();
+        responses.message().await.unwrap().unwrap();
+        drop(responses);
+        timeout(Duration::from_secs(30), sender.closed()).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn an_idle_connection_does_not_block_other_handshakes() {
     let [fixture, _] = Fixture::start_both().await;
     let _idle_connection = tokio::net::TcpStream::connect(&fixture.address).await.unwrap();
