@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use crate::{
+    clock::CLOCK_POLL_INTERVAL,
     error::FatalError,
     node::Node,
     raft::{Raft, read_metrics},
@@ -18,7 +19,6 @@ use crate::{
     wire::proto::{PollReply, PollRequest},
 };
 
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(crate) fn build_report(node: &Node) -> Report {
