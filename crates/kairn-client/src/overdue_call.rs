@@ -20,18 +20,25 @@ impl EventStream {
     /// Returns a future that completes if another replica has the funding call after that of `batch_id`,
     /// which closed at `close_time_ms`, and the stream has had the time to deliver it. The caller drops
     /// the future when that call arrives, or else passes its result to [`Self::move_to_replica`].
+    ///
+    /// If `close_time_ms` is `None`, or the operator has postponed the close, it follows a replica's schedule.
     pub fn watch_next_call(
         &self,
         batch_id: BatchId,
-        close_time_ms: u64,
+        close_time_ms: Option<u64>,
     ) -> impl Future<Output = ReplicaId> + Send + use<> {
         let (client, source) = (self.client.clone(), self.last_replica);
         async move {
             let servers = &client.shared.servers;
-            // The bounds keep a wrong clock from postponing the check.
-            let elapsed_ms = servers.environment.get_time_ms().saturating_sub(close_time_ms);
-            let remaining_ms = servers.topology.batch_interval_ms().saturating_sub(elapsed_ms);
-            let due_time = Instant::now() + Duration::from_millis(remaining_ms);
+            let interval_ms = servers.topology.batch_interval_ms();
+            // `max_delay_ms` keeps a wrong clock, or a schedule that changes, from postponing the check.
+            let compute_due_time = |time_ms: u64, max_delay_ms| {
+                let remaining_ms = time_ms.saturating_sub(servers.environment.get_time_ms());
+                Instant::now() + Duration::from_millis(remaining_ms.min(max_delay_ms))
+            };
+            let expected_ms =
+                close_time_ms.map_or(0, |time_ms| time_ms.saturating_add(interval_ms));
+            let mut due_time = compute_due_time(expected_ms, interval_ms);
             sleep_until(due_time + FIRST_CHECK_DELAY).await;
             loop {
                 let replicas = servers.rank_replicas().into_iter();
@@ -43,7 +50,16 @@ impl EventStream {
                             sleep(due_time.elapsed().min(MAX_DELIVERY_TIME)).await;
                             return id;
                         }
-                        Ok(None) => {}
+                        Ok(None) => {
+                            if let Ok(status) = client.get_status().await
+                                && let scheduled_ms =
+                                    status.pipeline.next_close_ms.unwrap_or(u64::MAX)
+                                && scheduled_ms > expected_ms.max(servers.environment.get_time_ms())
+                            {
+                                due_time = compute_due_time(scheduled_ms, interval_ms / 2);
+                                sleep_until(due_time).await;
+                            }
+                        }
                         Err(_) => servers.record_unavailable(&replica),
                     }
                 }

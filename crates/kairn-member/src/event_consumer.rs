@@ -36,8 +36,20 @@ pub(crate) async fn consume_events(
     let mut failed_replicas = BTreeSet::<ReplicaId>::new();
     let mut rebuilder = Rebuilder::new(context, genesis);
     let (mut overdue_call, mut watched_batch) = (std::pin::pin!(Fuse::terminated()), None);
+    let mut newest_call = None;
     loop {
-        stream.allow_gateways(context.progress.borrow().is_current());
+        let progress = *context.progress.borrow();
+        stream.allow_gateways(progress.is_current());
+        if progress.is_current() {
+            // The books of a new member do not show the batches before its admission.
+            let settled_batch =
+                || progress.settled_batch.max(context.identity.lock().settled_batch);
+            let (batch_id, close_time_ms) = Option::unzip(newest_call);
+            let batch_id = batch_id.or(watched_batch).unwrap_or_else(settled_batch);
+            if watched_batch.replace(batch_id) != Some(batch_id) {
+                overdue_call.set(stream.watch_next_call(batch_id, close_time_ms).fuse());
+            }
+        }
         let page = tokio::select! {
             biased;
             page = stream.next_page() => page?,
@@ -76,11 +88,7 @@ pub(crate) async fn consume_events(
         if has_funding_changed {
             context.funding_changed.notify_one();
         }
-        if let Some((batch_id, close_time_ms)) = last_call.filter(|_| progress.is_current())
-            && watched_batch.replace(batch_id) != Some(batch_id)
-        {
-            overdue_call.set(stream.watch_next_call(batch_id, close_time_ms).fuse());
-        }
+        newest_call = last_call.or(newest_call);
         if let Some(checkpoint) = checkpoint {
             failed_replicas.clear();
             rebuilder.forget_sources();

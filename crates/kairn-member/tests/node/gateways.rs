@@ -53,6 +53,12 @@ fn start_gateway(fixture: &mut Fixture, id: GatewayId) -> Gateway {
 impl Network {
     /// Starts one gateway for each of `delays_ms`, which is that of its messages to the buyer.
     async fn start(delays_ms: &[u64]) -> Self {
+        let network = Self::start_before_first_batch(delays_ms).await;
+        wait_for_batches(&network.buyer, 3).await;
+        network
+    }
+
+    async fn start_before_first_batch(delays_ms: &[u64]) -> Self {
         let parameters = Parameters { batch_interval_ms: 3000, ..Parameters::default() };
         let mut fixture = Fixture::start(1, parameters).await;
         let (operator, mut gateways) = (fixture.connect("operator"), Vec::new());
@@ -69,7 +75,6 @@ impl Network {
         }
         sleep(Duration::from_secs(1)).await;
         let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-        wait_for_batches(&buyer, 3).await;
         Self { fixture, operator, gateways, buyer, seller }
     }
 
@@ -89,6 +94,28 @@ impl Network {
         await_bounded(self.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
         assert_buyer_books(&self.buyer, 10 * (index + 1), 0).await;
         elapsed
+    }
+
+    /// Postpones the next close by a minute, and asserts that a trade settles in that batch although every
+    /// gateway gets the call after the funding timeout.
+    async fn settle_postponed_batch_with_late_calls(&self) {
+        let TradeAck::Accepted(trade) = submit_trades(&self.seller, 0..1).await[0] else {
+            panic!()
+        };
+        let first_close_ms = (self.fixture.cluster.wall_clock)() + 60_000;
+        self.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+        sleep(Duration::from_secs(55)).await;
+        // The delay grows in steps, so that no stream is silent for long.
+        for delay in (1..=10).map(|step| Duration::from_millis(300 * step)) {
+            for gateway in &self.gateways {
+                let (links, host) = (&self.fixture.cluster.network, get_host(gateway.info.id));
+                links.set_link_delay(&host, &get_bic(BUYER), Some(delay..=delay));
+            }
+            sleep(Duration::from_millis(400)).await;
+        }
+        assert_eq!(self.operator.get_batch(trade.batch_id()).await.unwrap(), None);
+        await_bounded(self.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+        assert_buyer_books(&self.buyer, 10, 0).await;
     }
 
     async fn list_statuses(&self) -> Vec<GatewayStatus> {
@@ -168,6 +195,16 @@ async fn member_funds_in_time_although_every_gateway_is_late() {
     }
     await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
     assert_buyer_books(&network.buyer, 10, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_reads_its_first_call_from_a_replica_if_every_gateway_is_late() {
+    Network::start_before_first_batch(&[1; 6]).await.settle_postponed_batch_with_late_calls().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_reads_a_postponed_call_from_a_replica_if_every_gateway_is_late() {
+    Network::start(&[1; 6]).await.settle_postponed_batch_with_late_calls().await;
 }
 
 #[tokio::test(start_paused = true)]
