@@ -11,8 +11,9 @@ const BASE_MEMORY_BYTES: u64 = 1 << 30;
 /// The memory for each trade of a full batch, with three batches in flight and an exclusion.
 const MEMORY_BYTES_PER_TRADE: u64 = 768;
 const MIN_BATCH_TRADES: u64 = 2_000_000;
-/// This fraction of a batch is available from its start, for bursts.
-const BURST_DIVISOR: u64 = 4;
+/// This fraction of a batch is available from its start, for bursts. Under overload the busiest members
+/// take it, and every member's share is lower by this fraction for the rest of the batch.
+const BURST_DIVISOR: u64 = 64;
 
 /// Returns the trades of the largest batch for a replica that has `memory_bytes`.
 pub fn fit_batch_to_memory(memory_bytes: u64) -> u64 {
@@ -44,13 +45,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn allowance_grows_from_a_quarter_to_the_limit() {
+    fn allowance_grows_evenly_from_a_small_burst_to_the_limit() {
         let mut view = PipelineView { batch_interval_ms: 10_000, ..PipelineView::default() };
         assert_eq!(compute_batch_allowance(800, &view, 0), 800);
         view.pipeline.next_close_ms = Some(50_000);
         let allowances = [0, 39_990, 40_000, 45_000, 50_000, 90_000]
             .map(|time_ms| compute_batch_allowance(800, &view, time_ms));
-        assert_eq!(allowances, [800, 200, 200, 500, 800, 800]);
+        assert_eq!(allowances, [800, 13, 13, 407, 800, 800]);
     }
 
     #[test]

@@ -12,6 +12,11 @@ const BACKLOG_DIVISOR: u64 = 4;
 /// While the queue is empty nobody competes, so a lane keeps only this fraction of the most that it can
 /// save. Otherwise the busiest signer would get nothing at the start of an overload.
 const IDLE_DIVISOR: u64 = 32;
+/// A lane pays a surcharge while more than this fraction of the most that it can save waits.
+const SURCHARGE_THRESHOLD_DIVISOR: u64 = 64;
+/// The surcharge, as a fraction of an item's bytes. It leaves a signer just below the equal share room
+/// for its bursts and for the overhead of its smaller groups.
+const SURCHARGE_DIVISOR: u64 = 4;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
 /// so its items must use neither the share nor the capacity of those that arrive by another path.
@@ -61,10 +66,15 @@ impl<T> FairQueue<T> {
 
     /// Past a bound, the newest items of the longest lane are dropped.
     pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
+        let signer_time = self.find_signer_time(lane_id.0).min(self.virtual_time);
         let create_lane = || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0 };
         let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
         if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
             return;
+        }
+        // A signer's lanes share what it has saved, so that it gains nothing by changing its gateway.
+        if lane.items.is_empty() {
+            lane.virtual_time = lane.virtual_time.max(signer_time);
         }
         lane.items.push_back((item, byte_count));
         lane.byte_count += byte_count;
@@ -83,6 +93,12 @@ impl<T> FairQueue<T> {
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
         }
+    }
+
+    /// Returns the latest virtual time of any lane of `signer`.
+    fn find_signer_time(&self, signer: Principal) -> u64 {
+        let lanes = self.lanes.range((signer, None)..).take_while(|(id, _)| id.0 == signer);
+        lanes.map(|(_, lane)| lane.virtual_time).max().unwrap_or(0)
     }
 
     /// Appends the next items to `items` until they have `target_bytes`, and returns their bytes.
@@ -105,9 +121,12 @@ impl<T> FairQueue<T> {
             let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
             self.virtual_time = self.virtual_time.max(lane.virtual_time);
             lane.virtual_time = end_time;
+            if lane.byte_count > self.max_saved_bytes / SURCHARGE_THRESHOLD_DIVISOR {
+                lane.virtual_time += byte_count / SURCHARGE_DIVISOR;
+            }
             lane.byte_count -= byte_count;
             if let Some((_, next_bytes)) = lane.items.front() {
-                self.ends.insert((end_time + next_bytes, lane_id));
+                self.ends.insert((lane.virtual_time + next_bytes, lane_id));
             }
             taken_bytes += byte_count;
             items.push(item);
@@ -183,7 +202,35 @@ mod tests {
         };
         assert_eq!(take_light_items(1, 20), [], "a new flood has saved nothing");
         let items = Vec::from_iter((0..20).flat_map(|_| take_light_items(2, 1)));
-        assert_eq!(items, [2; 10]);
+        assert_eq!(items, [2; 8], "each item costs 125,000 bytes with its surcharge");
+    }
+
+    #[test]
+    fn signer_at_the_equal_share_recovers_from_a_burst() {
+        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
+        for round in 0..100 {
+            (0..9).for_each(|member| push_items(&mut queue, member, 20, 1_000));
+            push_items(&mut queue, 9, if round == 0 { 10 } else { 1 }, 1_000);
+            take_items(&mut queue, 10_000);
+        }
+        assert_eq!(queue.iter_items((Principal::Member(MemberId(9)), None)).count(), 0);
+    }
+
+    #[test]
+    fn lanes_of_a_signer_share_its_savings_but_not_its_debt() {
+        let mut queue = FairQueue { max_saved_bytes: 1_000_000, ..FairQueue::default() };
+        let get_lane_id = |id| (Principal::Member(MemberId(1)), Some(GatewayId(id)));
+        push_items(&mut queue, 0, 50, 100_000);
+        take_items(&mut queue, 3_000_000);
+        let mut light_items = Vec::new();
+        for gateway in (1..=4).cycle().take(400) {
+            queue.push(get_lane_id(gateway), 1, 10_000);
+            queue.take_light_items(u64::MAX, &mut light_items);
+        }
+        assert_eq!(light_items.len(), 100);
+        take_items(&mut queue, 1_000_000);
+        queue.push(get_lane_id(5), 2, 100);
+        assert_eq!(take_items(&mut queue, 1), [2]);
     }
 
     #[test]
