@@ -17,8 +17,9 @@ use crate::node::Node;
 
 /// An entry is full with this much of trade groups, or of other commands. One core prepares it.
 const ENTRY_BYTES: u64 = 128 << 10;
-/// Enough for the encoding of a command without its payload.
-const ENVELOPE_BYTES: u64 = 96;
+/// The least that a command counts for: twice its encoding without the payload. Adding that encoding to
+/// each command would reduce the share of light signers, whose groups are the smallest.
+const MIN_COMMAND_BYTES: u64 = 192;
 /// Estimates the trades of the groups that are not applied yet.
 const TYPICAL_TRADE_BYTES: u64 = 24;
 /// Signers below their fair share may exceed a batch's allowance by this fraction of its limit, so that
@@ -70,7 +71,7 @@ impl ProposalQueue {
                 if command.is_trade_group() { &mut queues.trades } else { &mut queues.other };
             // The longer the queue, the more retries arrive, and every replica would verify each.
             if !queue.iter_items(lane_id).any(|(_, queued)| *queued == item) {
-                let byte_count = command.payload.len() as u64 + ENVELOPE_BYTES;
+                let byte_count = MIN_COMMAND_BYTES.max(command.payload.len() as u64);
                 queues.arrival_count += 1;
                 queue.push(lane_id, (queues.arrival_count, item), byte_count);
             }
