@@ -56,7 +56,7 @@ Every new trade settled in its own batch. The batch in which all 10 million firs
 
 ## What it costs
 
-- A close with a shortage and a backlog takes two to four times as long as under rules 3. The tried trades are known only at the close, so the indexes of exclusion
+- A close with a shortage and a backlog took two to four times as long as under rules 3, before [it was profiled](#a-shorter-close). The tried trades are known only at the close, so the indexes of exclusion
   cannot be built while members answer, and each new debit is looked up among the carried legs.
 - The long default settled 0.1% less value before the return. The workload's caps follow the call, which now holds the dealer's whole backlog, so the two runs
   do not have equal cover. That cause was not isolated.
@@ -67,3 +67,37 @@ Every new trade settled in its own batch. The batch in which all 10 million firs
   [Performance](../docs/performance.md#e-a-default) has those runs.
 - The disk space was measured with `kairn bench --replicas 1 --rate 10 --batches 500 --batch-interval-ms 500`, with and without `--workload unpayable-flood`. From batch 330 to 480,
   history grew by 44.65 MB against 43.59 MB. The members' checkpoints on the replica also grew, from 480 to 512 MB. Each replaces the last, so that is not counted as daily growth.
+
+## A shorter close
+
+**The delay is in the replicas.** In one run of each benchmark on a busy host, we compared each replica's logged `finality_ms` with the slowest member's:
+
+| | `CloseFunding`, ms | scheduled close to the last replica's `Settle` | from there to the slowest member |
+|---|--:|--:|--:|
+| 14 later batches of a default, before the changes below | 129 to 688 | 302 to 945 | 27 to 121 |
+| the batch of the dealer's return, with 1.8 million trades | 824 to 903 | 996 | 664 |
+| 5 batches beside 10 million waiting trades, after the changes | 20 to 117 | 167 to 326 | 52 to 153 |
+| the batch before those, whose call lists the last 1.6 million | 150 to 244 | 663 | 123 |
+
+The middle column includes the members' answers to the call, which were not timed apart. The books of all 320 members together need about 50 ms for a call during a default, and 35 ms beside
+the waiting trades. During a default, a replica's settlement thread used about 160 ms of processor time for a close, and intake used another 110 ms of the same core meanwhile.
+
+The table has milliseconds of `perf` samples a batch in `ledger_cost`, without page faults, which a replica mostly takes in advance. Each cell is the range of three alternating runs at a load of about 80.
+The default is batches 11 to 30 of `--workload dealer-default --batches 30`, and the flood is batches 8 to 12 of `--workload unpayable-flood --batches 12`.
+
+| step, and its change | default, before | after | flood, before | after |
+|---|--:|--:|--:|--:|
+| Waiting trades in exclusion: keep each instrument's worst case in a small table, and look up new debits in blocks | 22 to 30 | 12 to 15 | 19 to 27 | 10 |
+| Legs: build them only for members that are not short, and whose sales may exceed their cover | 7 to 10 | 0 | 6 to 7 | 0 |
+| The report's count of legs: search the smaller party's table, in blocks | 24 to 26 | 9 to 11 | 1 to 2 | 1 to 2 |
+| Retry: no budgets for a member that authorised nothing | 7 to 8 | 4 to 5 | 0 | 0 |
+| **`CloseFunding` and its preparation** | **125 to 157** | **94 to 117** | **62 to 77** | **46 to 49** |
+| The work after `Settle`, which prefetches the legs that it updates | 99 to 116 | 80 to 102 | 19 to 23 | 16 to 19 |
+
+No result changed. The digests of the events are equal in these runs, and the old and new crates gave equal resolutions and counts for 210,000 small random batches.
+
+- The flood's remaining cost includes about 20 ms of transfers and statements, which every batch has. In a default, no remaining step takes over a fifth of the close. Each is a pass over the new trades,
+  so a much shorter close needs indexes that are built while the batch collects.
+- The legs now depend on the cover, so they are never prepared while members answer. These workloads have ample securities. Where most members' securities are tight, the legs cost what they did.
+- The new table takes memory. The peak size of the flood's run, with all members' books, went from 5,047 to 5,109 MiB.
+- The trades of a member that stays out now leave one by one, not by leg, which takes back a few milliseconds of the legs' gain.

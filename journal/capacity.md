@@ -187,4 +187,4 @@ The guess was that the end of prefaulting alone made the first batch slow. With 
 The two also differ in the members' windows, and in having 53 members in one process, each with cold memory. Neither was isolated. A window that starts at its largest size is the next thing to try.
 
 On 1,000 machines, the mixed workload at 1,000,000/s showed the next bottleneck. Its low balances excluded 275 to 685 of 957 members in every batch. Exclusion took at most 50 ms, but readmission took 21 s
-on the first batch's 10 million trades, and 3 to 6 s on batches of two million. Flow control then held the intake at about 100,000/s. Readmission needs a bound on its work in a batch, which is a change of the rules.
+on the first batch's 10 million trades, and 3 to 6 s on batches of two million. Flow control then held the intake at about 100,000/s. [Readmission](readmission.md#members-without-cover) has the likely cause, and the limit that followed.

@@ -14,7 +14,7 @@ gridlock. Both algorithms first drop debits that exceed cover plus all receipts,
 - **Least damage** (the default) drops the debit with the lowest cost per unit of deficit removed. The cost is the
   trade's amount, plus the cash deficit that the drop gives the seller, plus four times the value of the securities
   deficit that it gives the buyer, plus a sixteenth of the mean amount. It is less half of any cash deficit of the buyer
-  that a drop for securities relieves. Within one position a drop can only raise the other scores, so a lazy heap works.
+  that a drop for securities relieves. Within one position a drop can only raise the other scores, so a lazy priority queue works.
 
 Percent of value / of trades, as means of seeds 101 to 103. Only seed 1 was used for tuning. The commands and the cases
 are in `docs/settlement.md`.
@@ -94,12 +94,52 @@ visits in turn. It is there for cycles and chains, and its gain on the generated
 linear and always completes. A position's list is read only when it is short, though the list may hold trades of a member
 that stays out, which are skipped and counted. Readmission is sequential, and takes 1 to 42 ms at 400,000 trades.
 
+## Members without cover
+
+On 1,000 machines, readmission took 21 s on 10 million trades of the mixed workload. We blamed its low balances, but with those alone it took 0.2 to 0.4 s.
+What reproduces the time is a member that has some standing cap and does not answer its call. It counts as authorised, and has almost no cover. Each sale that it
+drops leaves it short of cash, and each purchase short of securities. No drop is harmless, so every sample reads all its purchases, until the batch's visit limit is spent.
+That the 1,000 machines had the same cause is inferred from the similar times and exclusions (505 members against 559).
+
+```sh
+cargo run --release -p kairn-ledger --example ledger_cost -- --workload mixed --members 957 --rate 1000000 --batches 1 --standing-cash-cap 1 --seed 0
+```
+
+About an eighth of the members have no cover, and with seed 3 the dealer is one of them. Times are seconds of `perf` samples on one thread, without page faults, in three
+alternating runs on 32 cores with a load of about 80.
+
+| | Seed 0, before | after | Seed 3, before | after |
+|---|--:|--:|--:|--:|
+| Trade visits, millions | 98.4 | 23.8 | 136.0 | 71.2 |
+| Readmission | 15.7, 11.5, 13.7 | 1.1, 1.6, 1.4 | 18.7, 21.4, 25.3 | 3.5, 3.7, 3.9 |
+| All of `CloseFunding` | 17.8, 13.0, 15.6 | 2.4, 3.3, 3.0 | 20.5, 24.7, 27.8 | 5.5, 5.8, 6.3 |
+| Settled value, in 10^9 | 33,924 | 33,974 | 20,687 | 20,308 |
+
+Two changes did that:
+
+- **A limit per position, from rules 4.** After 2^20 visits, a position that has sampled its debits four times over drops them unranked, and so regardless of age if it is cash. The other positions
+  are still ranked. The searches of add-back stop at 2^20 visits. With prefetching in the samples, and an add-back that works on copies of the trades, single runs took 1.9 and 12.2 s.
+- **Sorted runs in place of the binary heap**, which changes no result. Each pop from a heap of the dealer's purchases missed the cache many times, and the next trade
+  could not be prefetched. That took the same runs to 1.4 and 3.8 s.
+
+| Passes | Seed 0: visits, millions | value | Seed 3: visits | value | Dealer out, tight, 10 million trades: percent of value |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 16.4 | 34,080 | 50.6 | 20,289 | 67.21 |
+| 2 | 19.1 | 33,960 | 59.2 | 20,417 | 67.44 |
+| 4: chosen | 23.8 | 33,974 | 71.2 | 20,308 | 67.46 |
+| 8 | 31.9 | 33,964 | 103.4 | 20,929 | |
+| No limit | 98.4 | 33,924 | 136.0 | 20,687 | 67.46 |
+
+Four is the lowest limit tried that costs nothing when members have tight cover. It costs 1.8% of the value when the dealer has none. All eight cases of `evaluate -- share` print
+the same shares as under rules 3, with seeds 1, 101 to 103 and 201 to 203. Readmission is still sequential.
+
 ## What failed
 
 - **Strict priority by age could unwind everything.** A test has two members with 40,000 offsetting payments and one older
   unfundable payment of 1. Keeping the old one dropped the new ones in turn, and 39,985 rolled: the search could not find
   them all within its limit. Now all dropped trades are included once more, and removal runs on them alone, regardless of
   age. It displaces nothing, so priority holds, and exactly one trade rolls.
+- **Small samples that accept damage**, for a position that has read its debits once, gained 1% of value on the first seed tried and lost 0.1 to 0.4% on three others.
 - **Exchanges** (`experiments/readmission-exchange.patch`). The guess was that greedy removal leaves a few large trades
   out which could displace smaller ones. Forcing each in, repairing, and keeping the result if it gained changed no value
   share of seed 1 by 0.01, and gained at most 0.09 points on the means of 40 small batches, for 24 to 257% more trade
