@@ -17,7 +17,7 @@ call after its timeout. Adaptive intervals reacted to the latency, but limited m
 |---|---|
 | Reports | A follower's reply to an append or heartbeat says what both stages have applied. That adds no packet. While a window is full, the leader asks every 15 ms. A 0.4.0 follower sends none, and counts as level with the leader. |
 | Windows | The trades that a majority has not acknowledged are at most what it acknowledged in 80 ms. Those that it has not published are at most one second's. |
-| Batch | At most 4 million trades a core less 1 million, and what fits the smallest replica's memory. A quarter is available at once, and the rest evenly until the close. |
+| Batch | At most 4 million trades a core less 1 million, and what fits the smallest replica's memory. A 64th is available at once, and the rest evenly until the close. |
 | Order | Other commands go first, in their own window. Trade groups leave by fair queueing over bytes. |
 | Funding timeout | It starts when every serving replica has published the calls and those are a majority, and starts again after an outage. |
 | A slow replica | An overloaded leader pauses for it, for at most a third of the time. It stops serving when `Admission` is 0.5 s behind a majority's, or `Settlement` 1.5 s. |
@@ -86,14 +86,77 @@ The lower limit stayed, because all later measurements used it. Its own gain was
 
 What remains:
 
-- A node looks for an overdue call only after it has seen one call. A slow gateway can therefore cost it the first batch after its start.
 - A member's window does not limit the trades that its counterparties submit. A node too slow for those is excluded.
 - On separate 1-core machines, before the time to reconnect was added, the first batch after a pause of 180 s excluded 130 funded members. The drain then ran at 50,000 to 80,000/s
   for 50 s, a third of the capacity. The cause of that rate is not known. The smaller groups are now below the size limit of hedging, which may add copies.
 - On separate 8-core machines at 2,000,000/s, ack p99 was 0.5 to 4.2 s after these windows and 194 ms before. In the worst run the dealer was 5 s behind during the first 25 s.
   A window grows slowly while a round trip takes most of its period, and the limit on unbooked trades delays a dealer whose books lag. Neither was isolated.
-- The light members' ack p99 is seconds. The class includes members just below the equal share, whose bursts exceed it; that this is the cause was not shown.
 - Rates of 600,000/s and more settle 276,000/s and not 300,000. The last batches hold few trades, probably the dealer's alone at its byte quota.
+
+## The first call, and a postponed one
+
+A node looked for an overdue call only after it had seen one, which fits the 35 members that were excluded in batch 1 above. After a postponed close it looked only
+every 10 s. It now asks a replica for the schedule whenever the last call does not predict the next close. Two tests in virtual time delay every gateway by 3 s; the
+member was excluded in both before the change. The run with starved gateways was not repeated.
+
+A close that the operator moves forward is still noticed late. And one run of the next section, without gateways or this change, excluded 12 members in batch 1 on a host with a
+load of 55. Its cause was not isolated.
+
+## The light members' acknowledgements
+
+Their p99 was seconds. A temporary trace gave each member's latencies in every 250 ms, and which limit stopped the leader. The slow acknowledgements were mostly
+not at the closes. They filled the last seven seconds of each batch, and belonged to the light members nearest to the equal share.
+
+Each row is one run of three batches on three 1-core replicas, on a host with a load of 40 to 115. The last two columns are the shares of trades that took over 250 ms.
+The host's noise raises both, so their difference is what the leader's queue causes.
+
+| 600,000/s, no gateways | Light p99 | The ten nearest to the share | The lightest members |
+|---|--:|--:|--:|
+| before | 3.5 s | 86% | 9% |
+| a 64th of the batch at once, not a quarter | 1.2 s | 48% | 3% |
+| that, and no 96 bytes added to each command (two runs) | 0.5, 0.7 s | 25, 29% | 3, 1% |
+| a 64th, and a surcharge of 25% on lanes that hold over 16 KiB a core | 0.7 s | 9% | 9% |
+
+| 450,000/s, 4 gateways, a limit of 170,000/s, a 64th at once | Light p99 | The thirty nearest | The lightest members |
+|---|--:|--:|--:|
+| a surcharge of 12%, without the 96 bytes | 3.7 s | 23 to 31% | 12% |
+| that, savings that grow only in use, and hedges up to 8 s apart | 2.2 s | 16 to 36% | 9% |
+| a surcharge of 25%, and savings that a member's lanes share | 0.48 s | 10 to 16% | 10% |
+| that, without the 96 bytes | 0.48 s | 11% | 12% |
+
+| Cause | Mechanism |
+|---|---|
+| The batch's first quarter | The heavy members took it in two seconds. The other eight ran at 225,000/s, where the share is little more than half of its mean. |
+| No headroom | A member at 97% of the share recovers from a burst at 3% of its rate. With the surcharge, the dealer got 4% less. |
+| Small groups cost more | At 40 groups a second, 96 bytes each were 9% of the share. A command now counts for its payload, and at least 192 bytes. |
+| Savings in every lane | A hedge through another gateway found 1 MiB saved there and won, so the member moved: 1,595 moves in one run. Members at 1.4 times the share got all that they offered, while some light ones waited 8 s. This may explain the 25 s on separate machines. |
+
+The costs: a burst at the start of a batch is now admitted at the batch's mean rate. A faulty gateway can spend a member's savings, though not its share.
+
+Counting every item within 64 KiB of the queue's time as light failed: heavy members then took the light ones' reserve, and every overloaded batch exceeded its limit by 6%.
+
+With all changes, alternately with `b33a73f` at 500,000/s for two batches, the light p99 was 545 and 281 ms against 3,850 and 3,703 ms. What remains is the same for all members,
+and recurs at the closes. Both followers used their whole core for about 11,000 groups a second, so netting takes its time from acknowledgements. A quiet host was not measured.
+
+## Overload when both parties submit
+
+At 2,000,000/s on separate machines the rate fell to 250,000/s. The guess was that the second party's lookups leave the memtable. They do, but in a profile of a 1-core
+replica behind four gateways, `Settlement` took 29% and snapshots 9%, while the runtime that prepares entries took 23% in all.
+
+`kairn bench --replicas 3 --replica-cores 1 --gateways 4 --matched --rate 500000 --batches 30`, one run on a busy host, stopped after 20 batches:
+
+| Batch | 1 | 5 | 10 | 20 |
+|---|--:|--:|--:|--:|
+| Settled, in millions | 1.66 | 1.06 | 0.82 | 0.74 |
+| Unmatched backlog, in millions | 1.3 | 6.3 | 11.6 | 19.6 |
+
+The fair queue treats a match like a new trade. The light members' trades with a heavy member all pass, but its matches get one share, and wait in its outbox behind its own new trades.
+So 40 to 60% of the accepted trades roll. The dealer was a party to a third of them. The replicas spend their time on that backlog, which only the quotas bound.
+Whether those quotas caused the steeper fall on separate machines was not shown.
+
+A member's byte quota also charges 256 bytes for each match, as for any repeated id. That limits it to about 15,000 matches a second for each replica core, at each server.
+
+Neither is fixed. A fix must send matches ahead of new trades, in the outbox and at the leader. The leader cannot recognise a match before `Admission`, so it would refund the share afterwards.
 
 ## Tests of the known faults
 
