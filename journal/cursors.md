@@ -52,3 +52,18 @@ Its ledger still had the old epoch, at an index beyond the fork, so it stopped a
 | **That of its last entry's term, if the ledger's is earlier** | Chosen. Only a leader of that epoch can have appended the entry, and Raft's log matching covers all earlier ones. |
 
 One case still stops a sound replica: it has applied part of the old leader's tail but no entry of the new leader, and is then cut off until the log is purged. The error's instruction repairs it.
+
+## Ids that a restore reuses
+
+The [independent check](promise-check.md#further-directed-runs) listed an instrument after the backup, and another one after the restore, which got the same id. A member node that had lost
+nothing kept running with its cached names, and its trade in the first instrument settled in the second. A trade in a stopped node's outbox did the same.
+
+| option | result |
+|---|---|
+| Never reuse an id | Not possible: the restored ledger does not know how many were lost. |
+| Reload the names when the epoch changes | Not built. Queued trades already have ids, and a node that was cut off sends them before it learns of the restore. |
+| **A node's process and its unanswered trades belong to one epoch** | Chosen. Each group names the epoch, in two bytes until the first restore, and the ledger rejects any other. A running node stops when the epoch ends, and none starts with unanswered trades of an earlier one. |
+
+The runbook already had every member rebuild its node, so the stop adds no step. It deleted the books' tracking of a later epoch, and with it a window in which a request could
+look up a trade number in one epoch and be signed in the next. The test of stale commands had waited for the node's answers, which a stopped node does not give. It now sends
+that node's signed bytes to the restored ledger itself, and also covers a trade group and a withdrawal without a key.

@@ -101,11 +101,20 @@ pub(crate) enum Payload {
     Other(Box<OtherCommand>),
 }
 
+impl Payload {
+    /// Returns the only epoch in which the command may apply.
+    pub fn get_history_epoch(&self) -> Option<HistoryEpochId> {
+        match self {
+            Self::Trades(group) => group.history_epoch,
+            Self::Other(command) => command.history_epoch,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct OtherCommand {
     pub command: Command,
     pub request_key: Option<PermanentLookup>,
-    /// The only epoch in which the command may apply.
     pub history_epoch: Option<HistoryEpochId>,
     /// One for each row of a `DepositOnce`.
     pub references: Vec<PermanentLookup>,
@@ -125,6 +134,7 @@ pub(crate) struct PreparedGroup {
     /// `None` stands for a row with an invalid trade id.
     pub rows: Vec<Option<PreparedRow>>,
     pub holds_conflicts: bool,
+    pub history_epoch: Option<HistoryEpochId>,
 }
 
 #[derive(Debug)]
@@ -260,7 +270,7 @@ fn decode_payload(
         Command::SubmitTrades(group) => {
             return (
                 required_rules,
-                decode_group(group, holds_conflicts, table).map(Payload::Trades),
+                decode_group(group, holds_conflicts, history_epoch, table).map(Payload::Trades),
             );
         }
         Command::DepositOnce(deposits) => &deposits[..],
@@ -297,6 +307,7 @@ fn decode_payload(
 fn decode_group(
     group: &TradeGroup,
     holds_conflicts: bool,
+    history_epoch: Option<HistoryEpochId>,
     table: &mut LookupTable,
 ) -> Result<PreparedGroup, String> {
     let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
@@ -328,7 +339,7 @@ fn decode_group(
         row.lookup_index = table.insert(group.trade_date, key);
         row.terms_hash = key.summarize_terms(&row.terms);
     }
-    Ok(PreparedGroup { trade_date: group.trade_date, rows, holds_conflicts })
+    Ok(PreparedGroup { trade_date: group.trade_date, rows, holds_conflicts, history_epoch })
 }
 
 /// Gives repeats of a trade within one entry the same index, so that `Admission` detects them

@@ -18,16 +18,15 @@ use crate::{
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Context {
-    /// The command may be sent again after a loss of data, when its trade numbers belong to other trades, or
+    /// The command may be sent again after a loss of data, when its ids and trade numbers mean others, or
     /// a rejection for a lost deposit would use up its key.
     fn create_request(
         &self,
         command: &Command,
         key: Option<RequestKey>,
     ) -> Result<CommandRequest, Rejection> {
-        let history_epoch = self.progress.borrow().history_epoch.max(self.start_epoch);
         let has_rules_4 = self.role.get_state().has_rules_4();
-        CommandRequest::in_epoch(command, key, has_rules_4.then_some(history_epoch))
+        CommandRequest::in_epoch(command, key, has_rules_4.then_some(self.history_epoch))
     }
 
     /// Executes a command of the back office, or returns the result of the first one with `key`.

@@ -32,8 +32,6 @@ pub(crate) struct Progress {
     /// The sequence of the command that last set the funding switch, or 0.
     pub switch_sequence: u64,
     pub has_policy_holds: bool,
-    /// The newest history epoch that the stream has shown.
-    pub history_epoch: HistoryEpochId,
 }
 
 impl Progress {
@@ -51,7 +49,6 @@ impl Progress {
             is_funding_enabled: books.is_funding_enabled(),
             switch_sequence: books.switch_sequence(),
             has_policy_holds: books.has_policy_holds(),
-            history_epoch: books.history_epoch(),
         }
     }
 
@@ -74,8 +71,8 @@ pub(crate) struct Context {
     pub archived_batch: watch::Sender<BatchId>,
     /// The newest answer of [`crate::continuity::check_continuity`].
     pub identity: Mutex<Identity>,
-    /// The history epoch in which the node started.
-    pub start_epoch: HistoryEpochId,
+    /// The node stops when this epoch ends.
+    pub history_epoch: HistoryEpochId,
     pub role: SharedRole,
     /// Notified when a batch freezes or closes, or the funding switch, an agreement or the role changes.
     pub funding_changed: Notify,

@@ -11,6 +11,7 @@ use kairn_protocol::{
 use crate::{
     MemberError, Rollback,
     context::{Context, Progress},
+    disk::{Disk, ValueFile},
     signers::SignerHistory,
 };
 
@@ -60,6 +61,21 @@ pub(crate) fn check_epoch(
     is_in_history(epochs, epoch, held).then_some(()).ok_or(Rollback::Restored { epoch, held })
 }
 
+/// Records that the trades which the outbox takes from now on have the ids of `epoch`. It fails if
+/// it has unanswered trades of another one.
+pub(crate) fn store_outbox_epoch(
+    disk: &Disk,
+    epoch: HistoryEpochId,
+    has_unanswered_trades: bool,
+) -> Result<(), MemberError> {
+    let file = ValueFile::new("history-epoch", b"KAIRNMHE");
+    match disk.read::<HistoryEpochId>(&file)?.unwrap_or_default() {
+        stored if stored == epoch => Ok(()),
+        stored if has_unanswered_trades => Err(Rollback::StaleDirectory(stored).into()),
+        _ => disk.write(&file, &epoch),
+    }
+}
+
 /// Compares the linearizable `identity` with what the member held before it asked.
 pub(crate) fn check_identity(
     identity: &Identity,
@@ -88,8 +104,11 @@ pub(crate) async fn check_continuity(context: &Context) -> Result<(), MemberErro
     let applied_sequence = context.outbox.read(|outbox| outbox.applied_sequence());
     let identity = wait_for_identity(&context.client).await?;
     check_identity(&identity, &progress, applied_sequence)?;
-    let epoch = progress.history_epoch.max(context.start_epoch);
-    check_epoch(&wait_for_epochs(&context.client).await?, epoch, progress.cursor)?;
+    let epochs = wait_for_epochs(&context.client).await?;
+    check_epoch(&epochs, context.history_epoch, progress.cursor)?;
+    if epochs[epochs.len() - 1].id != context.history_epoch {
+        return Err(Rollback::StaleDirectory(context.history_epoch).into());
+    }
     if NodeEpoch::from_sequence(identity.next_sequence) != context.role.get_state().epoch {
         context.role.check_requested.notify_one();
     }

@@ -54,6 +54,10 @@ pub enum Rollback {
         "a restore abandoned log index {held} of history epoch {epoch}, which the member has read"
     )]
     Restored { epoch: HistoryEpochId, held: LogIndex },
+    #[error(
+        "a restore ended history epoch {0}, whose ids of members and instruments the node uses"
+    )]
+    StaleDirectory(HistoryEpochId),
     #[error("the member holds the certificate of batch {held}, but the last settled is {settled}")]
     SettledBatch { held: BatchId, settled: BatchId },
     #[error("the member holds a certificate that contradicts that of batch {0}")]

@@ -148,7 +148,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
     let mut books = context.books.clone().write_owned().await;
     let is_quick = page.frames.len() <= INLINE_PAGE_BYTES && !books.is_statement_due();
     let (observer, previous) = (context.observer.clone(), *context.progress.borrow());
-    let (identity, start_epoch) = (*context.identity.lock(), context.start_epoch);
+    let (identity, history_epoch) = (*context.identity.lock(), context.history_epoch);
     let mut apply = move || {
         let mut update = BooksUpdate::default();
         let result = books
@@ -160,7 +160,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
             current_index = LogIndex::MAX;
         }
         let checkpoint =
-            (!update.statements.is_empty()).then(|| books.copy_checkpoint(start_epoch));
+            (!update.statements.is_empty()).then(|| books.copy_checkpoint(history_epoch));
         let progress = Progress::new(&books, Some(previous.held), current_index);
         let settled = update.statements.last().map(|it| &it.certified.certificate.result);
         let last_call =

@@ -21,7 +21,8 @@ use crate::{
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
-        check_epoch, check_identity, monitor_continuity, wait_for_epochs, wait_for_identity,
+        check_epoch, check_identity, monitor_continuity, store_outbox_epoch, wait_for_epochs,
+        wait_for_identity,
     },
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
@@ -129,8 +130,10 @@ impl MemberNode {
         }
         let checkpoint_epoch = checkpoint.history_epoch();
         let epochs = wait_for_epochs(&client).await?;
+        let history_epoch = epochs[epochs.len() - 1].id;
+        let has_unanswered_trades = recovered.has_unanswered_trades();
         let progress = Progress::new(&books, held, identity.log_index);
-        let signer = Signer { network_id, member, key: client.key().clone() };
+        let signer = Signer { network_id, member, key: client.key().clone(), history_epoch };
         let outbox = Outbox::new(
             disk.clone(),
             signer,
@@ -149,7 +152,7 @@ impl MemberNode {
             progress: watch::Sender::new(progress),
             archived_batch: watch::Sender::default(),
             identity: Mutex::new(identity),
-            start_epoch: epochs[epochs.len() - 1].id,
+            history_epoch,
             role: Default::default(),
             funding_changed: Notify::new(),
             funding_switch,
@@ -160,6 +163,10 @@ impl MemberNode {
         if let Some(epoch) = checkpoint_epoch {
             check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
         }
+        context
+            .disk
+            .run(move |disk| store_outbox_epoch(disk, history_epoch, has_unanswered_trades))
+            .await?;
         let backfill = Backfill::load(&context).await?;
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
 

@@ -100,15 +100,6 @@ pub enum Command {
 }
 
 impl Command {
-    /// Returns whether the command names trades by their numbers, which a loss of data can reassign.
-    pub fn has_trade_numbers(&self) -> bool {
-        use Command::*;
-        matches!(
-            self,
-            Hold { .. } | Release { .. } | Cancel { .. } | Instruct { .. } | RequireMatch { .. }
-        )
-    }
-
     /// Returns the first rules whose replicas can decode the command.
     pub fn get_required_rules(&self) -> u32 {
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);

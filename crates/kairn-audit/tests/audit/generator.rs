@@ -203,7 +203,10 @@ impl Generator {
             TradeGroup::pack(trade_date, rows.iter().map(|(id, terms)| (id.as_bytes(), *terms)));
         let holds_conflicts =
             self.rng.random_bool(if self.installed_rules >= RULES_4 { 0.6 } else { 0.1 });
-        let payload = SignedCommand::encode_trade_payload(group, holds_conflicts);
+        let current_epoch = self.network.ledger.admission().history_epoch().id;
+        let epoch = self.draw_item(&[current_epoch, current_epoch, HistoryEpochId(1)]);
+        let epoch = self.rng.random_bool(0.2).then_some(epoch);
+        let payload = SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, epoch);
         self.send_payload(Principal::Member(member), payload.into());
     }
 

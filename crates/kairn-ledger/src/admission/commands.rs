@@ -36,9 +36,6 @@ impl Admission {
         if self.get_active_rules() < RULES_4 {
             return self.execute_command(signer, sequence, prepared, index);
         }
-        if prepared.history_epoch.is_some_and(|id| id != self.history_epoch().id) {
-            return Err(Rejection::WrongHistoryEpoch);
-        }
         if let Some(request_key) = prepared.request_key
             && let Some(first_use) = index.record_use(request_key)
         {

@@ -184,6 +184,11 @@ impl Admission {
         }
 
         let action = command.payload.and_then(|payload| match (payload, signer) {
+            (payload, _)
+                if payload.get_history_epoch().is_some_and(|id| id != self.history_epoch().id) =>
+            {
+                Err(Rejection::WrongHistoryEpoch)
+            }
             (Payload::Trades(group), Principal::Member(submitter)) => {
                 Ok(self.admit_group(submitter, group, index))
             }

@@ -29,8 +29,7 @@ impl From<Cursor> for U128 {
 
 impl Cursor {
     pub fn from_books(node: &MemberNode, books: &Books) -> Self {
-        let epoch = node.context().start_epoch.max(books.history_epoch());
-        Self { epoch, log_index: books.cursor() }
+        Self { epoch: node.context().history_epoch, log_index: books.cursor() }
     }
 
     /// Fails if the caller has read events that are not in the history that consists of `epochs`.

@@ -92,13 +92,7 @@ impl Books {
                 self.add_change(AccountChange::Rules4Activated)?;
                 update.has_epoch_changed = true;
             }
-            Event::EpochBegan(epoch) => {
-                // Books that read past the end of the previous epoch stay in it, and fail its check.
-                if self.cursor < epoch.first_index {
-                    self.tail_epoch = Some(epoch.id);
-                }
-                update.has_epoch_changed = true;
-            }
+            Event::EpochBegan(_) => update.has_epoch_changed = true,
             Event::RulesActivated { .. } | Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;

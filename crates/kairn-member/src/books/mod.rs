@@ -41,8 +41,8 @@ pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis,
-    HistoryEpochId, LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
+    MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub(crate) use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
@@ -97,8 +97,6 @@ pub struct Books {
     collecting: Period,
     /// The checkpoint's account with the changes of the tail.
     account: Account,
-    /// The epoch of the last `EpochBegan` in the tail.
-    tail_epoch: Option<HistoryEpochId>,
 }
 
 /// What some pages of events changed, for the node's other tasks.
@@ -158,7 +156,6 @@ impl Books {
             collecting_batch: checkpoint.settled_batch.next(),
             collecting: Period::default(),
             account: checkpoint.account.clone(),
-            tail_epoch: None,
             checkpoint,
         }
     }

@@ -71,17 +71,12 @@ impl Books {
         self.checkpoint.extension.early_requests.find_request(key)
     }
 
-    /// Returns the newest history epoch that the stream has shown.
-    pub(crate) fn history_epoch(&self) -> HistoryEpochId {
-        self.tail_epoch.max(self.checkpoint.history_epoch()).unwrap_or_default()
-    }
-
-    /// Returns the checkpoint that a node which started in `start_epoch` stores. A batch that closed
+    /// Returns the checkpoint that a node of `history_epoch` stores. A batch that closed
     /// between a fork and its `BeginEpoch` has a certificate of the previous epoch.
-    pub(crate) fn copy_checkpoint(&self, start_epoch: HistoryEpochId) -> super::Checkpoint {
+    pub(crate) fn copy_checkpoint(&self, history_epoch: HistoryEpochId) -> super::Checkpoint {
         let mut checkpoint = self.checkpoint.clone();
         if let Some(epoch) = &mut checkpoint.extension.history_epoch {
-            *epoch = self.history_epoch().max(start_epoch);
+            *epoch = history_epoch;
         }
         checkpoint
     }

@@ -16,6 +16,7 @@ pub(crate) struct Signer {
     pub network_id: NetworkId,
     pub member: MemberId,
     pub key: SecretKey,
+    pub history_epoch: HistoryEpochId,
 }
 
 impl Signer {

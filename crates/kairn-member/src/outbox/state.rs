@@ -157,8 +157,12 @@ impl OutboxState {
             let max_count = self.windows.get_group_limit();
             let is_partial = !self.queue.is_next_group_complete(max_count);
             let (chunk, last_chunk_id) = self.queue.take_group(max_count);
-            let holds_conflicts = chunk.stored.holds_conflicts && self.role.has_rules_4();
-            let payload = SignedCommand::encode_trade_payload(chunk.stored.group, holds_conflicts);
+            let has_rules_4 = self.role.has_rules_4();
+            let payload = SignedCommand::encode_trade_payload_in_epoch(
+                chunk.stored.group,
+                chunk.stored.holds_conflicts && has_rules_4,
+                has_rules_4.then_some(self.signer.history_epoch),
+            );
             let mut open = self.create_command(payload, None);
             (open.parts, open.trade_count) = (chunk.parts, chunk.stored.trade_count);
             open.is_partial = is_partial;

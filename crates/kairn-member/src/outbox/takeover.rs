@@ -140,9 +140,12 @@ impl OutboxState {
             }
             // An inherited group is signed again before it is sent.
             let command = &mut open.stored.command;
-            let holds_conflicts = command.decode_parts().is_ok_and(|it| it.holds_conflicts);
-            command.payload =
-                SignedCommand::encode_trade_payload(pack_trades(&trades), holds_conflicts);
+            let parts = command.decode_parts().expect("the group was decoded above");
+            command.payload = SignedCommand::encode_trade_payload_in_epoch(
+                pack_trades(&trades),
+                parts.holds_conflicts,
+                parts.history_epoch,
+            );
             (command.signature, open.trade_count) = (Signature([0; 64]), trades.len());
             open.record_index = Some(records.append(Record::Signed(open.stored.clone())));
             true

@@ -348,6 +348,47 @@ async fn rebuilt_node_restarts_if_its_last_batch_froze_between_the_fork_and_the_
 }
 
 #[tokio::test(start_paused = true)]
+async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_its_id() {
+    for is_restarted in [false, true] {
+        let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
+        let mut fixture = Fixture::start(14, parameters).await;
+        let list_instrument = async |fixture: &mut Fixture, isin: &str| {
+            let (issuer, isins) = (IssuerId::CENTRAL_BANK, vec![isin.to_owned()]);
+            let operator = fixture.connect("operator");
+            operator.execute(&Command::ListInstruments { issuer, isins }).await.unwrap();
+            operator
+        };
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 1).await;
+        sleep(BATCH_INTERVAL).await;
+        let backup = back_up_one_replica(&mut fixture);
+        list_instrument(&mut fixture, "US88160R1014").await;
+        fixture.set_isolated(BUYER, true);
+        // Some of them are signed, and the others wait for room in the window.
+        let mut trades = create_trades(BUYER, 0..50_000);
+        trades.iter_mut().for_each(|trade| trade.terms.instrument = AssetId(INSTRUMENT.0 + 1));
+        let _submission = buyer.submit_trades(trades).await.unwrap();
+        sleep(BATCH_INTERVAL).await;
+        restore_cluster(&mut fixture, backup);
+        let operator = list_instrument(&mut fixture, "US0231351067").await;
+
+        fixture.set_isolated(BUYER, false);
+        let mut buyer = Ok(buyer);
+        if is_restarted {
+            fixture.cut_power(buyer.unwrap());
+            buyer = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(operator.get_status().await.unwrap().accepted_trade_count, 0, "{is_restarted}");
+        let error = match buyer {
+            Ok(node) => await_bounded(node.wait_for_failure()).await,
+            Err(error) => error,
+        };
+        assert!(matches!(error, MemberError::RolledBack(_)), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused() {
     let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
     let mut fixture = Fixture::start(14, parameters).await;
@@ -356,29 +397,36 @@ async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key
     sleep(BATCH_INTERVAL).await;
     let backup = back_up_one_replica(&mut fixture);
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
-    fixture.set_isolated(BUYER, true);
     let (command, key) = (Command::Cancel { trade }, Some("key"));
-    let mut stale = Box::pin(futures::future::join_all([
-        buyer.execute_command(command.clone(), None),
-        buyer.execute_command(create_withdrawal(1), key),
-    ]));
-    assert!((&mut stale).now_or_never().is_none());
+    let client = fixture.connect(&get_bic(BUYER));
+    let start_index = client.get_identity().await.unwrap().log_index;
+    buyer.execute_command(command.clone(), None).await.unwrap();
+    buyer.execute_command(create_withdrawal(1), key).await.unwrap();
+    buyer.execute_command(create_withdrawal(1), None).await.unwrap();
+    submit_trades(&buyer, 2..3).await;
+    // The node stops once it learns of the restore, but these bytes can reach the ledger first.
+    let (mut stream, mut stale_commands) =
+        (client.subscribe(BUYER.into(), start_index), Vec::new());
+    while stale_commands.len() < 4 {
+        for event in decode_events(&await_bounded(stream.next_page()).await.unwrap().frames) {
+            if let (_, Event::CommandRecorded(recorded)) = event.unwrap() {
+                stale_commands.push(recorded.command);
+            }
+        }
+    }
+    fixture.cut_power(buyer);
     fixture.cut_power(seller);
     restore_cluster(&mut fixture, backup);
     fixture.disks[SELLER.to_index()] = MemoryFileSystem::new(9);
     let seller = fixture.start_node(SELLER).await;
     assert_eq!(submit_trades(&seller, 1..2).await, [TradeAck::Accepted(trade)]);
-    fixture.set_isolated(BUYER, false);
-    for result in await_bounded(stale).await {
-        assert!(
-            matches!(result, Err(MemberError::Rejected(Rejection::WrongHistoryEpoch))),
-            "{result:?}"
-        );
+    for signed in stale_commands {
+        let outcome = await_bounded(client.submit_without_timeout(signed)).await.unwrap();
+        assert_eq!(outcome, Outcome::Rejected(Rejection::WrongHistoryEpoch));
     }
     let receipt = seller.execute_command(command.clone(), None).await.unwrap();
     assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
 
-    fixture.cut_power(buyer);
     fixture.disks[BUYER.to_index()] = MemoryFileSystem::new(10);
     let receipt = fixture.start_node(BUYER).await.execute_command(command, key).await.unwrap();
     assert_eq!(receipt, Receipt::Cancellation { is_complete: true });

@@ -60,7 +60,7 @@ impl PayloadParts {
     }
 }
 
-/// A group and a claim use no key. `SetPaused` can apply before rules 4, which check no epoch.
+/// A group has a shorter form of it, and a claim names nothing. `SetPaused` can apply before rules 4.
 fn accepts_history_epoch(command: &Command) -> bool {
     use Command::*;
     !matches!(command, SubmitTrades(_) | ClaimEpoch { .. } | SetPaused { .. })
@@ -82,8 +82,8 @@ impl SignedCommand {
         Self::encode_payload_in_epoch(command, request_key, None)
     }
 
-    /// With `history_epoch`, which needs rules 4, a command that has trade numbers or a request key ends
-    /// with the eight bytes of that id. Any other epoch rejects it, and leaves its key unused.
+    /// With `history_epoch`, which needs rules 4, the payload ends with the eight bytes of that id.
+    /// Any other epoch rejects the command, and leaves its key unused.
     pub fn encode_payload_in_epoch(
         command: &Command,
         request_key: Option<RequestKey>,
@@ -91,9 +91,7 @@ impl SignedCommand {
     ) -> Bytes {
         let mut payload = encode(command);
         request_key.inspect(|request_key| encode_into(request_key, &mut payload));
-        let history_epoch = history_epoch.filter(|_| {
-            (request_key.is_some() || command.has_trade_numbers()) && accepts_history_epoch(command)
-        });
+        let history_epoch = history_epoch.filter(|_| accepts_history_epoch(command));
         payload.extend(history_epoch.into_iter().flat_map(|id| id.0.to_le_bytes()));
         payload.into()
     }
@@ -104,6 +102,19 @@ impl SignedCommand {
         let mut payload = encode(&Command::SubmitTrades(group));
         payload.extend(holds_conflicts.then_some(HOLD_CONFLICTS_FLAG));
         payload.into()
+    }
+
+    /// Like [`Self::encode_trade_payload`]. With `history_epoch`, which needs rules 4, the flag is
+    /// always present and is followed by that id. Any other epoch rejects the group.
+    pub fn encode_trade_payload_in_epoch(
+        group: TradeGroup,
+        holds_conflicts: bool,
+        history_epoch: Option<HistoryEpochId>,
+    ) -> Bytes {
+        match history_epoch {
+            Some(id) => encode(&(Command::SubmitTrades(group), holds_conflicts, id)).into(),
+            None => Self::encode_trade_payload(group, holds_conflicts),
+        }
     }
 
     pub fn sign_payload(
@@ -141,10 +152,16 @@ impl SignedCommand {
         {
             (remainder, history_epoch) = (key, Some(HistoryEpochId(u64::from_le_bytes(*id))));
         }
-        let holds_conflicts =
-            matches!(command, Command::SubmitTrades(_)) && remainder == [HOLD_CONFLICTS_FLAG];
-        let has_key = !holds_conflicts && !remainder.is_empty();
-        let request_key = has_key.then(|| decode(remainder)).transpose()?;
+        let (mut holds_conflicts, mut request_key) = (false, None);
+        match (&command, remainder) {
+            (_, []) => {}
+            (Command::SubmitTrades(_), [HOLD_CONFLICTS_FLAG]) => holds_conflicts = true,
+            (Command::SubmitTrades(_), _) if remainder.len() < size_of::<RequestKey>() => {
+                let (flag, id) = decode(remainder)?;
+                (holds_conflicts, history_epoch) = (flag, Some(id));
+            }
+            _ => request_key = Some(decode(remainder)?),
+        }
         Ok(PayloadParts { command, request_key, holds_conflicts, history_epoch })
     }
 
