@@ -101,10 +101,18 @@ impl SessionArgs {
     }
 
     pub fn create_client_for_key(&self, key_file: &Path) -> anyhow::Result<Client> {
+        Ok(self.load_client_factory(key_file)?())
+    }
+
+    pub fn load_client_factory(&self, key_file: &Path) -> anyhow::Result<ClientFactory> {
         let (network, key) = (self.network.load_network()?, load_key(key_file)?);
-        Ok(Client::new_tls(&network, key).with_timeout(Duration::from_millis(self.timeout_ms)))
+        let timeout = Duration::from_millis(self.timeout_ms);
+        Ok(Box::new(move || Client::new_tls(&network, key.clone()).with_timeout(timeout)))
     }
 }
+
+/// Creates clients with the same key that share no connection.
+pub type ClientFactory = Box<dyn Fn() -> Client + Send + Sync>;
 
 /// Returns `None` if the answering replica does not know the query, so that rules 4 are not active.
 pub async fn find_network_view(client: &Client) -> Result<Option<NetworkView>, ClientError> {

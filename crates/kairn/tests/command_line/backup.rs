@@ -141,6 +141,57 @@ fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
 }
 
 #[test]
+fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
+    let (bics, isins) = (["AAAADEFF", "BBBBDEFF"], ["US88160R1014", "US0231351067"]);
+    let mut workspace = Workspace::start_trading_network_with_rules(3);
+    for bic in bics {
+        workspace.get_text(&format!("keygen network/members/{bic} --bic {bic}"));
+    }
+    let register_names = |workspace: &Workspace, index: usize| {
+        let (bic, isin) = (bics[index], isins[index]);
+        workspace.get_text(&format!("operator admit-member network/members/{bic}/admission.toml"));
+        workspace.get_text(&format!("operator list-instruments {isin} --issuer 1"));
+    };
+    let rows = format!("member,asset,amount\n{},EUR,777\n{BUYER},EUR,5\n", bics[0]);
+    workspace.write_file("cash.csv", &rows);
+    let deposits = [
+        "deposit --file cash.csv --reference R1",
+        &format!("deposit {BUYER} {} 9 --reference R2", isins[0]),
+    ];
+    let count_deposits =
+        |workspace: &Workspace| deposits.map(|it| workspace.get_json(it)["deposit_count"].clone());
+    workspace.get_text("backup backup");
+    register_names(&workspace, 0);
+    assert_eq!(count_deposits(&workspace), [2, 1]);
+
+    for bic in MEMBERS {
+        workspace.kill_node(&format!("members/{bic}"));
+        remove_data(&workspace, &format!("members/{bic}"));
+    }
+    restore_all_replicas(&mut workspace);
+    for id in 1..=3 {
+        allow_lost_majority(&workspace, id);
+        workspace.start_replica(id);
+    }
+    workspace.wait_for_replicas(3);
+    for index in [1, 0] {
+        register_names(&workspace, index);
+    }
+    assert_eq!(count_deposits(&workspace), [2, 1]);
+    assert_eq!(count_deposits(&workspace), [0, 0]);
+
+    let config_name = format!("network/members/{}/member.toml", bics[0]);
+    let config = workspace.read_file(&config_name).replace("127.0.0.1:7300", &allocate_address());
+    workspace.write_file(&config_name, &config);
+    for (bic, expected_cash) in [(bics[0], "777"), (BUYER, "10005")] {
+        workspace.start_member(bic);
+        workspace.wait_for_holding(bic, "EUR", "balance", expected_cash);
+    }
+    workspace.wait_for_holding(BUYER, isins[0], "balance", "9");
+    assert!(!workspace.get_text(&format!("balances --as {BUYER}")).contains(isins[1]));
+}
+
+#[test]
 fn the_permission_to_lose_a_majority_is_visible_and_applies_once() {
     // Release 0.4.0 took this setting as a standing permission.
     let mut workspace = Workspace::start_trading_network("allow_lost_majority = true");

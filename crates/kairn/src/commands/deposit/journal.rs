@@ -1,25 +1,48 @@
 //! Makes a reference apply once under rules 1 to 3, whose ledger stores no references.
 //!
 //! Each command is written here before it is sent. The journal holds no outcomes: sending a command
-//! again under its sequence gives the ledger's own answer, and applies it at most once.
+//! again under its sequence gives the ledger's own answer, and applies it at most once. A command
+//! that must not apply any more is cancelled first, by consuming its sequence.
 
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
     io::{Read, Write},
     path::Path,
+    sync::Arc,
 };
 
 use anyhow::Context;
-use kairn_client::{Client, ClientError};
-use kairn_protocol::{Command, Deposit, ReferencedDeposit, Rejection};
+use kairn_client::{ClientError, Directory};
+use kairn_protocol::{AssetId, Command, Deposit, MemberId, Receipt, ReferencedDeposit, Rejection};
 use serde::{Deserialize, Serialize};
+
+use crate::session::ClientFactory;
+
+/// The names of the ids in some rows. After a restore, an id can have another name, or none.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Names {
+    members: BTreeMap<MemberId, String>,
+    assets: BTreeMap<AssetId, String>,
+}
+
+impl Names {
+    fn from_rows(directory: &Directory, rows: &[ReferencedDeposit]) -> Option<Self> {
+        let mut names = Self::default();
+        for Deposit { member, asset, .. } in rows.iter().map(|row| row.deposit) {
+            names.members.insert(member, directory.get_bic(member)?.to_owned());
+            names.assets.insert(asset, directory.get_asset_name(asset)?.to_owned());
+        }
+        Some(names)
+    }
+}
 
 /// One line of the file, as JSON.
 #[derive(Serialize, Deserialize)]
 struct Entry {
     sequence: u64,
     rows: Vec<ReferencedDeposit>,
+    names: Names,
 }
 
 impl Entry {
@@ -31,13 +54,19 @@ impl Entry {
 /// The entries of earlier runs. It holds an exclusive lock on its file.
 pub(super) struct Journal {
     file: File,
+    directory: Arc<Directory>,
+    create_client: ClientFactory,
     entries: Vec<Entry>,
     /// For each reference, the index of the last entry that has it, and its terms there.
     references: HashMap<String, (usize, Deposit)>,
 }
 
 impl Journal {
-    pub(super) fn open(path: &Path) -> anyhow::Result<Self> {
+    pub(super) fn open(
+        path: &Path,
+        directory: Arc<Directory>,
+        create_client: ClientFactory,
+    ) -> anyhow::Result<Self> {
         let mut file = File::options().read(true).append(true).create(true).open(path)?;
         file.lock()?;
         File::open(path.canonicalize()?.parent().context("the path has no parent")?)?.sync_all()?;
@@ -51,7 +80,7 @@ impl Journal {
         let references = entries.iter().enumerate().flat_map(|(index, entry)| {
             entry.rows.iter().map(move |row| (row.reference.clone(), (index, row.deposit)))
         });
-        Ok(Self { file, references: references.collect(), entries })
+        Ok(Self { file, directory, create_client, references: references.collect(), entries })
     }
 
     /// Durably records `rows`, and returns the command to send under `sequence`.
@@ -60,17 +89,18 @@ impl Journal {
         sequence: u64,
         rows: Vec<ReferencedDeposit>,
     ) -> anyhow::Result<Command> {
-        let entry = Entry { sequence, rows };
+        let names = Names::from_rows(&self.directory, &rows).context("a row has an unknown id")?;
+        let entry = Entry { sequence, rows, names };
         self.file.write_all((serde_json::to_string(&entry)? + "\n").as_bytes())?;
         self.file.sync_data()?;
         Ok(entry.to_command())
     }
 
     /// Maps the index of each of `rows` that an earlier run's command credits to that command's
-    /// sequence. A command that had not applied, or that a restore lost, applies now.
+    /// sequence. A command that had not applied, or that a restore lost, applies now if `rows`
+    /// repeats all of its rows. Otherwise it credits nothing.
     pub(super) async fn find_credited_rows(
         &self,
-        client: &Client,
         rows: &[ReferencedDeposit],
     ) -> Result<BTreeMap<usize, u64>, ClientError> {
         let mut rows_by_entry = BTreeMap::<_, Vec<_>>::new();
@@ -82,7 +112,16 @@ impl Journal {
         let mut credited = BTreeMap::new();
         for (entry_index, earlier_rows) in rows_by_entry {
             let entry = &self.entries[entry_index];
-            match client.execute_with_sequence(&entry.to_command(), entry.sequence).await {
+            // A restore that lost the registration of an id has also lost the later command.
+            if Names::from_rows(&self.directory, &entry.rows).as_ref() != Some(&entry.names) {
+                continue;
+            }
+            let is_fully_repeated = earlier_rows.len() == entry.rows.len()
+                && earlier_rows.iter().all(|(index, deposit)| rows[*index].deposit == **deposit);
+            if !is_fully_repeated && self.cancel_sequence(entry.sequence).await? {
+                continue;
+            }
+            match self.send_command(&entry.to_command(), entry.sequence).await {
                 Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => continue,
                 Err(ClientError::Rejected(rejection)) if rejection.is_recorded() => continue,
                 result => result?,
@@ -96,5 +135,21 @@ impl Journal {
             }
         }
         Ok(credited)
+    }
+
+    /// Consumes `sequence` with an empty deposit, so that a command that is still in flight under
+    /// it cannot apply. Returns `false` if a non-empty command had consumed it.
+    async fn cancel_sequence(&self, sequence: u64) -> Result<bool, ClientError> {
+        match self.send_command(&Command::Deposit(Vec::new()), sequence).await {
+            Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => Ok(false),
+            Err(ClientError::Rejected(rejection)) if rejection.is_recorded() => Ok(true),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Uses a new client. A reply names only its sequence, so a shared client could take the late
+    /// reply to a hedged copy of `command` for the outcome of its next command under `sequence`.
+    async fn send_command(&self, command: &Command, sequence: u64) -> Result<Receipt, ClientError> {
+        (self.create_client)().execute_with_sequence(command, sequence).await
     }
 }

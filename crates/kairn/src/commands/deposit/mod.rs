@@ -99,8 +99,10 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let deposits = assign_references(rows, args.reference.as_deref(), args.file.is_some())?;
 
     let journal_name = format!("deposit-journal-{}-{issuer}.jsonl", client.network_id());
-    let default_journal = args.session.find_key_file(role)?.with_file_name(journal_name);
-    let mut sender = Sender::new(&client, &args.journal.unwrap_or(default_journal)).await?;
+    let key_file = args.session.find_key_file(role)?;
+    let create_client = args.session.load_client_factory(&key_file)?;
+    let journal_file = args.journal.unwrap_or_else(|| key_file.with_file_name(journal_name));
+    let mut sender = Sender::new(&client, directory.clone(), create_client, &journal_file).await?;
     let command_count = deposits.len().div_ceil(sender.get_rows_per_command());
     let sequence = match args.sequence {
         Some(sequence) => sequence,

@@ -1,16 +1,16 @@
 //! Sends deposits in commands, so that each reference is credited once under any rules.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use anyhow::Context;
-use kairn_client::{Client, ClientError};
+use kairn_client::{Client, ClientError, Directory};
 use kairn_protocol::{
     Command, RULES_4, Receipt, ReferencedDeposit, Rejection,
     limits::{MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_DEPOSIT_REFERENCE_BYTES},
 };
 
 use super::journal::Journal;
-use crate::session::find_network_view;
+use crate::session::{ClientFactory, find_network_view};
 
 /// The other fields of a row take fewer bytes than the longest reference.
 const MAX_REFERENCED_ROWS: usize = MAX_COMMAND_BYTES / (2 * MAX_DEPOSIT_REFERENCE_BYTES);
@@ -29,11 +29,18 @@ pub(super) struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
-    pub(super) async fn new(client: &'a Client, journal_file: &Path) -> anyhow::Result<Self> {
+    pub(super) async fn new(
+        client: &'a Client,
+        directory: Arc<Directory>,
+        create_client: ClientFactory,
+        journal_file: &Path,
+    ) -> anyhow::Result<Self> {
         let has_ledger_references =
             find_network_view(client).await?.is_some_and(|it| it.rules_version >= RULES_4);
         let needs_journal = !has_ledger_references || journal_file.try_exists()?;
-        let journal = needs_journal.then(|| Journal::open(journal_file)).transpose();
+        let journal = needs_journal
+            .then(|| Journal::open(journal_file, directory, create_client))
+            .transpose();
         let journal = journal.with_context(|| {
             format!("cannot use the deposit journal {} (see --journal)", journal_file.display())
         })?;
@@ -74,7 +81,7 @@ impl<'a> Sender<'a> {
         sequence: u64,
     ) -> anyhow::Result<Vec<usize>> {
         let credited = match &self.journal {
-            Some(journal) => journal.find_credited_rows(self.client, chunk).await?,
+            Some(journal) => journal.find_credited_rows(chunk).await?,
             None => Default::default(),
         };
         let indexes: Vec<_> = (0..chunk.len()).filter(|it| !credited.contains_key(it)).collect();

@@ -134,6 +134,31 @@ fn an_unsent_journal_entry_is_reported_as_credited_by_the_run_that_sends_it() {
     assert_buyer_cash(&workspace, 10_010);
 }
 
+#[test]
+fn a_partial_or_changed_repeat_of_an_unsent_journal_entry_credits_only_the_given_rows() {
+    for is_partial in [true, false] {
+        let workspace = Workspace::start_trading_network_with_rules(3);
+        let count_deposits = |reference: &str, amounts: &[u64]| {
+            let rows: String = amounts.iter().map(|it| format!("{BUYER},EUR,{it}\n")).collect();
+            workspace.write_file("a.csv", &format!("member,asset,amount\n{rows}"));
+            let deposit = format!("deposit --file a.csv --reference {reference} --journal journal");
+            workspace.get_json(&deposit)["deposit_count"].clone()
+        };
+        assert_eq!(count_deposits("R1", &[1, 10, 100]), 3);
+        append_unsent_entry(&workspace);
+        // Each run sends two commands under one sequence, and some runs hedge the first.
+        (0..20).for_each(|_| assert_eq!(count_deposits("R1", &[1]), 0));
+        if is_partial {
+            assert_eq!(count_deposits("R2", &[1]), 1);
+            assert_eq!(count_deposits("R2", &[1, 10]), 1);
+            assert_buyer_cash(&workspace, 10_122);
+        } else {
+            assert_eq!(count_deposits("R2", &[2, 10, 100]), 3);
+            assert_buyer_cash(&workspace, 10_223);
+        }
+    }
+}
+
 /// After the entry of R1, adds one for R2, as of a run that was killed between the write and the send.
 fn append_unsent_entry(workspace: &Workspace) {
     let journal = workspace.read_file("journal");
