@@ -288,7 +288,11 @@ async fn reconcile_membership(node: &Node) {
         let Ok(read_index) = node.consensus.get_read_index().await else { continue };
         node.wait_for_admission(read_index).await;
         let replicas = list_replicas();
-        if !replicas.contains(&node.id) && replicas.is_subset(&status.voters) {
+        // A new replica does not know a removed leader, and refuses its entries. If at least half
+        // of the voters remain, every majority includes one that can lead instead.
+        let has_successor = replicas.is_subset(&status.voters)
+            || 2 * replicas.intersection(&status.voters).count() >= status.voters.len();
+        if !replicas.contains(&node.id) && has_successor {
             hand_over(node).await;
             continue;
         }

@@ -100,6 +100,23 @@ fn a_lost_replica_is_replaced_while_batches_settle() {
 }
 
 #[test]
+fn a_running_leader_is_replaced() {
+    let mut workspace = Workspace::start_network();
+    let status =
+        workspace.wait_until("status", |it| it["replicas"][0]["status"]["leader"].is_u64());
+    let leader = status["replicas"][0]["status"]["leader"].as_u64().unwrap();
+    let (key, address) = workspace.configure_replica(4);
+    workspace.get_text(&format!(
+        "operator replace-replica {leader} --id 4 --public-key {key} --address {address}"
+    ));
+    workspace.get_text("operator export-network network/network.toml");
+    workspace.start_replica(4);
+    workspace.wait_for_replicas(3);
+    let expected_voters: serde_json::Value = (1..=4).filter(|id| *id != leader).collect();
+    workspace.wait_until("status", |it| it["replicas"][2]["status"]["voters"] == expected_voters);
+}
+
+#[test]
 fn remove_replica_returns_once_the_replica_can_be_stopped() {
     let mut workspace = Workspace::start_network();
     workspace.get_text("operator remove-replica 3");
