@@ -50,10 +50,12 @@ pub async fn cut_off_minority(fault: &Fault<'_>) -> Result<String> {
         expect_refusals(fault, replica).await?;
         let refusal_ms = start.elapsed().as_millis();
         futures::join!(fault.wait_for_outage(), sleep_until(start + REFUSAL_TIMEOUT));
+        // A replacement can remove `replica` from the monitor between the two reads.
+        let probe = fault.monitor.get_probe(replica);
         let status = fault.monitor.read_replica(replica, Query::Status).await;
         if let Some(Answer::Status(status)) = status {
             ensure!(!status.is_serving, "replica {replica} serves without a majority");
-            let read = fault.monitor.get_probe(replica).get_account(MemberId(0)).await;
+            let read = probe.get_account(MemberId(0)).await;
             let is_refused = matches!(read, Err(kairn_client::ClientError::Unavailable { .. }));
             ensure!(is_refused, "replica {replica} answered {read:?} without a majority");
             fault.counts.borrow_mut().add_count("refusals", 1);
