@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -118,6 +118,16 @@ class LocalNetwork:
         exit_code = self._processes[node].wait(TIMEOUT_SECONDS)
         del self._processes[node]
         check_equal(f"the exit code of {node} after SIGTERM", exit_code, 0)
+
+    def wait_for_failure(self, node: str, expected_message: str) -> None:
+        """Wait until `node` logs `expected_message` and exits with a non-zero code."""
+        with suppress(subprocess.TimeoutExpired):
+            self._processes[node].wait(TIMEOUT_SECONDS)
+        check_equal(f"whether {node} has failed", bool(self._processes[node].returncode), True)
+        del self._processes[node]
+        log_tail = self.get_config_path(node).with_name("node.log").read_text()[-2000:]
+        if expected_message not in log_tail:
+            raise CheckError(f"expected {expected_message!r} in the log of {node}: {log_tail}")
 
     def kill_nodes(self) -> None:
         for process in self._processes.values():

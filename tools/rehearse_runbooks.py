@@ -349,6 +349,21 @@ class Rehearsal:
         self.run_command("key rotate --key network/operator/key.pem")
         self.continue_after_loss(settled_batch)
 
+    def restore_with_running_members(self) -> None:
+        """Every member node must stop, although the backup has all its trades and batches."""
+        self.run_command("operator pause")
+        time.sleep(2)
+        settled_batch = self.run_command("backup complete-backup")["settled_batch"]
+        self.stop_replicas(*self.replica_ids)
+        for replica_id in self.replica_ids:
+            self.remove_data(f"replicas/{replica_id}")
+            self.restore_replica(replica_id, "complete-backup")
+        self.start_replicas(*self.replica_ids)
+        for bic in MEMBERS:
+            self.network.wait_for_failure(f"members/{bic}", "the cluster has gone back")
+        self.wait_for_all_copies()
+        self.continue_after_loss(settled_batch)
+
     def continue_after_loss(self, settled_batch: int) -> None:
         recovered_batch = self.network.get_settled_batch()
         check_equal("the recovered batch", min(recovered_batch, settled_batch), settled_batch)
@@ -368,7 +383,7 @@ class Rehearsal:
             self.offices.check_books(bic)
         audit = self.run_command("audit")
         totals = [audit[name] for name in ("accepted", "cancelled", "pending", "restore_count")]
-        check_equal("the audit's totals", totals, [len(self.offices.trades), 1, 0, 2])
+        check_equal("the audit's totals", totals, [len(self.offices.trades), 1, 0, 3])
 
     def run_steps(self) -> None:
         start_time = time.monotonic()
@@ -386,6 +401,7 @@ class Rehearsal:
             self.restart_without_dead_replica,
             self.recover_lost_majority,
             self.restore_backup,
+            self.restore_with_running_members,
         ]
         for step in steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step.__name__}", file=sys.stderr)

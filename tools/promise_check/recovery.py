@@ -135,13 +135,9 @@ def recover_network(
     recorder.print_step(f"recovered batch {last_closed} of {max(verified_batches.values())}")
 
     def rebuild_node(node: str) -> None:
-        process = processes[node]
-        if verified_batches[node] > last_closed:
-            has_stopped = has_stopped_with(network, node, process, "the cluster has gone back")
-            subject = f"whether {node} stopped with a certificate that the cluster lost"
-            record.add_observation("Restore", subject, has_stopped, True)
-        process.kill()
-        process.wait()
+        has_stopped = has_stopped_with(network, node, processes[node], "the cluster has gone back")
+        subject = f"whether {node} stopped after a loss of data"
+        record.add_observation("Restore", subject, has_stopped, True)
         network.erase_disk(node)
         network.start_nodes(node)
         recorder.wait_for_node(node)
