@@ -33,3 +33,20 @@ It failed, as it should, with `requires_own_record` left off, and with one withd
 
 It passed one run each with these changes: five replicas; every node erased at its upgrade; two member nodes taken back to 0.4.0 on empty
 directories and upgraded again; SIGKILL in place of SIGTERM, with every member node killed three times during the activation.
+
+## The release checks of 0.5.0
+
+These ran on a release build of 3be5c85, with data on tmpfs. They ran concurrently on 32 cores at a load average of about 130, so their latencies are no benchmark. Every run passed.
+
+| check | seeds | result |
+|---|---|---|
+| `tools/rehearse_upgrade.py` from 0.4.0 | two runs | 7,084 and 6,533 trades settled |
+| `tools/rehearse_runbooks.py` | three runs | two include the new step below |
+| `tools/promise_check` | 90840, 90880 | no violation of 29 promises; 880,235 trades settled, 8 losses of data |
+| `tools/promise_check --recoveries --duration 240` | 90841, 90851, 90881 | no violation; 923,381 trades settled, 25 losses of data |
+| `kairn bench --batches 12 --faults all` | 90842, 90882 | 4.8 million trades settled in each; longest gaps in acknowledgements 5.1 and 6.8 s, at `restart-all` |
+| the same with `--gateways 4` | 90843, 90883 | the same, with gaps of 1.2 and 2.7 s |
+
+Neither script checked that every running member node stops after a restore. The promise check required it only of a node with a lost certificate, and the
+runbook rehearsal stopped the nodes first. From seed 90851 on, the promise check requires it of every node. The rehearsal has a new step, which restores a backup that has every
+trade and batch while the nodes run. That step fails on b33a73f, which precedes the change.

@@ -30,7 +30,7 @@ PROMISES = {
     "MinorityRefusal": "Replicas without a majority acknowledge, settle and serve nothing.",
     "Clocks": "No minority of wrong clocks moves the schedule.",
     "History": "Every replica has every batch, after damage and repairs in turn.",
-    "Restore": "A restore keeps what preceded the backup, pauses, and stops nodes with lost data.",
+    "Restore": "A restore keeps what preceded the backup, pauses, and stops running member nodes.",
     "Audit": "The audit and the statements verify, with the totals that the clients saw.",
 }
 MAX_PRINTED_VIOLATIONS = 5
