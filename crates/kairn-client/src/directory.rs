@@ -29,8 +29,8 @@ impl Names {
     }
 }
 
-/// The ledger's directory at one time. Names and ids are permanent, so an old directory is never
-/// wrong about one, but may lack it.
+/// The ledger's directory at one time. Within a history epoch, names and ids are permanent, so an
+/// old directory is never wrong about one, but may lack it.
 #[derive(Clone, Debug, Default)]
 pub struct Directory {
     members: Arc<Names>,

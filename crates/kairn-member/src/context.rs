@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kairn_client::Client;
+use kairn_client::{Client, DirectoryCache};
 use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
@@ -73,6 +73,8 @@ pub(crate) struct Context {
     pub identity: Mutex<Identity>,
     /// The node stops when this epoch ends.
     pub history_epoch: HistoryEpochId,
+    /// Its ids are valid only in `history_epoch`, so the next node of this process must not reuse it.
+    pub directory: DirectoryCache,
     pub role: SharedRole,
     /// Notified when a batch freezes or closes, or the funding switch, an agreement or the role changes.
     pub funding_changed: Notify,

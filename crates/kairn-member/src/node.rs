@@ -153,6 +153,7 @@ impl MemberNode {
             archived_batch: watch::Sender::default(),
             identity: Mutex::new(identity),
             history_epoch,
+            directory: Default::default(),
             role: Default::default(),
             funding_changed: Notify::new(),
             funding_switch,

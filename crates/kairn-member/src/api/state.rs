@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kairn_client::{ClientError, Directory, DirectoryCache};
+use kairn_client::{ClientError, Directory};
 use kairn_protocol::{Answer, Genesis, Problem, PublicKey, Query};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -52,7 +52,6 @@ pub(crate) struct ApiState {
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
     /// When the last probe ended, and its result. It is held during a probe.
     last_probe: tokio::sync::Mutex<Option<(Instant, NetworkProbe)>>,
-    directory: DirectoryCache,
 }
 
 impl ApiState {
@@ -73,7 +72,6 @@ impl ApiState {
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             agreement_lock: Default::default(),
             last_probe: Default::default(),
-            directory: DirectoryCache::default(),
         })
     }
 
@@ -117,10 +115,10 @@ impl ApiState {
             let job = move || (convert(&names, &input), names.has_missed());
             node.context().disk.environment.run_blocking(job)
         };
-        if let (output, false) = run(self.directory.get()).await {
+        if let (output, false) = run(node.context().directory.get()).await {
             return Ok(output);
         }
-        Ok(run(self.directory.refresh(node.client()).await?).await.0)
+        Ok(run(node.context().directory.refresh(node.client()).await?).await.0)
     }
 
     /// Asks a majority of replicas. Concurrent calls share one query, since `/readyz` needs no token.
@@ -137,7 +135,7 @@ impl ApiState {
             client.get_network(),
             client.query(&Query::Problems),
             client.get_status(),
-            tokio::time::timeout(PROBE_TIMEOUT, self.directory.refresh(&client)),
+            tokio::time::timeout(PROBE_TIMEOUT, node.context().directory.refresh(&client)),
         );
         let state = match network {
             Ok(network) if network.is_paused => NetworkState::Paused,
@@ -152,11 +150,16 @@ impl ApiState {
         // These concern only the replica that answered, and `state` tells whether a majority serves.
         outages.retain(|outage| !matches!(&*outage.code, "no_majority" | "not_serving"));
         let next_close_ms = status.ok().and_then(|status| status.pipeline.next_close_ms);
-        let probe = NetworkProbe { state, outages, next_close_ms, directory: self.directory.get() };
+        let probe = NetworkProbe {
+            state,
+            outages,
+            next_close_ms,
+            directory: node.context().directory.get(),
+        };
         last_probe.insert((Instant::now(), probe)).1.clone()
     }
 
     pub(super) async fn get_retention_days(&self, node: &MemberNode) -> Result<u16, ApiError> {
-        Ok(self.directory.refresh(node.client()).await?.parameters().retention_days)
+        Ok(node.context().directory.refresh(node.client()).await?.parameters().retention_days)
     }
 }
