@@ -136,7 +136,8 @@ The costs: a burst at the start of a batch is now admitted at the batch's mean r
 Counting every item within 64 KiB of the queue's time as light failed: heavy members then took the light ones' reserve, and every overloaded batch exceeded its limit by 6%.
 
 With all changes, alternately with `b33a73f` at 500,000/s for two batches, the light p99 was 545 and 281 ms against 3,850 and 3,703 ms. What remains is the same for all members,
-and recurs at the closes. Both followers used their whole core for about 11,000 groups a second, so netting takes its time from acknowledgements. A quiet host was not measured.
+and recurs at the closes. Both followers used their whole core for about 11,000 groups a second, so netting takes its time from acknowledgements.
+On a quiet host, at 600,000/s for three batches and alternately with `b33a73f`, it was 210, 287 and 224 ms against 4,096, 3,473 and 3,752 ms. Both settled 256,000 trades/s.
 
 ## Overload when both parties submit
 

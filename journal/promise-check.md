@@ -196,6 +196,19 @@ The same method found three more faults on b33a73f. Each now has a test that fai
 | After a lost majority, a correctly rebuilt member node could not restart. | Its checkpoint had the certificate's epoch, with a cursor beyond that epoch's fork. | The checkpoint stores the epoch in which the node read the stream. |
 | A node that was down during a restore did not notice a lost withdrawal that it had confirmed. | The outbox stored only the answers to trades. | It also stores the sequence of each back office command that applies, with its next write. Syncing before the answer was not built: it would slow every command, for a case that the runbook covers. |
 
+Two more such passes found the following.
+
+| fault | fix |
+|---|---|
+| After a restore, a trade settled in another instrument, which had got a lost instrument's id. | [A node belongs to one history epoch](cursors.md#ids-that-a-restore-reuses). Its cached names also survived a key rotation's restart; they now end with the node, which no test covers. |
+| Before rules 4, a repeated deposit credited the member that had got a lost member's id. | The journal stores names, and an entry is sent only while its ids have them. A partial or changed repeat first uses up the entry's sequence, so that sending it again only reads its outcome. A first version did both on one client, which matches replies by sequence, and credited twice in 3 of 10 runs. |
+| Replacing the running leader stalled, because the new replica refused a leader that its network file omits. | A removed leader transfers its leadership at once, if half of the voters remain. Replacing more than half at once may still stall. |
+| By the runbook, trades were repeated before agreements. A trade then settled under a trust that its counterparty had ended after the backup. | Agreements come first. |
+| By the runbook, a trade that its submitter had cancelled while unmatched could match on resubmission, and settle. | The member holds a trade whose repeated cancellation is incomplete. The restored ledger has no record of either case, so only the runbook can prevent them. |
+
+Every pass of this kind found something that the random seeds had not, nearly always after a restore. The simulation's restore kills every member node and lists no new
+instrument, so it reaches none of them. More probably remain.
+
 ## Power loss on separate machines
 
 `--attach` ran on 35ec2cf with five 2-core replicas on their own machines, for 150 s (seed 301). All five lost power four times, once 3 s after their restart, and single replicas lost it

@@ -115,6 +115,8 @@ alternating runs on 32 cores with a load of about 80.
 | All of `CloseFunding` | 17.8, 13.0, 15.6 | 2.4, 3.3, 3.0 | 20.5, 24.7, 27.8 | 5.5, 5.8, 6.3 |
 | Settled value, in 10^9 | 33,924 | 33,974 | 20,687 | 20,308 |
 
+On a quiet host, at half that rate and with seed 0, the whole close took 1.72, 1.77 and 1.85 s, alternately with 6.08, 5.81 and 5.32 s for `b33a73f`.
+
 Two changes did that:
 
 - **A limit per position, from rules 4.** After 2^20 visits, a position that has sampled its debits four times over drops them unranked, and so regardless of age if it is cash. The other positions
