@@ -60,8 +60,8 @@ None loses data. Each has a test that failed before its fix.
 
 | commit | verdict |
 |---|---|
-| 4f4ffba, the epoch in a command | Correct in the ledger: the check precedes the use of the key, earlier rules give their old rejection, and a leader proposes no command before `BeginEpoch`. **One gap:** the node reads the epoch after it has looked up the trade's number. If a restore and the node's change of epoch both fall within that request's 30 s, the old number gets the new epoch. |
-| 9c0eb59, the repeat of a queued trade | Correct once the node knows that the first caller has left. A back office that times out on a silent connection still counts as waiting, so its repeat can overtake the first copy. |
+| 4f4ffba, the epoch in a command | Correct in the ledger: the check precedes the use of the key, earlier rules give their old rejection, and a leader proposes no command before `BeginEpoch`. **One gap:** the node reads the epoch after it has looked up the trade's number. If a restore and the node's change of epoch both fall within that request's 30 s, the old number gets the new epoch. It is [closed](cursors.md#ids-that-a-restore-reuses). |
+| 9c0eb59, the repeat of a queued trade | Correct once the node knows that the first caller has left. A back office that times out on a silent connection still counts as waiting, so its repeat can overtake the first copy. A request that is delayed before the node does the same, so the guarantees state this. |
 | 25c7ee0, the failed download | Correct. A snapshot that cannot be decoded gives another error, so no peer can stop the replica with one. It had no test until d406bfe. |
 | 7c73282, c009bfa, e74bc3c, f9679ba, 0b596ca, 51bd255, eff685f, 156b94b, 35ec2cf | No fault found. |
 
