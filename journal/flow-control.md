@@ -97,7 +97,7 @@ What remains:
 
 A node looked for an overdue call only after it had seen one, which fits the 35 members that were excluded in batch 1 above. After a postponed close it looked only
 every 10 s. It now asks a replica for the schedule whenever the last call does not predict the next close. Two tests in virtual time delay every gateway by 3 s; the
-member was excluded in both before the change. The run with starved gateways was not repeated.
+member was excluded in both before the change. Three runs with each gateway at nice 15 beside a busy loop excluded nobody, but neither did three without the change, so only those tests show its effect.
 
 A close that the operator moves forward is still noticed late. And one run of the next section, without gateways or this change, excluded 12 members in batch 1 on a host with a
 load of 55. Its cause was not isolated.

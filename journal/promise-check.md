@@ -218,3 +218,8 @@ during a one-way partition and during a full one. Unsynced writes were dropped e
 
 Dishonest nodes, delayed commands, earlier rules, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
 [The upgrade](upgrade.md) has its own script. Signatures are checked only by `kairn audit` and `kairn verify`.
+
+## The check of the release
+
+On ccafec0, the last commit that changes product code, one full run and one with `--recoveries` found no violation. The rehearsals of the upgrade from 0.4.0 and of the runbooks passed too, as did
+`kairn bench --batches 12 --faults all` without and with gateways. All ran on one host with a tmpfs. Power loss on separate machines was last checked on an earlier commit.

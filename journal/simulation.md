@@ -119,12 +119,17 @@ A new kind of fault changes every seed's choice of faults. After `postpone-close
 A run with only `faulty-gateway` caught it in 19 of 60 seeds. That kind has five misbehaviors and had the weight of one fault, so it now has five times the weight.
 Three of the default seeds then caught the defect, which is still a thin margin.
 
-## The run of 100,000 seeds for release 0.5.0
+## The seeds of release 0.5.0
 
-Seeds from 10,000,000 ran at a428588. None of the failures showed a wrong answer or a loss.
+The 100,000 seeds from 40,000,000 all passed at 3be5c85, in 70 minutes on 32 shared cores. One later commit, which moves the member API's cache of names, changes product code.
+The first 500 of those seeds have the same trace digests with it. About 105,000 other seeds on earlier commits had these failures:
 
-| Seed | Symptom | Cause | State |
+| Seed | Commit | Symptom | Cause |
 |---|---|---|---|
-| 10078204 | A follower never caught up after its disk had been full. | A write failed during a snapshot download. The store then refused every later write, and the replica retried for ever. | Fixed: it stops, as after any other failed write. |
-| 10041422 | After a restore, a replica stopped and reported an abandoned history that it did not have. | Probably it had applied entries between the fork point and `BeginEpoch`, so it still had the old epoch when a snapshot arrived. | Open. The error's instruction repairs it. |
-| 10007909 | A member's only node stopped as superseded, after an empty disk and then a failed one. | Not isolated. Probably it had no record of its own claim of the node epoch. | Open. The member must promote the node. |
+| 10078204 | a428588 | A follower never caught up after its disk had been full. | A write failed during a snapshot download, and the store then refused every later one. The replica now stops, as after any other failed write. |
+| 10041422 | a428588 | After a restore, a replica reported an abandoned history that it did not have. | It [fell behind just before `BeginEpoch`](cursors.md#a-replica-that-falls-behind-before-beginepoch). |
+| 10007909 | a428588 | A member's only node stopped as superseded. | We guessed that it had forgotten its own claim. In fact a lost predecessor's claim of the same epoch was in flight, and won ([standby.md](standby.md)). |
+| 20003515 | 0d2a9a5 | An isolated replica seemed to answer a read. | The harness: a replacement removed that replica from the client between two reads. |
+| 20010464 | 0d2a9a5 | A new leader lacked a committed entry. | The harness: a killed leader's Raft tasks reconnected 29 ms after the kill, and committed the entry after its erased successor had polled the others. With that one connector disabled, the same schedule passes. |
+
+The last one also shows what two live processes of one replica can do, so assumption A2 and the runbook now exclude that. A killed gateway's or member's tasks can still reconnect in the simulation.
