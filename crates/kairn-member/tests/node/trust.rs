@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kairn_member::{
-    BooksError, FundingPolicy, MemberError, Rollback, api::types::TradeState, read_confirmed_page,
+    BooksError, FundingPolicy, MemberError, MemberNode, Rollback, api::types::TradeState,
+    read_confirmed_page,
 };
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
@@ -247,6 +248,20 @@ fn back_up_one_replica(fixture: &mut Fixture) -> Vec<(ReplicaId, MemoryFileSyste
     backup
 }
 
+/// Returns a network whose second batch closes only after the test.
+async fn start_with_one_batch() -> Fixture {
+    Fixture::start(14, Parameters { batch_interval_ms: 600_000, ..create_parameters() }).await
+}
+
+async fn back_up_after_batch(
+    fixture: &mut Fixture,
+    node: &MemberNode,
+) -> Vec<(ReplicaId, MemoryFileSystem)> {
+    wait_for_batches(node, 1).await;
+    sleep(BATCH_INTERVAL).await;
+    back_up_one_replica(fixture)
+}
+
 fn restore_cluster(fixture: &mut Fixture, backup: Vec<(ReplicaId, MemoryFileSystem)>) {
     backup.into_iter().for_each(|(id, disk)| fixture.cluster.replace_disk(id, Some(disk)));
     fixture.cluster.start_all();
@@ -292,12 +307,9 @@ async fn stops_when_the_cluster_has_lost_an_acknowledged_trade() {
 
 #[tokio::test(start_paused = true)]
 async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterparty() {
-    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
-    let mut fixture = Fixture::start(14, parameters).await;
+    let mut fixture = start_with_one_batch().await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-    wait_for_batches(&buyer, 1).await;
-    sleep(BATCH_INTERVAL).await;
-    let backup = back_up_one_replica(&mut fixture);
+    let backup = back_up_after_batch(&mut fixture, &buyer).await;
     submit_trades(&seller, 0..1).await;
     sleep(BATCH_INTERVAL).await;
     assert_buyer_books(&buyer, 0, 1).await;
@@ -314,12 +326,9 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
 
 #[tokio::test(start_paused = true)]
 async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
-    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
-    let mut fixture = Fixture::start(14, parameters).await;
+    let mut fixture = start_with_one_batch().await;
     let buyer = fixture.start_node(BUYER).await;
-    wait_for_batches(&buyer, 1).await;
-    sleep(BATCH_INTERVAL).await;
-    let backup = back_up_one_replica(&mut fixture);
+    let backup = back_up_after_batch(&mut fixture, &buyer).await;
     buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap();
     buyer.shut_down().await;
     fixture.cut_power(buyer);
@@ -350,8 +359,7 @@ async fn rebuilt_node_restarts_if_its_last_batch_froze_between_the_fork_and_the_
 #[tokio::test(start_paused = true)]
 async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_its_id() {
     for is_restarted in [false, true] {
-        let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
-        let mut fixture = Fixture::start(14, parameters).await;
+        let mut fixture = start_with_one_batch().await;
         let list_instrument = async |fixture: &mut Fixture, isin: &str| {
             let (issuer, isins) = (IssuerId::CENTRAL_BANK, vec![isin.to_owned()]);
             let operator = fixture.connect("operator");
@@ -359,9 +367,7 @@ async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_
             operator
         };
         let buyer = fixture.start_node(BUYER).await;
-        wait_for_batches(&buyer, 1).await;
-        sleep(BATCH_INTERVAL).await;
-        let backup = back_up_one_replica(&mut fixture);
+        let backup = back_up_after_batch(&mut fixture, &buyer).await;
         list_instrument(&mut fixture, "US88160R1014").await;
         fixture.set_isolated(BUYER, true);
         // Some of them are signed, and the others wait for room in the window.
@@ -390,12 +396,9 @@ async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_
 
 #[tokio::test(start_paused = true)]
 async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key_unused() {
-    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
-    let mut fixture = Fixture::start(14, parameters).await;
+    let mut fixture = start_with_one_batch().await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-    wait_for_batches(&buyer, 1).await;
-    sleep(BATCH_INTERVAL).await;
-    let backup = back_up_one_replica(&mut fixture);
+    let backup = back_up_after_batch(&mut fixture, &buyer).await;
     let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
     let (command, key) = (Command::Cancel { trade }, Some("key"));
     let client = fixture.connect(&get_bic(BUYER));

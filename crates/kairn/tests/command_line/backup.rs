@@ -107,6 +107,14 @@ fn restore_all_replicas(workspace: &mut Workspace) {
     }
 }
 
+fn start_restored_cluster(workspace: &mut Workspace) {
+    restore_all_replicas(workspace);
+    for id in 1..=3 {
+        allow_lost_majority(workspace, id);
+        workspace.start_replica(id);
+    }
+}
+
 #[test]
 fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
     let mut workspace = Workspace::start_trading_network("");
@@ -123,11 +131,7 @@ fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
         remove_data(&workspace, &format!("members/{bic}"));
     }
 
-    restore_all_replicas(&mut workspace);
-    for id in 1..=3 {
-        allow_lost_majority(&workspace, id);
-        workspace.start_replica(id);
-    }
+    start_restored_cluster(&mut workspace);
     MEMBERS.iter().for_each(|bic| workspace.start_member(bic));
     wait_for_condition("the restored close is not overdue", || {
         jiff::Timestamp::now() > close_time + Duration::from_secs(3)
@@ -168,11 +172,7 @@ fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
         workspace.kill_node(&format!("members/{bic}"));
         remove_data(&workspace, &format!("members/{bic}"));
     }
-    restore_all_replicas(&mut workspace);
-    for id in 1..=3 {
-        allow_lost_majority(&workspace, id);
-        workspace.start_replica(id);
-    }
+    start_restored_cluster(&mut workspace);
     workspace.wait_for_replicas(3);
     for index in [1, 0] {
         register_names(&workspace, index);

@@ -77,6 +77,16 @@ fn a_deposit_file_applies_once_and_a_bad_one_not_at_all() {
     workspace.wait_for_holding(BUYER, "EUR", "balance", &(1_000_000 + row_count).to_string());
 }
 
+fn replace_with_replica_4(workspace: &mut Workspace, old_id: u64) {
+    let (key, address) = workspace.configure_replica(4);
+    workspace.get_text(&format!(
+        "operator replace-replica {old_id} --id 4 --public-key {key} --address {address}"
+    ));
+    workspace.get_text("operator export-network network/network.toml");
+    workspace.start_replica(4);
+    workspace.wait_for_replicas(3);
+}
+
 #[test]
 fn a_lost_replica_is_replaced_while_batches_settle() {
     let mut workspace = Workspace::start_network();
@@ -85,13 +95,7 @@ fn a_lost_replica_is_replaced_while_batches_settle() {
     workspace.wait_until("status", |status| status["replicas"][2]["error"].is_string());
     workspace.expect_error("operator remove-replica 1", 1, "no majority");
 
-    let (key, address) = workspace.configure_replica(4);
-    workspace.get_text(&format!(
-        "operator replace-replica 3 --id 4 --public-key {key} --address {address}"
-    ));
-    workspace.get_text("operator export-network network/network.toml");
-    workspace.start_replica(4);
-    workspace.wait_for_replicas(3);
+    replace_with_replica_4(&mut workspace, 3);
     let batch = workspace.wait_until("batch --replica 4", |batch| {
         batch["certificate"]["result"]["next_signers"][2]["id"] == 4
     });
@@ -105,13 +109,7 @@ fn a_running_leader_is_replaced() {
     let status =
         workspace.wait_until("status", |it| it["replicas"][0]["status"]["leader"].is_u64());
     let leader = status["replicas"][0]["status"]["leader"].as_u64().unwrap();
-    let (key, address) = workspace.configure_replica(4);
-    workspace.get_text(&format!(
-        "operator replace-replica {leader} --id 4 --public-key {key} --address {address}"
-    ));
-    workspace.get_text("operator export-network network/network.toml");
-    workspace.start_replica(4);
-    workspace.wait_for_replicas(3);
+    replace_with_replica_4(&mut workspace, leader);
     let expected_voters: serde_json::Value = (1..=4).filter(|id| *id != leader).collect();
     workspace.wait_until("status", |it| it["replicas"][2]["status"]["voters"] == expected_voters);
 }
