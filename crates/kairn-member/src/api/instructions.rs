@@ -5,10 +5,8 @@ use std::sync::Arc;
 use axum::{Json, extract::State};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    Command, Instruction, InstructionResult, Receipt, TradeDate, TradeId, TradeNumber,
-    limits::MAX_COMMAND_ITEMS, parse_trade_date,
+    Command, Instruction, InstructionResult, Receipt, TradeNumber, limits::MAX_COMMAND_ITEMS,
 };
-use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use super::{
@@ -16,9 +14,8 @@ use super::{
     commands::wait_for_own_commands,
     error::{ApiError, ApiResult, JsonBody},
     state::NETWORK_TIMEOUT,
-    types::{
-        InstructionFailure, InstructionKind, InstructionReport, InstructionRequest, TradeReference,
-    },
+    trade_references::resolve_references,
+    types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
 };
 use crate::{Books, MemberError, MemberNode};
 
@@ -26,8 +23,6 @@ pub(super) const MAX_LISTED_TRADES: usize = 100_000;
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
 /// Few, because an authorisation may have to wait for them.
 const MAX_COMMANDS_IN_FLIGHT: usize = 2;
-const NOT_PENDING: &str = "the member has no such pending trade";
-const AMBIGUOUS: &str = "the id is pending on several dates; pass trade_date";
 const SKIPPED: &str =
     "the trade is settling or has settled, or a later instruction overtook this one";
 
@@ -59,8 +54,8 @@ pub(super) async fn instruct_trades(
             (Vec::new(), node.read_books(select).await)
         }
         (None, Some(references)) if references.len() <= MAX_LISTED_TRADES => {
-            let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
-            (references, node.read_books(move |books| find_numbers(books, &keys)).await)
+            let selection = resolve_references(&state, &node, &references).await?;
+            (references, selection)
         }
         (None, Some(_)) => {
             return Err(ApiError::too_large(format!(
@@ -92,33 +87,6 @@ pub(super) async fn instruct_trades(
         }
     }
     Ok(Json(report))
-}
-
-fn parse_reference(reference: &TradeReference) -> Result<(TradeId, Option<TradeDate>), ApiError> {
-    let TradeReference { trade_id, trade_date } = reference;
-    let invalid_id = || ApiError::invalid(format!("trade_id {trade_id:?} is not a trade id"));
-    let trade_date = trade_date.as_deref().map(parse_trade_date).transpose();
-    Ok((
-        TradeId::new(trade_id.as_bytes()).ok_or_else(invalid_id)?,
-        trade_date.map_err(|error| ApiError::invalid(format!("trade_date {error}")))?,
-    ))
-}
-
-/// Finds all of `keys` in one pass over the pending trades.
-fn find_numbers(
-    books: &Books,
-    keys: &[(TradeId, Option<TradeDate>)],
-) -> Vec<Result<TradeNumber, &'static str>> {
-    let mut results: FxHashMap<_, _> = keys.iter().map(|key| (*key, Err(NOT_PENDING))).collect();
-    for trade in books.iter_pending(TradeNumber(0)).map(|pending| pending.trade) {
-        for trade_date in [Some(trade.trade_date), None] {
-            if let Some(result) = results.get_mut(&(trade.trade_id, trade_date)) {
-                *result =
-                    if *result == Err(NOT_PENDING) { Ok(trade.number) } else { Err(AMBIGUOUS) };
-            }
-        }
-    }
-    keys.iter().map(|key| results[key]).collect()
 }
 
 async fn send_instructions(

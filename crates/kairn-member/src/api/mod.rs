@@ -22,6 +22,7 @@ mod state;
 mod statements;
 mod submission;
 mod trade_decoder;
+mod trade_references;
 mod trades;
 pub mod types;
 

@@ -90,7 +90,7 @@ pub(super) async fn find_trade(
 
 /// Returns the retention window around the ledger's date and around this machine's. They differ if
 /// settlement is delayed, or if a clock is wrong.
-async fn list_retained_dates(
+pub(super) async fn list_retained_dates(
     state: &ApiState,
     node: &MemberNode,
 ) -> Result<BTreeSet<TradeDate>, ApiError> {

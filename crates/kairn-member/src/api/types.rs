@@ -436,7 +436,7 @@ pub struct MovementView {
 #[serde(deny_unknown_fields)]
 pub struct TradeReference {
     pub trade_id: String,
-    /// Without it, the id must be pending on only one date.
+    /// Without it, the id must exist on only one date, among the pending trades and in the retention window.
     pub trade_date: Option<String>,
 }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod fixture;
 mod gateways;
 mod input_files;
+mod instruction_files;
 mod keys;
 mod member;
 mod migration;
