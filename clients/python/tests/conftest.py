@@ -130,8 +130,9 @@ def build_trade(buyer, create_trade):
 
 
 class FaultHandler(BaseHTTPRequestHandler):
-    """Each request takes the next fault: "drop" loses the node's response, and a (status, body)
-    pair answers instead of the node. With none left, the request is forwarded."""
+    """Each request takes the next fault: "drop" loses the node's response, "truncate" ends it inside
+    its headers, and a (status, body) pair answers instead of the node. With none left, the request
+    is forwarded."""
 
     def do_POST(self):
         proxy = self.server
@@ -145,13 +146,15 @@ class FaultHandler(BaseHTTPRequestHandler):
                 self.command, self.path, content=body, headers=dict(self.headers)
             )
             status, content = response.status_code, response.content
-        if fault != "drop":
+        if fault == "truncate":
+            self.wfile.write(b"HTTP/1.1 %d OK\r\ncontent-ty" % status)
+        elif fault != "drop":
             self.send_response(status)
             self.send_header("Content-Length", str(len(content)))
             self.end_headers()
             self.wfile.write(content)
 
-    do_GET = do_POST
+    do_GET = do_PUT = do_POST
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ import pytest
 import kairn
 
 UNAVAILABLE = (503, {"code": "unavailable", "message": "injected"})
+OUTCOME_UNKNOWN = (504, {"code": "outcome_unknown", "message": "injected"})
 UNAUTHENTICATED = (401, {"code": "unauthenticated", "message": "injected"})
 
 
@@ -36,6 +37,34 @@ def test_rejection_after_a_lost_response_is_definite(proxy):
     proxy.faults.append("drop")
     with proxy.connect() as client, pytest.raises(kairn.RejectedError):
         client.withdraw("EUR", 2**63 - 1, idempotency_key="overdraft")
+
+
+WRITES_WITHOUT_KEY = {
+    "counterparty": lambda client: client.instruct_counterparty_trades("release", "KAABDEFF"),
+    "list": lambda client: client.instruct_trades("cancel", [("none", datetime.now(UTC).date())]),
+    "funding": lambda client: client.set_funding_enabled(True),
+    "promotion": lambda client: client.promote_node(),
+}
+
+
+@pytest.mark.parametrize("name", WRITES_WITHOUT_KEY)
+@pytest.mark.parametrize("fault", ["drop", OUTCOME_UNKNOWN, (503, "a proxy's error")])
+def test_write_without_a_key_is_not_repeated_once_it_may_have_applied(proxy, name, fault):
+    proxy.faults += [UNAVAILABLE, fault]
+    with proxy.connect() as client, pytest.raises(kairn.OutcomeUnknownError):
+        WRITES_WITHOUT_KEY[name](client)
+    assert len(proxy.request_bodies) == 2
+
+
+def test_response_that_ends_inside_its_headers_counts_as_lost(proxy, buyer, tmp_path):
+    before = buyer.get_balances().get_balance("EUR")
+    with proxy.connect() as client:
+        proxy.faults.append("truncate")
+        client.withdraw("EUR", 5, idempotency_key="truncated-response")
+        proxy.faults += ["truncate", (200, "complete")]
+        client.save_statement(datetime.now(UTC).date(), tmp_path / "statement")
+    assert buyer.get_balances().get_balance("EUR") == before - 5
+    assert (tmp_path / "statement").read_text() == '"complete"'
 
 
 def test_trade_is_acknowledged_when_its_response_is_lost(proxy, build_trade):

@@ -1,5 +1,7 @@
-"""Threads that share one client."""
+"""Threads and processes that share one client."""
 
+import multiprocessing
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import kairn
@@ -21,3 +23,22 @@ def test_each_thread_gets_its_own_results_and_errors(proxy, build_trade, monkeyp
                 assert isinstance(futures[-1].exception(), kairn.ApiError)
             else:
                 assert len(proxy.request_bodies) < len(calls)
+
+
+def test_forked_process_does_not_use_the_connection_of_its_parent(buyer, monkeypatch):
+    monkeypatch.setattr(kairn.connections, "MAX_IDLE_SECONDS", 60)
+    context = multiprocessing.get_context("fork")
+    addresses, sendall = context.SimpleQueue(), socket.socket.sendall
+
+    def record_address(connection, data):
+        addresses.put(connection.getsockname())
+        sendall(connection, data)
+
+    monkeypatch.setattr(socket.socket, "sendall", record_address)
+    buyer.get_status()
+    child = context.Process(target=buyer.get_status)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert addresses.get() != addresses.get()
+    assert buyer.get_status().bic == "KAAADEFF"

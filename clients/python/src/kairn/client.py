@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import ssl
 import time
 import tomllib
@@ -112,7 +113,7 @@ def _decode_agreement(item: dict[str, Any]) -> Agreement:
 
 
 class MemberClient:
-    """Calls a member node's API. Threads may share one client.
+    """Calls a member node's API. Threads and forked processes may share one client.
 
     Each request is retried for up to `timeout_seconds`, and applies at most once. Pass an
     `ssl_context` to trust a private certificate authority.
@@ -130,12 +131,9 @@ class MemberClient:
             raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
-        self._combiners = {
-            flag: RequestCombiner(
-                functools.partial(self._submit_until_answered, holds_conflicts=flag)
-            )
-            for flag in (None, False, True)
-        }
+        self._combiners: dict[
+            tuple[int, bool | None], RequestCombiner[_EncodedTrade, TradeResult]
+        ] = {}
 
     @classmethod
     def from_config(cls, path: str | PathLike[str], *, timeout_seconds: float = 60.0) -> Self:
@@ -178,7 +176,7 @@ class MemberClient:
         encoded = map(_encode_trade, trades)
         request = _take_request(encoded)
         if len(request) < REQUEST_TRADES:
-            return self._combiners[holds_conflicts].send_items(request) if request else []
+            return self._get_combiner(holds_conflicts).send_items(request) if request else []
         # This thread builds the next request while the node handles the current one. Only one is
         # in flight, because the order decides between trades with the same id.
         with ThreadPoolExecutor(max_workers=1) as executor:
@@ -196,6 +194,16 @@ class MemberClient:
                     ) from error
         return results
 
+    def _get_combiner(
+        self, holds_conflicts: bool | None
+    ) -> RequestCombiner[_EncodedTrade, TradeResult]:
+        """Each process has its own, because a fork copies the locks and items of other threads."""
+        key = (os.getpid(), holds_conflicts)
+        if key not in self._combiners:
+            send = functools.partial(self._submit_until_answered, holds_conflicts=holds_conflicts)
+            self._combiners.setdefault(key, RequestCombiner(send))
+        return self._combiners[key]
+
     def _submit_until_answered(
         self, trades: list[_EncodedTrade], holds_conflicts: bool | None
     ) -> list[TradeResult]:
@@ -206,7 +214,12 @@ class MemberClient:
             body = {"trades": [trades[index] for index in unanswered]}
             try:
                 response = self._transport.send_request(
-                    "POST", "/v1/trades", remaining_seconds, query=query, body=body
+                    "POST",
+                    "/v1/trades",
+                    remaining_seconds,
+                    query=query,
+                    body=body,
+                    is_idempotent=True,
                 )
             except (ApiError, UnavailableError):
                 if not results:

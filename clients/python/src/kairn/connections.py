@@ -2,6 +2,7 @@
 
 import http.client
 import ipaddress
+import os
 import selectors
 import ssl
 import time
@@ -45,7 +46,7 @@ class ConnectionPool:
             raise ValueError(f"url must use https, or http with a loopback address: {url!r}")
         self._port = parts.port or (443 if is_secure else 80)
         self._ssl_context = (ssl_context or ssl.create_default_context()) if is_secure else None
-        self._idle: deque[tuple[http.client.HTTPConnection, float]] = deque()
+        self._idle: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
 
     def close(self) -> None:
         while self._idle:
@@ -61,16 +62,17 @@ class ConnectionPool:
             connection.close()
             raise
         if connection.sock:
-            self._idle.append((connection, time.monotonic()))
+            self._idle.append((connection, time.monotonic(), os.getpid()))
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
         while True:
             try:
-                connection, release_time = self._idle.pop()
+                connection, release_time, process_id = self._idle.pop()
             except IndexError:
                 return None
             is_recent = time.monotonic() - release_time < MAX_IDLE_SECONDS
-            if is_recent and not _is_closed_by_peer(connection):
+            # A socket that a fork inherited would deliver the responses of other processes.
+            if process_id == os.getpid() and is_recent and not _is_closed_by_peer(connection):
                 return connection
             connection.close()
 

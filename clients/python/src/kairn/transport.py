@@ -76,6 +76,15 @@ def _decode_error(status: int, content: bytes) -> ApiError:
     return error
 
 
+def _receive_headers(connection: http.client.HTTPConnection) -> http.client.HTTPResponse:
+    response = connection.getresponse()
+    # `http.client` takes a closed connection for the end of the headers, and of such a body.
+    if response.length is None and not response.chunked:
+        response.close()
+        raise http.client.HTTPException("the response has no Content-Length, and is not chunked")
+    return response
+
+
 def _read_body(response: http.client.HTTPResponse, output_path: Path | None) -> bytes:
     if output_path is None:
         return response.read()
@@ -107,17 +116,19 @@ class Transport:
         query: Mapping[str, object] | None = None,
         body: object = None,
         idempotency_key: str | None = None,
+        is_idempotent: bool = False,
         output_path: Path | None = None,
     ) -> bytes:
         """Return the response body, or write it to `output_path`.
 
-        The request must be idempotent, because it is repeated.
+        A write that may have applied is repeated only with `idempotency_key` or `is_idempotent`.
         """
         parameters = {key: value for key, value in (query or {}).items() if value is not None}
         target = self._base_path + path + (f"?{urlencode(parameters)}" if parameters else "")
         content = None if body is None else msgspec.json.encode(body)
         headers = self._headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
         is_write = method != "GET"
+        is_repeatable = not is_write or is_idempotent or idempotency_key is not None
         may_be_applied = False
         failure: Exception
         for remaining_seconds in iterate_attempts(timeout_seconds):
@@ -126,7 +137,7 @@ class Transport:
                     # The node may refuse a request, and close the connection, before it has the body.
                     with suppress(BrokenPipeError, ConnectionResetError):
                         connection.request(method, target, content, headers)
-                    response = connection.getresponse()
+                    response = _receive_headers(connection)
                     if response.status == HTTPStatus.OK:
                         return _read_body(response, output_path)
                     failure = _decode_error(response.status, response.read())
@@ -135,13 +146,18 @@ class Transport:
                 continue
             except (OSError, http.client.HTTPException) as error:
                 failure, may_be_applied = error, is_write
-                continue
+                if is_repeatable:
+                    continue
+                break
             if response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
                 delay = response.getheader("Retry-After", "")
                 time.sleep(min(int(delay) if delay.isdecimal() else 0, remaining_seconds))
+            # The node gives this code to a write without a key only before it has changed anything.
+            elif failure.code == "unavailable" and not is_repeatable:
+                continue
             elif response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                 may_be_applied = is_write
-                if response.status == HTTPStatus.INTERNAL_SERVER_ERROR:
+                if response.status == HTTPStatus.INTERNAL_SERVER_ERROR or not is_repeatable:
                     break
             # A rejection is the stored outcome of this idempotency key. Any other refusal says
             # nothing about an earlier attempt.

@@ -182,15 +182,18 @@ pub(super) async fn set_funding(
     JsonBody(setting): JsonBody<FundingSetting>,
 ) -> ApiResult<FundingSetting> {
     let node = state.get_node()?;
+    node.context().role.check_active()?;
     let recorded = timeout(FUNDING_SETTING_TIMEOUT, node.set_funding_enabled(setting.is_enabled));
-    recorded.await.map_err(|_| {
+    let result = recorded.await.map_err(|_| {
         ApiError::outcome_unknown(if setting.is_enabled {
             "the network has not recorded the resumption yet; repeat the request"
         } else {
             "this node has stopped funding, but the network has not recorded that yet, so a node \
              with another disk would fund; repeat the request until it succeeds"
         })
-    })??;
+    })?;
+    // The setting may have applied before the failure, such as a takeover.
+    result.map_err(ApiError::outcome_unknown)?;
     // Lets the books catch up, so that the caller's next read shows that funding has resumed.
     let is_applied = |progress: &Progress| progress.is_funding_enabled || !setting.is_enabled;
     drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_progress(is_applied)).await);
