@@ -170,7 +170,7 @@ class Rehearsal:
         self.network.stop_node(f"members/{BUYER}")
         self.recover_member_key(BUYER)
         self.start_member(BUYER)
-        self.run_command(f"authorise {CURRENCY} 1000 --as {BUYER}")
+        self.run_command(f"authorise {CURRENCY} 1000 --idempotency-key renewal --as {BUYER}")
         for command in ("pending", "agreements", f"statement {self.offices.trade_date}"):
             self.run_command(f"{command} --as {BUYER}")
         self.run_command(f"operator reinstate {BUYER}")

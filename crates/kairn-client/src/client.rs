@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientError, EventStream, ServerId, Submission, SubmitDelay, server_set::ServerSet,
-    submit::SubmitterHandle,
+    ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver,
+    server_set::ServerSet, submit::SubmitterHandle,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +31,7 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// The only replica that reads may go to.
     pub(crate) target: Option<ReplicaId>,
+    pub(crate) write_observer: &'static dyn WriteObserver,
 }
 
 pub(crate) struct Shared {
@@ -64,7 +65,12 @@ impl Client {
             submitter: OnceLock::new(),
             _topology_poller: AbortOnDropHandle::new(poller),
         };
-        Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, target: None }
+        Self {
+            shared: Arc::new(shared),
+            timeout: DEFAULT_TIMEOUT,
+            target: None,
+            write_observer: &(),
+        }
     }
 
     /// Like [`Self::new`], but also checks that the network answers and knows `key`.
@@ -101,6 +107,11 @@ impl Client {
     /// still use any replica.
     pub fn with_replica(&self, replica: ReplicaId) -> Self {
         Self { target: Some(replica), ..self.clone() }
+    }
+
+    /// Returns a handle that reports the commands of [`Self::execute`] and its variants.
+    pub fn with_write_observer(&self, write_observer: &'static dyn WriteObserver) -> Self {
+        Self { write_observer, ..self.clone() }
     }
 
     pub fn network_id(&self) -> NetworkId {

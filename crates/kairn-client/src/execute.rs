@@ -50,6 +50,7 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let signer = self.get_principal().await?;
         let signed = SignedCommand::sign(self.network_id(), signer, sequence, command, self.key());
+        self.write_observer.record_send();
         let outcome = self.submit(signed).await.map_err(|error| match error {
             // The command may have applied before the key was replaced, and its reply been lost.
             ClientError::UnknownKey(_) | ClientError::WrongNetwork(_) => {
@@ -70,7 +71,10 @@ impl Client {
             Rejection::SequenceOutsideWindow { .. } | Rejection::StaleEpoch { .. } => {
                 ClientError::OutcomeUnknown { sequence, cause: rejection.to_string() }
             }
-            rejection => ClientError::Rejected(rejection),
+            rejection => {
+                self.write_observer.record_rejection();
+                ClientError::Rejected(rejection)
+            }
         })
     }
 

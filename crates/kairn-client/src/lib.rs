@@ -36,6 +36,7 @@ mod server;
 mod server_set;
 mod submit;
 mod topology;
+mod write_observer;
 
 pub use client::Client;
 pub use directory::{Directory, DirectoryCache};
@@ -43,3 +44,4 @@ pub use error::ClientError;
 pub use event_stream::{EventPage, EventStream};
 pub use server::ServerId;
 pub use submit::{Submission, SubmitDelay};
+pub use write_observer::WriteObserver;

@@ -1,6 +1,7 @@
 //! What a replica's console and a member's API share: the listener, its limits and configuration,
 //! bearer tokens, the metrics format, and the files of their pages.
 
+mod client_tls;
 mod config;
 mod connection;
 mod histogram;
@@ -9,6 +10,7 @@ mod page;
 mod server;
 mod token;
 
+pub use client_tls::{CertificateTrust, create_client_tls_config};
 pub use config::{ServerConfig, TlsConfig};
 pub use histogram::{BucketCounts, Histogram};
 pub use metrics::encode_metrics;

@@ -1,43 +1,120 @@
 //! Exit codes: 0 for success, 1 for failure, 2 for bad usage, and 3 for an unknown outcome.
+//!
+//! No command chooses between 1 and 3. Its clients report each write to [`WRITES`]. Once a write may
+//! have applied, every error and every signal gives 3, except a [`DefiniteFailure`].
 
-use std::process::ExitCode;
+use std::{
+    io,
+    process::ExitCode,
+    sync::{
+        Once, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use anyhow::anyhow;
-use kairn_client::ClientError;
+use kairn_client::WriteObserver;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::{Output, print_diagnostic};
 
+const EXIT_FAILURE: u8 = 1;
+const EXIT_USAGE: u8 = 2;
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 
-/// Marks an error after which the command may have been applied. It holds the option with which a
-/// repeat applies nothing twice.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("the outcome is unknown (to finish safely, repeat the command with {0})")]
-pub struct OutcomeUnknown(pub String);
+/// The writes of this process.
+pub static WRITES: WriteRecord = WriteRecord {
+    unrejected_count: AtomicUsize::new(0),
+    repeat_option: OnceLock::new(),
+    output: OnceLock::new(),
+    signal_handlers: Once::new(),
+};
 
-impl OutcomeUnknown {
-    /// Runs `request`, and returns this error if a signal interrupts it. The request may still
-    /// apply, and the default action of the signal would not print the option for the repeat.
-    pub async fn run_request<T>(&self, request: impl Future<Output = T>) -> anyhow::Result<T> {
+pub struct WriteRecord {
+    /// The number of writes that have applied, or may.
+    unrejected_count: AtomicUsize,
+    repeat_option: OnceLock<String>,
+    output: OnceLock<Output>,
+    signal_handlers: Once,
+}
+
+/// A failure after which the message or the printed result says what became of every write.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DefiniteFailure(pub String);
+
+/// Bad usage that the argument parser cannot express.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub &'static str);
+
+impl WriteRecord {
+    /// Sets the format in which a signal is reported.
+    pub fn set_output(&self, output: Output) {
+        self.output.get_or_init(|| output);
+    }
+
+    /// Sets the option with which a repeat applies nothing twice, if the command needs one.
+    pub fn set_repeat_option(&self, option: String) {
+        self.repeat_option.get_or_init(|| option);
+    }
+
+    /// The default action of a signal would print nothing. A task waits for it, because the command
+    /// itself may be blocked, as on a full pipe.
+    fn install_signal_handlers(&self) -> io::Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut hangup = signal(SignalKind::hangup())?;
-        tokio::select! {
-            result = request => return Ok(result),
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
-        }
-        Err(anyhow!("a signal interrupted the command").context(self.clone()))
+        let output = self.output.get().copied().unwrap_or(Output { is_json: false });
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                _ = hangup.recv() => {}
+            }
+            // The command keeps running until the exit, so it could send a further write.
+            print_error(&anyhow!("a signal interrupted the command"), true, output);
+            std::process::exit(EXIT_OUTCOME_UNKNOWN.into())
+        });
+        Ok(())
+    }
+}
+
+impl WriteObserver for WriteRecord {
+    fn record_send(&self) {
+        self.unrejected_count.fetch_add(1, Ordering::SeqCst);
+        self.signal_handlers.call_once(|| {
+            if let Err(error) = self.install_signal_handlers() {
+                tracing::warn!(%error, "cannot install the signal handlers");
+            }
+        });
+    }
+
+    fn record_rejection(&self) {
+        self.unrejected_count.fetch_sub(1, Ordering::SeqCst);
     }
 }
 
 /// Prints `error` on standard error, and returns its exit code.
 pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
-    let is_outcome_unknown = error.is::<OutcomeUnknown>()
-        || matches!(error.downcast_ref(), Some(ClientError::OutcomeUnknown { .. }));
-    let message = format!("{error:#}");
+    let is_outcome_unknown =
+        WRITES.unrejected_count.load(Ordering::SeqCst) > 0 && !error.is::<DefiniteFailure>();
+    print_error(error, is_outcome_unknown, output);
+    ExitCode::from(match is_outcome_unknown {
+        true => EXIT_OUTCOME_UNKNOWN,
+        false if error.is::<UsageError>() => EXIT_USAGE,
+        false => EXIT_FAILURE,
+    })
+}
+
+fn print_error(error: &anyhow::Error, is_outcome_unknown: bool, output: Output) {
+    let mut message = format!("{error:#}");
+    if is_outcome_unknown {
+        let option = WRITES.repeat_option.get().map_or("the same arguments", String::as_str);
+        message = format!(
+            "the outcome is unknown (to finish safely, repeat the command with {option}): {message}"
+        );
+    }
     if output.is_json {
         let json =
             serde_json::json!({ "error": message, "is_outcome_unknown": is_outcome_unknown });
@@ -45,5 +122,4 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
     } else {
         print_diagnostic(&format!("error: {message}"));
     }
-    if is_outcome_unknown { EXIT_OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
 }

@@ -21,6 +21,7 @@ fn main() -> ExitCode {
     logging::start_logging(cli.log_format, cli.command.is_local_run());
     raise_open_file_limit();
     let output = output::Output { is_json: cli.json };
+    exit::WRITES.set_output(output);
     match cli.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, output),

@@ -10,6 +10,8 @@ use kairn_api::{NetworkConfig, load_key};
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{NetworkView, find_by_bic};
 
+use crate::exit::WRITES;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NetworkArgs {
     /// A network.toml, or a directory that holds one, as `kairn init` and each node's directory do
@@ -107,7 +109,11 @@ impl SessionArgs {
     pub fn load_client_factory(&self, key_file: &Path) -> anyhow::Result<ClientFactory> {
         let (network, key) = (self.network.load_network()?, load_key(key_file)?);
         let timeout = Duration::from_millis(self.timeout_ms);
-        Ok(Box::new(move || Client::new_tls(&network, key.clone()).with_timeout(timeout)))
+        Ok(Box::new(move || {
+            Client::new_tls(&network, key.clone())
+                .with_timeout(timeout)
+                .with_write_observer(&WRITES)
+        }))
     }
 }
 

@@ -8,7 +8,9 @@ use std::{
 };
 
 use kairn_api::load_secret;
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url, redirect::Policy};
+use kairn_client::WriteObserver;
+use kairn_http::{CertificateTrust, create_client_tls_config};
+use reqwest::{Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -52,6 +54,7 @@ pub struct ApiClient {
     http: reqwest::Client,
     base_url: Url,
     token: String,
+    write_observer: &'static dyn WriteObserver,
 }
 
 impl ApiClient {
@@ -61,7 +64,7 @@ impl ApiClient {
         token: &str,
         certificate_pem: Option<&[u8]>,
     ) -> Result<Self, ApiClientError> {
-        Self::create(base_url, token, certificate_pem, false)
+        Self::create(base_url, token, certificate_pem, CertificateTrust::Roots)
     }
 
     /// Returns a client of the node that runs on this machine with `config`.
@@ -89,16 +92,24 @@ impl ApiClient {
         let certificate = std::fs::read(&tls.certificate_file).map_err(|error| {
             create_configuration_error(format!("{}: {error}", tls.certificate_file.display()))
         })?;
-        Self::create(&format!("https://{address}"), &token, Some(&certificate), true)
+        Self::create(
+            &format!("https://{address}"),
+            &token,
+            Some(&certificate),
+            CertificateTrust::Pinned,
+        )
     }
 
-    /// With `is_pinned`, the certificate is the node's own, whose host names are for other
-    /// machines.
+    /// Returns a client that reports each of its writes.
+    pub fn with_write_observer(self, write_observer: &'static dyn WriteObserver) -> Self {
+        Self { write_observer, ..self }
+    }
+
     fn create(
         base_url: &str,
         token: &str,
         certificate_pem: Option<&[u8]>,
-        is_pinned: bool,
+        trust: CertificateTrust,
     ) -> Result<Self, ApiClientError> {
         let base_url = Url::parse(base_url)
             .map_err(|error| create_configuration_error(format!("{base_url:?}: {error}")))?;
@@ -116,14 +127,16 @@ impl ApiClient {
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .read_timeout(READ_TIMEOUT);
-        // Plain HTTP needs no roots, and a machine may have none to load.
-        if certificate_pem.is_some() || base_url.scheme() != "https" {
-            let roots = Certificate::from_pem_bundle(certificate_pem.unwrap_or_default());
-            builder = builder.tls_certs_only(roots.map_err(create_configuration_error)?);
-            builder = builder.tls_danger_accept_invalid_hostnames(is_pinned);
+        if let Some(pem) = certificate_pem {
+            let config = create_client_tls_config(pem, trust);
+            builder =
+                builder.tls_backend_preconfigured(config.map_err(create_configuration_error)?);
+        } else if base_url.scheme() != "https" {
+            // Plain HTTP needs no roots, and a machine may have none to load.
+            builder = builder.tls_certs_only([]);
         }
         let http = builder.build().map_err(create_configuration_error)?;
-        Ok(Self { http, base_url, token: token.trim().to_owned() })
+        Ok(Self { http, base_url, token: token.trim().to_owned(), write_observer: &() })
     }
 
     fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
@@ -139,7 +152,33 @@ impl ApiClient {
         path: &[&str],
         query: &impl Serialize,
     ) -> Result<T, ApiClientError> {
-        receive_json(self.create_request(Method::GET, path).query(query)).await
+        Ok(send_request(self.create_request(Method::GET, path).query(query)).await?.json().await?)
+    }
+
+    /// Every request that can change something goes through this.
+    async fn send_write(&self, request: RequestBuilder) -> Result<Response, ApiClientError> {
+        self.write_observer.record_send();
+        let result = request.send().await;
+        let is_rejected = match &result {
+            Ok(response) => response.status().is_client_error(),
+            Err(error) => error.is_connect() || error.is_builder(),
+        };
+        if is_rejected {
+            self.write_observer.record_rejection();
+        }
+        check_response(result?).await
+    }
+
+    async fn send_submission(self, request: RequestBuilder) -> Result<Response, ApiClientError> {
+        for _ in 0..MAX_OUTBOX_RETRIES {
+            let Some(copy) = request.try_clone() else { break };
+            match self.send_write(copy).await {
+                Err(ApiClientError::Response { status: 429, .. }) => {}
+                result => return result,
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        self.send_write(request).await
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ApiClientError> {
@@ -176,7 +215,7 @@ impl ApiClient {
         // next request only then keeps the order, which decides between rows with the same id.
         let mut next_request = requests.next();
         while let Some(request) = next_request {
-            let response = spawn_task(send_submission(request));
+            let response = spawn_task(self.clone().send_submission(request));
             next_request = requests.next();
             let response = response.await?;
             responses.push_back(spawn_task(async { Ok(response.json::<SubmitResponse>().await?) }));
@@ -231,7 +270,8 @@ impl ApiClient {
         idempotency_key: &str,
     ) -> Result<CommandResult, ApiClientError> {
         let request = self.create_request(Method::POST, &["commands"]).json(command);
-        receive_json(request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key)).await
+        let request = request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key);
+        Ok(self.send_write(request).await?.json().await?)
     }
 
     /// Sends a long list of trades in several requests. After an error, repeat the call.
@@ -243,9 +283,8 @@ impl ApiClient {
         loop {
             let remaining =
                 request.trades.as_mut().map(|it| it.split_off(it.len().min(MAX_LISTED_TRADES)));
-            let report: InstructionReport =
-                receive_json(self.create_request(Method::POST, &["instructions"]).json(&request))
-                    .await?;
+            let write = self.create_request(Method::POST, &["instructions"]).json(&request);
+            let report: InstructionReport = self.send_write(write).await?.json().await?;
             total.applied_count += report.applied_count;
             total.cancelled_count += report.cancelled_count;
             total.failed_count += report.failed_count;
@@ -259,15 +298,19 @@ impl ApiClient {
 
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), ApiClientError> {
         let request = self.create_request(Method::PUT, &["funding"]);
-        send_request(request.json(&FundingSetting { is_enabled })).await.map(drop)
+        self.send_write(request.json(&FundingSetting { is_enabled })).await.map(drop)
     }
 
     pub async fn rotate_key(&self) -> Result<KeyRotation, ApiClientError> {
-        receive_json(self.create_request(Method::POST, &["key-rotation"])).await
+        Ok(self
+            .send_write(self.create_request(Method::POST, &["key-rotation"]))
+            .await?
+            .json()
+            .await?)
     }
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
-        receive_json(self.create_request(Method::POST, &["promotion"])).await
+        Ok(self.send_write(self.create_request(Method::POST, &["promotion"])).await?.json().await?)
     }
 
     pub async fn list_queued(&self) -> Result<QueuedPage, ApiClientError> {
@@ -334,20 +377,11 @@ fn spawn_task<T: Send + 'static>(
     async { task.await.map_err(|error| ApiClientError::Transport(error.to_string()))? }
 }
 
-async fn send_submission(request: RequestBuilder) -> Result<Response, ApiClientError> {
-    for _ in 0..MAX_OUTBOX_RETRIES {
-        let Some(copy) = request.try_clone() else { break };
-        match send_request(copy).await {
-            Err(ApiClientError::Response { status: 429, .. }) => {}
-            result => return result,
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    send_request(request).await
+async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientError> {
+    check_response(request.send().await?).await
 }
 
-async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientError> {
-    let response = request.send().await?;
+async fn check_response(response: Response) -> Result<Response, ApiClientError> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);
@@ -358,8 +392,4 @@ async fn send_request(request: RequestBuilder) -> Result<Response, ApiClientErro
         resume: None,
     });
     Err(ApiClientError::Response { status: status.as_u16(), code, message })
-}
-
-async fn receive_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ApiClientError> {
-    Ok(send_request(request).await?.json().await?)
 }

@@ -262,6 +262,48 @@ async fn rotates_the_key_over_tls_and_rebuilds_from_the_new_key() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_accepts_the_nodes_own_certificate_and_no_other_of_its_issuer() {
+    let fixture = ProcessFixture::start_today().await;
+    let create_parameters = |name: &str, is_ca| {
+        let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
+        parameters.is_ca = is_ca;
+        parameters
+    };
+    let [issuer_key, key, other_key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+    let is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let parameters = create_parameters("issuer.test", is_ca);
+    let issuer = rcgen::CertifiedIssuer::self_signed(parameters, issuer_key).unwrap();
+    let [leaf, other_leaf] =
+        [("localhost", &key), ("other.test", &other_key)].map(|(name, key)| {
+            create_parameters(name, rcgen::IsCa::NoCa).signed_by(key, &issuer).unwrap().pem()
+        });
+    let self_signed = create_parameters("localhost", is_ca).self_signed(&key).unwrap().pem();
+
+    let mut config = fixture.create_config(BUYER);
+    for certificate in [self_signed, leaf.clone(), leaf + &issuer.pem()] {
+        let [certificate_file, key_file] =
+            ["api.crt", "api.key"].map(|name| fixture.directory.path().join(name));
+        std::fs::write(&certificate_file, &certificate).unwrap();
+        std::fs::write(&key_file, key.serialize_pem()).unwrap();
+        let api = config.api.as_mut().unwrap();
+        api.tls = Some(TlsConfig { certificate_file: certificate_file.clone(), key_file });
+        let (port, token_file) = (api.listen_address.port(), api.token_file.clone());
+        let buyer = MemberProcess::start(config).await;
+        for (host, is_named) in [("localhost", true), ("127.0.0.1", false)] {
+            let (url, token) =
+                (format!("https://{host}:{port}"), load_secret(&token_file).unwrap());
+            let client = ApiClient::new(&url, &token, Some(certificate.as_bytes())).unwrap();
+            assert_eq!(client.get_status().await.is_ok(), is_named, "{url}");
+        }
+        std::fs::write(&certificate_file, other_leaf.clone() + &issuer.pem()).unwrap();
+        let error = ApiClient::from_config(&buyer.config).unwrap().get_status().await.unwrap_err();
+        assert!(error.to_string().contains("not that of certificate_file"), "{error}");
+        config = buyer.stop().await;
+    }
+}
+
 #[test]
 fn refuses_settings_that_would_expose_the_token_or_have_no_effect() {
     let directory = tempfile::tempdir().unwrap();

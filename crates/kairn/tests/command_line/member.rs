@@ -1,5 +1,7 @@
 //! A member's day, from a CSV file to a verified statement.
 
+mod outcomes;
+
 use std::process::{Child, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -136,8 +138,10 @@ fn a_withdrawal_that_is_repeated_after_sigkill_with_its_printed_key_applies_once
     let completed_output = workspace.run_command(&withdrawal);
     assert_eq!(completed_output.stdout, b"withdrew 100 EUR\n");
     repeat_withdrawal(completed_output.stderr);
-    let error =
-        workspace.expect_error(&format!("withdraw EUR 9801 --json --as {BUYER}"), 1, "only 9800");
+    workspace.expect_error(&format!("{withdrawal} --json"), 2, "pass --idempotency-key");
+    workspace.expect_error(&format!("authorise EUR 1 --json --as {BUYER}"), 2, "--idempotency-key");
+    let overdraft = format!("withdraw EUR 9801 --idempotency-key w1 --json --as {BUYER}");
+    let error = workspace.expect_error(&overdraft, 1, "only 9800");
     serde_json::from_str::<serde_json::Value>(&error).expect("stderr must be one JSON value");
 }
 

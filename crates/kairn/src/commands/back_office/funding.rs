@@ -1,18 +1,13 @@
 //! `kairn funding`: the node's problems, its funding calls, and what the collecting batch will need.
 
-use anyhow::Context;
 use kairn_member::api::{
     ApiClient, ApiClientError,
     types::{FundingCallView, NetworkState, NodeStatus, Projection},
 };
 use serde_json::json;
 
-use crate::{
-    exit::OutcomeUnknown,
-    output::{
-        Output, format_fields, format_flag, format_optional, format_problem, format_table,
-        format_time,
-    },
+use crate::output::{
+    Output, format_fields, format_flag, format_optional, format_problem, format_table, format_time,
 };
 
 const DEFAULT_TEXT_ROWS: usize = 20;
@@ -40,12 +35,7 @@ pub async fn show_funding(
     output: Output,
 ) -> anyhow::Result<()> {
     if let Some(action) = args.action {
-        match client.set_funding_enabled(action == FundingAction::Resume).await {
-            Err(error @ ApiClientError::Response { status: 504, .. }) => {
-                return Err(error).context(OutcomeUnknown("the same arguments".to_owned()));
-            }
-            result => result?,
-        }
+        client.set_funding_enabled(action == FundingAction::Resume).await?;
     }
     let mut node = client.get_status().await?;
     // A node that is catching up refuses to list its calls, and its state is still of use.

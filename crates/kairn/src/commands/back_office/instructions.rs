@@ -1,18 +1,22 @@
 //! Commands that change a member's caps and balances.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use kairn_member::api::{
-    ApiClient, ApiClientError,
+    ApiClient,
     types::{CommandRequest, CommandResult, U64},
 };
 use kairn_platform::Environment;
 
-use crate::{exit::OutcomeUnknown, names::parse_amount, output::Output};
+use crate::{
+    exit::{UsageError, WRITES},
+    names::parse_amount,
+    output::Output,
+};
 
 #[derive(Debug, clap::Args)]
 pub struct IdempotencyArgs {
-    /// Any unique text. A command that is repeated with the same one applies once [default: random,
-    /// and printed on standard error unless --json is given]
+    /// Any unique text. A command that is repeated with the same one applies once. With --json,
+    /// a withdrawal and a standing cap require it [default: random, and printed on standard error]
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
 }
@@ -51,9 +55,19 @@ impl IdempotencyArgs {
         request: &CommandRequest,
         output: Output,
     ) -> anyhow::Result<CommandResult> {
+        // With --json nothing is printed before the result, so SIGKILL would lose a generated key.
+        let is_cumulative =
+            matches!(request, CommandRequest::Withdraw { .. } | CommandRequest::Authorise { .. });
+        ensure!(
+            self.idempotency_key.is_some() || !(is_cumulative && output.is_json),
+            UsageError(
+                "with --json, pass --idempotency-key TEXT, so that a repeat of this command \
+                 applies once"
+            )
+        );
         let key = self.idempotency_key.unwrap_or_else(|| generate_key(output));
-        let unknown = OutcomeUnknown(format!("--idempotency-key {key}"));
-        send_repeatable_request(client, client.execute_command(request, &key), unknown).await
+        WRITES.set_repeat_option(format!("--idempotency-key {key}"));
+        Ok(client.execute_command(request, &key).await?)
     }
 }
 
@@ -62,24 +76,6 @@ fn generate_key(output: Output) -> String {
     let key = format!("cli-{:016x}", Environment::from_system().generate_u64());
     output.print_notice(&format!("new request (to repeat it safely, add --idempotency-key {key})"));
     key
-}
-
-/// Runs `request`, and adds `unknown` to each failure after which it may have applied.
-pub async fn send_repeatable_request<T>(
-    client: &ApiClient,
-    request: impl Future<Output = Result<T, ApiClientError>>,
-    unknown: OutcomeUnknown,
-) -> anyhow::Result<T> {
-    check_node_is_reachable(client).await?;
-    match unknown.run_request(request).await? {
-        Err(error @ ApiClientError::Response { status: 400..500, .. }) => Err(error.into()),
-        result => result.context(unknown),
-    }
-}
-
-/// A failure of this read is known to have changed nothing, unlike one of the command after it.
-pub async fn check_node_is_reachable(client: &ApiClient) -> Result<(), ApiClientError> {
-    client.get_status().await.map(drop)
 }
 
 pub async fn authorise_debit(

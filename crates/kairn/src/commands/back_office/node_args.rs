@@ -7,7 +7,7 @@ use kairn_api::load_secret;
 use kairn_member::{MemberConfig, api::ApiClient};
 use kairn_protocol::find_by_bic;
 
-use crate::{output::Output, session::NetworkArgs};
+use crate::{exit::WRITES, output::Output, session::NetworkArgs};
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -56,7 +56,9 @@ impl NodeArgs {
         command: impl AsyncFnOnce(&ApiClient, Output) -> anyhow::Result<()>,
         output: Output,
     ) -> anyhow::Result<()> {
-        crate::block_on(async { command(&self.create_client()?, output).await })
+        crate::block_on(async {
+            command(&self.create_client()?.with_write_observer(&WRITES), output).await
+        })
     }
 
     fn create_client(&self) -> anyhow::Result<ApiClient> {

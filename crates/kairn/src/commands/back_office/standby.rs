@@ -2,12 +2,10 @@
 
 use kairn_member::api::{ApiClient, format_trade_file};
 
-use super::instructions::send_repeatable_request;
-use crate::{exit::OutcomeUnknown, output::Output};
+use crate::output::Output;
 
 pub async fn promote_node(client: &ApiClient, output: Output) -> anyhow::Result<()> {
-    let unknown = OutcomeUnknown("the same arguments".to_owned());
-    let promotion = send_repeatable_request(client, client.promote_node(), unknown).await?;
+    let promotion = client.promote_node().await?;
     output.print(&promotion, || {
         format!(
             "this node is active, in node epoch {}\n\

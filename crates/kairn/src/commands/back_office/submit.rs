@@ -12,9 +12,9 @@ use kairn_protocol::{TradeDate, TradeId, find_by_bic, parse_trade_date, parse_tr
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
-use super::{instructions::send_repeatable_request, reports::print_outages};
+use super::reports::print_outages;
 use crate::{
-    exit::OutcomeUnknown,
+    exit::{DefiniteFailure, WRITES},
     input::{Direction, FileArgs, InputFile, Record, Records, Terms, Totals},
     output::{Output, format_optional, format_table},
 };
@@ -58,7 +58,7 @@ pub async fn submit_trades(
     args: SubmitArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let unknown = OutcomeUnknown(match args.trade_date {
+    WRITES.set_repeat_option(match args.trade_date {
         Some(date) => format!("--trade-date {date}"),
         None => "the same file".to_owned(),
     });
@@ -69,8 +69,7 @@ pub async fn submit_trades(
     let Records { rows: trades, lines, totals } =
         file.read_records(&args.file_args, &node.currency, parse_row)?;
     let request = client.submit_trades_with_flag(&trades, args.no_conflict_hold.then_some(false));
-    let results = send_repeatable_request(client, request, unknown.clone()).await;
-    let results = results.context("not every row was answered; submit the file again")?;
+    let results = request.await.context("not every row was answered; submit the file again")?;
 
     let mut report = SubmissionReport { totals, ..SubmissionReport::default() };
     for result in &results {
@@ -84,10 +83,12 @@ pub async fn submit_trades(
     }
     report.results = results;
     output.print(&report, || format_report(&report, &lines))?;
-    if report.unknown > 0 {
-        return Err(unknown.into());
-    }
-    ensure!(report.rejected == 0, "{} of {} trades were rejected", report.rejected, trades.len());
+    let row_count = trades.len();
+    ensure!(report.unknown == 0, "{} of {row_count} trades have no answer", report.unknown);
+    ensure!(
+        report.rejected == 0,
+        DefiniteFailure(format!("{} of {row_count} trades were rejected", report.rejected))
+    );
     Ok(())
 }
 

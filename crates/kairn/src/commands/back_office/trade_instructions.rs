@@ -12,9 +12,9 @@ use kairn_member::api::{
 use kairn_protocol::{TradeDate, TradeId, parse_trade_date};
 use kairn_table::{InputError, Row};
 
-use super::instructions::{IdempotencyArgs, send_repeatable_request};
+use super::instructions::IdempotencyArgs;
 use crate::{
-    exit::OutcomeUnknown,
+    exit::DefiniteFailure,
     input::{FileArgs, InputFile, Record, Terms},
     output::{Output, format_optional, format_table},
 };
@@ -95,13 +95,14 @@ pub async fn instruct_trades(
         });
         request.trades = Some(references.collect());
     }
-    let unknown = OutcomeUnknown("the same arguments".to_owned());
-    let report = send_repeatable_request(client, client.instruct_trades(request), unknown).await?;
+    let report = client.instruct_trades(request).await?;
     output.print(&report, || format_report(&report, instruction))?;
     ensure!(
         report.failed_count == 0,
-        "the {instruction} did not apply to {} trades",
-        report.failed_count
+        DefiniteFailure(format!(
+            "the {instruction} did not apply to {} trades",
+            report.failed_count
+        ))
     );
     Ok(())
 }

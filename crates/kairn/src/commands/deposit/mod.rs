@@ -6,13 +6,13 @@ mod sender;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use kairn_client::{ClientError, DirectoryCache};
 use kairn_protocol::{Principal, Rejection, is_valid_isin, parse_deposit_reference};
 use serde_json::json;
 
 use crate::{
-    exit::OutcomeUnknown,
+    exit::{DefiniteFailure, WRITES},
     input::{FileArgs, InputFile, Record, Records, Totals},
     names::{get_currency, parse_amount},
     output::{Output, format_list},
@@ -108,8 +108,8 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
         Some(sequence) => sequence,
         None => client.reserve_sequences(command_count as u64).await?,
     };
-    let unknown = OutcomeUnknown(format!("--sequence {sequence}"));
-    if let Err(error) = unknown.run_request(sender.send_rows(&deposits, sequence)).await? {
+    WRITES.set_repeat_option(format!("--sequence {sequence}"));
+    if let Err(error) = sender.send_rows(&deposits, sequence).await {
         let cause = match error.downcast_ref() {
             Some(ClientError::Rejected(Rejection::ReferenceReused { row })) => format!(
                 "reference {:?} was already used with another member, asset or amount",
@@ -118,12 +118,12 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
             Some(ClientError::Rejected(rejection)) => {
                 rejection.describe(|asset| directory.get_asset_name(asset), None)
             }
-            _ => return Err(error.context(unknown)),
+            _ => return Err(error),
         };
-        return Err(match sender.finished_count {
-            0 => anyhow!("no deposit was applied: {cause}"),
-            count => anyhow!("only the first {count} rows were applied: {cause}"),
-        });
+        bail!(DefiniteFailure(match sender.finished_count {
+            0 => format!("no deposit was applied: {cause}"),
+            count => format!("only the first {count} rows were applied: {cause}"),
+        }));
     }
 
     let duplicate_count = sender.duplicate_indexes.len();
@@ -145,15 +145,18 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     if !has_references && duplicate_count > 0 {
         ensure!(
             deposit_count > 0,
-            "the same deposit was made before without a reference, and is credited once; if this \
-             is a second one, pass --reference TEXT"
+            DefiniteFailure(
+                "the same deposit was made before without a reference, and is credited once; if \
+                 this is a second one, pass --reference TEXT"
+                    .to_owned()
+            )
         );
-        bail!(
+        bail!(DefiniteFailure(format!(
             "lines {} were skipped, because the same deposits were made before without a \
              reference, and are credited once; the other lines were credited. If the skipped \
              deposits are further ones, repeat only those, with --reference TEXT",
             format_list(&duplicate_lines)
-        );
+        )));
     }
     Ok(())
 }
