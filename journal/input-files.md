@@ -15,8 +15,8 @@ was cut inside its last amount settled 125 instead of 125000. Each run exited wi
 
 A list of names is never complete, so there are two more rules. A known column must have a known good
 value: an unfamiliar `status` is refused. An unknown column must not have a known bad value, which
-catches `Währung` `CHF`. A future settlement date under an unknown name still passes, because nothing
-tells it from a maturity date.
+catches `Währung` `CHF`. A future date is such a value, unless the name says that it is a maturity
+([K22](bug-K22-undetected-input-errors.md)).
 
 A price has no stated unit. Accepting it in major units, minor units or percent would pass 100 at `12.50`
 for the amount `1250`, which is the likeliest mistake: an amount in euros that settles as cents. So a

@@ -1,12 +1,16 @@
 //! Loads and validates every file of a scenario directory but `trades.csv`.
 
-use std::{collections::HashSet, path::Path, sync::Arc};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use fixedbitset::FixedBitSet;
 use kairn_protocol::{
-    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, ParseError,
+    AssetAmount, AssetId, DAY_MS, Deposit, MemberId, ParseError, is_valid_bic,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
-    parse_bic, parse_currency, parse_isin,
+    parse_amount, parse_bic, parse_currency, parse_isin,
 };
 use kairn_table::{InputError, Row, Table};
 
@@ -27,11 +31,23 @@ impl Scenario {
         let names = Arc::new(NameIndex::new(&scenario));
         scenario.opening_balances =
             read_balances(&directory.join("balances.csv"), &scenario, Arc::clone(&names))?;
-        let events_path = directory.join("events.csv");
-        if events_path.exists() {
+        if let Some(events_path) = find_events_file(directory)? {
             scenario.events = read_events(&events_path, &names)?;
         }
         Ok(scenario)
+    }
+}
+
+/// The file is optional, so `Events.csv` or a dangling link must not count as its absence.
+fn find_events_file(directory: &Path) -> Result<Option<PathBuf>, InputError> {
+    let path = directory.join("events.csv");
+    if path.symlink_metadata().is_ok() {
+        return Ok(Some(path));
+    }
+    let mut entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    match entries.find(|entry| entry.file_name().eq_ignore_ascii_case("events.csv")) {
+        Some(entry) => Err(InputError::new(entry.path().display(), None, "rename it events.csv")),
+        None => Ok(None),
     }
 }
 
@@ -76,7 +92,8 @@ impl KeyColumn {
 }
 
 fn read_members(path: &Path) -> Result<Vec<ScenarioMember>, InputError> {
-    let mut table = Table::open(path, &["member", "batch_cash_limit"], &[])?;
+    let mut table =
+        Table::open(path, &["member", "batch_cash_limit"], &[], |texts| is_valid_bic(&texts[0]))?;
     let mut bics = KeyColumn { seen: HashSet::new(), parse_key: parse_bic, max_count: MAX_MEMBERS };
     let mut members = Vec::new();
     while let Some(row) = table.read_row()? {
@@ -90,7 +107,7 @@ fn read_members(path: &Path) -> Result<Vec<ScenarioMember>, InputError> {
 }
 
 fn read_instruments(path: &Path) -> Result<Vec<String>, InputError> {
-    let mut table = Table::open(path, &["isin"], &[])?;
+    let mut table = Table::open(path, &["isin"], &[], |_| false)?;
     let mut column =
         KeyColumn { seen: HashSet::new(), parse_key: parse_isin, max_count: MAX_INSTRUMENTS };
     let mut isins = Vec::new();
@@ -114,6 +131,11 @@ pub(crate) fn describe_time_order(previous_time_ms: u64) -> String {
     format!("is below the previous row's {previous_time_ms}; rows must be in time order")
 }
 
+/// Returns whether `texts` start with a `time_ms`, and have the next two columns too.
+pub(crate) fn is_timed_row(texts: &[String]) -> bool {
+    parse_amount(&texts[0]).is_ok() && texts[1..3].iter().all(|text| !text.is_empty())
+}
+
 /// Parses `time_ms`, the first column.
 #[inline]
 pub(crate) fn read_time_ms(row: Row, previous_time_ms: u64) -> Result<u64, InputError> {
@@ -133,7 +155,7 @@ fn read_balances(
     scenario: &Scenario,
     names: Arc<NameIndex>,
 ) -> Result<Vec<Deposit>, InputError> {
-    let table = Table::open(path, &["member", "asset", "amount"], &[])?;
+    let table = Table::open(path, &["member", "asset", "amount"], &[], |_| false)?;
     let blocks = table.parse_in_parallel(move |row, _| {
         let (member, asset) = (read_member(row, 0, &names)?, read_asset(row, 1, &names)?);
         Ok((Deposit { member, asset, amount: row.parse_amount(2)? }, row.get_line()))
@@ -164,7 +186,8 @@ fn read_balances(
 }
 
 fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, InputError> {
-    let mut table = Table::open(path, &["time_ms", "action", "member", "asset", "amount"], &[])?;
+    let columns = ["time_ms", "action", "member", "asset", "amount"];
+    let mut table = Table::open(path, &columns, &[], is_timed_row)?;
     let mut events = Vec::<ScenarioEvent>::new();
     while let Some(row) = table.read_row()? {
         let time_ms = read_time_ms(row, events.last().map_or(0, |event| event.time_ms))?;
@@ -172,6 +195,11 @@ fn read_events(path: &Path, names: &NameIndex) -> Result<Vec<ScenarioEvent>, Inp
             || Ok(AssetAmount { asset: read_asset(row, 3, names)?, amount: row.parse_amount(4)? });
         let action = match row.get_text(1)?.to_ascii_lowercase().as_str() {
             "authorise" => Action::Authorise(read_asset_amount()?),
+            "revoke" if row.parse_optional_amount(4)?.is_some_and(|amount| amount > 0) => {
+                return Err(
+                    row.build_field_error(4, "is not empty or 0; revoke ends the whole cap")
+                );
+            }
             "revoke" => Action::Revoke(read_asset(row, 3, names)?),
             "deposit" => Action::Deposit(read_asset_amount()?),
             "withdraw" => Action::Withdraw(read_asset_amount()?),

@@ -8,7 +8,7 @@ use kairn_table::{InputError, ParsedBlock, Row, Table};
 use crate::{
     Scenario,
     name_index::NameIndex,
-    scenario_reader::{describe_time_order, read_time_ms},
+    scenario_reader::{describe_time_order, is_timed_row, read_time_ms},
 };
 
 const COLUMNS: [&str; 8] =
@@ -70,7 +70,7 @@ impl TradeReader {
     /// Opens `trades.csv` in the `directory` from which `scenario` was loaded.
     pub fn open(directory: &Path, scenario: &Scenario) -> Result<Self, InputError> {
         let (path, names) = (directory.join("trades.csv"), NameIndex::new(scenario));
-        let blocks = Table::open(&path, &COLUMNS, &[])?
+        let blocks = Table::open(&path, &COLUMNS, &[], is_timed_row)?
             .parse_in_parallel(move |row, previous| parse_trade(row, previous, &names));
         Ok(Self {
             file_name: path.display().to_string(),

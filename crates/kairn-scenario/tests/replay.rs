@@ -175,7 +175,36 @@ fn net_positions_may_exceed_64_bits() {
 #[test]
 fn malformed_file_is_refused_with_its_name_line_and_cause() {
     type WriteDefect = fn(&Fixture);
-    let cases: [(WriteDefect, &str); 9] = [
+    let cases: [(WriteDefect, &str); 15] = [
+        (
+            |it| it.write_file("members.csv", "$C,\nmember,batch_cash_limit\n$A,60\n$B,0"),
+            "members.csv, line 1: a data row precedes the header",
+        ),
+        (
+            |it| it.write_file("balances.csv", "$A,EUR,1\nmember,asset,amount"),
+            "balances.csv, line 1: a data row precedes the header",
+        ),
+        (
+            |it| {
+                it.write_file(
+                    "events.csv",
+                    "5,stop_funding,$A,,\ntime_ms,action,member,asset,amount",
+                )
+            },
+            "events.csv, line 1: a data row precedes the header",
+        ),
+        (
+            |it| {
+                let header = "time_ms,trade_id,submitter,buyer,seller,isin,quantity,amount";
+                it.write_file("trades.csv", &format!("Trades\n5,a,x,x,y,z,1,1\n{header}"))
+            },
+            "trades.csv, line 2: a data row precedes the header",
+        ),
+        (
+            |it| it.write_events("0,revoke,$A,EUR,5"),
+            "events.csv, line 2: amount \"5\" is not empty",
+        ),
+        (|it| it.write_file("Events.csv", ""), "Events.csv: rename it events.csv"),
         (
             |it| it.write_trades("5,a,$A,$A,$B,$X,1,1\n4,b,$A,$A,$B,$X,1,1"),
             "trades.csv, line 3: time_ms \"4\" is below",
@@ -203,6 +232,7 @@ fn malformed_file_is_refused_with_its_name_line_and_cause() {
     ];
     for (write_defect, expected) in cases {
         let fixture = Fixture::new();
+        fixture.replay(true).unwrap();
         write_defect(&fixture);
         let message = fixture.replay(true).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");

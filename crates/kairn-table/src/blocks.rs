@@ -22,7 +22,6 @@ pub(super) struct BlockSplitter {
     /// `None` after the end of the file or an error.
     source: Option<Box<dyn Read + Send>>,
     pub(super) separator: u8,
-    has_cr_line_ends: bool,
     /// A line feed, then the text that is in no block yet.
     pending: Vec<u8>,
     line_count: u64,
@@ -36,7 +35,6 @@ impl BlockSplitter {
             name: name.to_owned(),
             source: Some(source),
             separator: b',',
-            has_cr_line_ends: false,
             pending: vec![b'\n'],
             line_count: 0,
             byte_offset: 0,
@@ -57,18 +55,13 @@ impl BlockSplitter {
         self.pending.reserve(limit + 1);
         let byte_count = source.by_ref().take(limit as u64).read_to_end(&mut self.pending);
         let byte_count = byte_count.map_err(|error| InputError::new(&self.name, None, error))?;
-        let text = &mut self.pending[start..];
-        if self.byte_offset == 0 && start == 1 {
-            self.has_cr_line_ends = memchr(b'\n', text).is_none() && memchr(b'\r', text).is_some();
-        }
-        if self.has_cr_line_ends {
-            text.iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
-        }
         if byte_count == limit {
             self.source = Some(source);
         } else if self.pending.last() != Some(&b'\n') {
             self.pending.push(b'\n');
         }
+        // The previous read may have ended with a CR.
+        replace_bare_carriage_returns(&mut self.pending[start - 1..]);
         Ok(())
     }
 
@@ -105,6 +98,18 @@ impl Iterator for BlockSplitter {
     /// An error ends the iteration.
     fn next(&mut self) -> Option<Self::Item> {
         self.read_block().inspect_err(|_| self.pending.truncate(1)).transpose()
+    }
+}
+
+/// Replaces each CR that no LF follows with an LF, so that a file may mix its line ends. The last
+/// byte stays, because its successor is unknown.
+fn replace_bare_carriage_returns(text: &mut [u8]) {
+    let mut start = 0;
+    while let Some(offset) = memchr(b'\r', &text[start..]) {
+        start += offset + 1;
+        if text.get(start).is_some_and(|next| *next != b'\n') {
+            text[start - 1] = b'\n';
+        }
     }
 }
 

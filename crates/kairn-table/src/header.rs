@@ -1,5 +1,7 @@
 //! Finds a table's header row, and with it the separator.
 
+use std::cmp::Reverse;
+
 use csv::ByteRecord;
 
 use crate::{
@@ -35,19 +37,24 @@ pub(super) fn find_header(
         let cause = format!("the file is empty; expected the header {expected}");
         return Err(InputError::new(name, Some(1), cause));
     }
-    let mut closest = (required.to_vec(), 1);
+    let (mut closest, mut candidates) = ((required.to_vec(), 1), Vec::new());
     for separator in SEPARATORS {
         let records = build_reader(head, separator).into_byte_records();
         for (index, record) in records.map_while(Result::ok).take(HEADER_SEARCH_ROWS).enumerate() {
             let mut missing = required.to_vec();
             missing.retain(|column_name| find_column(&record, column_name).next().is_none());
             if missing.is_empty() {
-                return Ok((separator, index));
+                candidates.push((Reverse(record.len()), separator, index));
+                break;
             }
             if missing.len() < closest.0.len() {
                 closest = (missing, record.position().map_or(1, csv::Position::line));
             }
         }
+    }
+    // Names are compared without punctuation, so `isin;` also matches as one field.
+    if let Some((_, separator, index)) = candidates.into_iter().min_by_key(|it| (it.2, it.0)) {
+        return Ok((separator, index));
     }
     let (missing, line) = closest;
     let cause = format!("the header has no column {}; expected {expected}", missing.join(", "));

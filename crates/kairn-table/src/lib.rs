@@ -1,15 +1,17 @@
 //! Reads a CSV table by column name, as programs and spreadsheets save it.
 //!
 //! The header is the first row that names every required column, whatever their case, order and
-//! separator. Rows above it are titles, and empty rows are skipped. Values are never guessed:
+//! separator. Rows above it are titles, unless they may be data, and empty rows are skipped. Values are never guessed:
 //! `1,000` and `1.5` are errors, because an amount is an integer in minor units.
 
 mod blocks;
 mod error;
 mod header;
 pub mod jobs;
+mod quotes;
 mod records;
 mod row;
+mod titles;
 
 use std::{fs::File, io::Read, path::Path, sync::Arc};
 
@@ -20,14 +22,20 @@ use crate::{
     header::{find_column, find_header},
     jobs::map_ahead,
     row::{Field, Layout, RowBlock},
+    titles::RawTitleRow,
 };
-pub use crate::{error::InputError, header::normalize_name, row::Row};
+pub use crate::{
+    error::InputError,
+    header::normalize_name,
+    row::Row,
+    titles::{DataRowPredicate, TitleRow},
+};
 
 /// A CSV file, read one row at a time or in parallel blocks.
 pub struct Table {
     splitter: BlockSplitter,
     block: RowBlock,
-    title_rows: Vec<(u64, Vec<String>)>,
+    title_rows: Vec<TitleRow>,
     extra_columns: Vec<(usize, String)>,
 }
 
@@ -47,10 +55,11 @@ impl Table {
         path: &Path,
         required: &[&'static str],
         optional: &[&'static str],
+        is_data_row: DataRowPredicate,
     ) -> Result<Self, InputError> {
         let name = path.display().to_string();
         let file = File::open(path).map_err(|error| InputError::new(&name, None, error))?;
-        Self::from_reader(&name, file, required, optional)
+        Self::from_reader(&name, file, required, optional, is_data_row)
     }
 
     /// `name` stands for the source in error messages.
@@ -59,6 +68,7 @@ impl Table {
         source: impl Read + Send + 'static,
         required: &[&'static str],
         optional: &[&'static str],
+        is_data_row: DataRowPredicate,
     ) -> Result<Self, InputError> {
         let text =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
@@ -71,19 +81,21 @@ impl Table {
             column_names: [required, optional].concat(),
             fields: Vec::new(),
             field_count: 0,
+            named_field_count: 0,
         };
         let text = splitter.next().expect("the file is not empty")?;
         let block = RowBlock::new(Arc::new(layout.clone()), text);
         let mut table = Self { splitter, block, title_rows: Vec::new(), extra_columns: Vec::new() };
+        let mut raw_titles = Vec::new();
         for index in 0..=header_index {
             while !table.block.read_record() && table.advance_block()? {}
             if index < header_index {
-                let fields = table.block.iter_texts().filter(|text| !text.is_empty());
-                table.title_rows.push((Row(&table.block).get_line(), fields.collect()));
+                raw_titles.push(RawTitleRow::new(&table.block));
             }
         }
         let header = &table.block;
-        layout.field_count = header.count_fields_without_padding();
+        layout.field_count = header.record.len();
+        layout.named_field_count = header.count_fields_without_padding();
         for column_name in &layout.column_names {
             let mut indexes = find_column(&header.record, column_name);
             layout.fields.push(indexes.next().map(|index| {
@@ -95,15 +107,18 @@ impl Table {
                 return Err(Row(header).build_error(cause));
             }
         }
-        table.extra_columns = (header.iter_texts().take(layout.field_count).enumerate())
-            .filter(|(index, _)| layout.fields.iter().flatten().all(|field| field.index != *index))
+        table.extra_columns = (header.iter_texts().take(layout.named_field_count).enumerate())
+            .filter(|(index, _)| !layout.is_field_read(*index))
             .collect();
+        table.title_rows = (raw_titles.into_iter())
+            .map(|title| title.into_title(&layout, required.len(), is_data_row))
+            .collect::<Result<_, _>>()?;
         table.block.layout = Arc::new(layout);
+        table.block.check_quotes()?;
         Ok(table)
     }
 
-    /// Returns the line and the non-empty fields of each row above the header.
-    pub fn get_title_rows(&self) -> &[(u64, Vec<String>)] {
+    pub fn get_title_rows(&self) -> &[TitleRow] {
         &self.title_rows
     }
 
@@ -171,7 +186,9 @@ mod tests {
         }
         let bytes = bytes.into();
         let open_table = || {
-            Table::from_reader("a.csv", Cursor::new(bytes.clone()), &["trade_id", "amount"], &[])
+            let is_data_row = |texts: &[String]| texts[1].parse::<u64>().is_ok();
+            let source = Cursor::new(bytes.clone());
+            Table::from_reader("a.csv", source, &["trade_id", "amount"], &[], is_data_row)
         };
         let read_rows = || {
             let mut table = open_table()?;
@@ -205,7 +222,9 @@ mod tests {
             &format!("\u{feff}{plain}"),
             &format!("Trades of Friday\n\n{plain},\n \n"),
             "note, Amount ,Trade ID\r\nx, 1 ,\" a,\"\"b\"\r\n\r\n\"y\r\nz\",2,c\r\n",
-            "trade_id;amount;\n\" a,\"\"b\";1;\nc;2\n",
+            "trade_id;amount;\n\" a,\"\"b\";1;\nc;2;\n",
+            "trade_id,amount,note\r\" a,\"\"b\",1,\"x\ny\"\rc,2,12\"\n",
+            "\"Friday\" trades\r\r\ntrade_id,amount\r\r\n\" a,\"\"b\",\"1\" \r\r\nc,2\r",
             "trade_id\tamount\n\" a,\"\"b\"\t1\nc\t2\n",
         ] {
             assert_eq!(read_table(text), expected, "{text:?}");
@@ -217,7 +236,7 @@ mod tests {
 
     #[test]
     fn block_boundary_never_splits_a_record_or_shifts_a_line_number() {
-        let records = "\"a\"\"\n,\"\"\n\",1\nb\"c,2\n\n\"d\"e\"f,3\n\u{feff}g,4\n";
+        let records = "\"a\"\"\n,\"\"\n\",1\r\n\"b\"\"c\",2\r\r\"de\"\"f\",3\n\u{feff}g,4\n";
         let expected = [("a\"\n,\"\n", 1), ("b\"c", 2), ("de\"f", 3), ("\u{feff}g", 4)];
         // The first block holds two reads.
         for offset in 0..=records.len() {
@@ -255,6 +274,26 @@ mod tests {
             ("trade_id,amount\na,1,000\n", "line 2: the row has 3 fields, but the header has 2"),
             ("trade_id,amount\r\ra,1\r\rb,x", "line 5: amount \"x\" is not an integer"),
             ("trade_id,amount,\"note\na,1,x\n", "line 1: a double quote is never closed"),
+            (
+                "trade_id,amount,note\na,1,000,\n",
+                "line 2: the row has 4 fields, but the header has 3",
+            ),
+            ("trade_id,amount,\na,1,000\n", "line 2: the row has 3 fields, but the header has 2"),
+            ("trade_id,amount,note,\na,1,\nb,1,000,\n", "line 2: the row has 3 fields"),
+            ("trade_id,amount,note\na,1,\"x\nb,2,\"y\"\n", "line 2: text follows the double quote"),
+            ("trade_id,amount,\"note\na,1,\"y\"\n", "line 1: text follows the double quote"),
+            ("\"Title\na,1,\"x\"\ntrade_id,amount,note\n", "line 1: text follows the double quote"),
+            (
+                "trade_id,amount,note\na,1,\"\nb,2,\"\n",
+                "line 2: the double quotes of field 3 enclose",
+            ),
+            (
+                "trade_id,note,amount\na,\",1\nb,12\",2\n",
+                "line 2: the double quotes of field 2 enclose",
+            ),
+            ("amount, trade_id\n1, \"a\"\n", "line 2: a space precedes the double quote"),
+            ("amount,trade_id\n1,a\"\n", "line 2: field 2 has a double quote"),
+            ("Title\n\na,1\ntrade_id,amount\n", "line 3: a data row precedes the header"),
             ("trade_id,amount\na\n", "line 2: the row has 1 fields"),
             ("trade_id,amount\na,\n", "line 2: amount is empty"),
             ("trade_id,amount,note\na,1,\"x\nb,2,y\n", "line 2: a double quote is never closed"),

@@ -8,6 +8,7 @@ use kairn_protocol::{ParseError, parse_amount};
 use crate::{
     blocks::TextBlock,
     error::InputError,
+    quotes::check_quotes,
     records::{build_reader, decode_text},
 };
 
@@ -21,8 +22,17 @@ pub(crate) struct Layout {
     pub column_names: Vec<&'static str>,
     /// For each of `column_names`, where a record has it.
     pub fields: Vec<Option<Field>>,
-    /// The number of header fields, without trailing empty ones.
+    /// The number of header fields.
     pub field_count: usize,
+    /// Likewise, without trailing empty ones.
+    pub named_field_count: usize,
+}
+
+impl Layout {
+    /// Returns whether the field at `index` is in a required or an optional column.
+    pub fn is_field_read(&self, index: usize) -> bool {
+        self.fields.iter().flatten().any(|field| field.index == index)
+    }
 }
 
 /// Consecutive rows of a table.
@@ -30,6 +40,7 @@ pub(crate) struct RowBlock {
     pub layout: Arc<Layout>,
     pub reader: csv::Reader<Cursor<Vec<u8>>>,
     pub record: ByteRecord,
+    has_quotes: bool,
     preceding_line_count: u64,
     pub end_byte_offset: u64,
 }
@@ -50,8 +61,16 @@ pub struct Row<'a>(pub(crate) &'a RowBlock);
 impl RowBlock {
     pub fn new(layout: Arc<Layout>, block: TextBlock) -> Self {
         let TextBlock { text, preceding_line_count, end_byte_offset } = block;
+        let has_quotes = memchr::memchr(b'"', &text).is_some();
         let reader = build_reader(Cursor::new(text), layout.separator);
-        Self { layout, reader, record: ByteRecord::new(), preceding_line_count, end_byte_offset }
+        Self {
+            layout,
+            reader,
+            record: ByteRecord::new(),
+            has_quotes,
+            preceding_line_count,
+            end_byte_offset,
+        }
     }
 
     /// Returns whether the block has another non-empty row.
@@ -61,16 +80,46 @@ impl RowBlock {
             if self.record.as_slice().trim_ascii_start().is_empty() {
                 continue;
             }
-            let (actual, expected) = (self.record.len(), self.layout.field_count);
-            if actual < expected
-                || (actual > expected && self.count_fields_without_padding() > expected)
-            {
-                let cause = format!("the row has {actual} fields, but the header has {expected}");
-                return Err(Row(self).build_error(cause));
+            if self.has_quotes {
+                self.check_quotes()?;
+            }
+            // A surplus field is an error even if it is empty: `125,000` shifts an empty last column.
+            let Layout { field_count, named_field_count, .. } = *self.layout;
+            if self.record.len() != field_count {
+                return Err(self.build_count_error(self.record.len(), field_count));
+            }
+            if named_field_count < field_count {
+                let actual = self.count_fields_without_padding();
+                if actual > named_field_count {
+                    return Err(self.build_count_error(actual, named_field_count));
+                }
             }
             return Ok(true);
         }
         Ok(false)
+    }
+
+    #[cold]
+    fn build_count_error(&self, actual: usize, expected: usize) -> InputError {
+        let advice = if actual > expected {
+            "; write numbers without separators, and put a text that has one in double quotes"
+        } else {
+            ""
+        };
+        Row(self).build_error(format!(
+            "the row has {actual} fields, but the header has {expected}{advice}"
+        ))
+    }
+
+    pub fn check_quotes(&self) -> Result<(), InputError> {
+        check_quotes(self.get_raw_record(), &self.layout).map_err(|it| Row(self).build_error(it))
+    }
+
+    /// Returns the current record as the file has it.
+    pub fn get_raw_record(&self) -> &[u8] {
+        let start = self.record.position().expect("the reader sets it").byte() as usize;
+        let text = &self.reader.get_ref().get_ref()[start..self.reader.position().byte() as usize];
+        &text[text.iter().take_while(|byte| **byte == b'\n').count()..]
     }
 
     #[inline]

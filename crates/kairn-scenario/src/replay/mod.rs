@@ -28,7 +28,7 @@ use planner::Planner;
 
 use crate::{
     AckWriter, CollectError, InputError, OutputError, ResultCollector, Scenario, TradeReader,
-    TradeTotals, write_report,
+    TradeTotals, prepare_output_directory, write_report,
 };
 
 /// The capacity of a queue of jobs, which is the most that run at once for one stage.
@@ -71,6 +71,7 @@ pub fn replay_scenario(
     is_readmission_enabled: bool,
     on_progress: &mut dyn FnMut(ReplayProgress),
 ) -> Result<TradeTotals, ReplayError> {
+    prepare_output_directory(output_directory)?;
     let scenario = &Scenario::load(scenario_directory)?;
     let reader = TradeReader::open(scenario_directory, scenario)?;
     let collector = ResultCollector::create(output_directory, scenario)?;

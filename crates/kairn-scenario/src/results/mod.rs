@@ -24,7 +24,7 @@ const REPORT_FILE: &str = "report.json";
 
 /// Refuses a directory that holds a scenario, whose `balances.csv` a run would overwrite. Removes
 /// an earlier run's report, so that a run that fails does not appear complete.
-fn prepare_output_directory(output_directory: &Path) -> Result<(), OutputError> {
+pub fn prepare_output_directory(output_directory: &Path) -> Result<(), OutputError> {
     if output_directory.join("scenario.toml").exists() {
         let source = io::Error::other("it holds a scenario; choose another output directory");
         return Err(OutputError { path: output_directory.into(), source });

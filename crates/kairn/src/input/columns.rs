@@ -1,20 +1,31 @@
 //! Checks the columns and title rows that a command does not read against what it would do.
 
+use kairn_member::api::types::{AgreementModeView, InstructionKind};
 use kairn_platform::Environment;
 use kairn_protocol::{
     IssuerId, TradeDate, is_valid_bic, is_valid_isin, normalize_bic, parse_amount, parse_trade_date,
 };
-use kairn_table::{InputError, Row, Table, normalize_name};
+use kairn_table::{InputError, Row, Table, TitleRow, normalize_name};
 
-use super::price::Price;
+use super::{
+    dates::parse_earliest_date,
+    instruction_flags::{InstructionFlag, parse_instruction_flag},
+    price::Price,
+};
 
 /// What a command would do with one row. A column is not checked against a term that is `None`.
 #[derive(Default)]
 pub struct Terms<'a> {
     /// Whether `amount` counts units of an instrument, so that a currency can only be its denomination.
     pub is_securities_only: bool,
-    /// Whether the row names an existing trade, whose instrument the file may repeat.
-    pub is_trade_reference: bool,
+    /// Present if the row names an existing trade, whose terms the file may repeat.
+    pub instruction: Option<InstructionKind>,
+    /// Whether the row is a deposit whose file has no `reference` column.
+    pub lacks_reference: bool,
+    /// Present for an agreement. Without a mode, the agreement keeps its own.
+    pub agreement_mode: Option<Option<AgreementModeView>>,
+    /// The buyer and the seller, unless the command reads those columns itself.
+    pub parties: Option<[&'a str; 2]>,
     pub direction: Option<Direction>,
     pub trade_date: Option<TradeDate>,
     pub counterparty: Option<&'a str>,
@@ -47,8 +58,10 @@ enum ColumnKind {
     Status,
     /// A flag that must be false, such as `cancelled`.
     BlockingFlag,
-    /// A flag that must be true, such as `matched`.
+    /// A flag that must be true, such as `approved`.
     RequiredFlag,
+    /// A required flag that also states the mode of an agreement.
+    MatchedFlag,
     PaymentType,
     Price,
     Amount,
@@ -56,6 +69,14 @@ enum ColumnKind {
     Counterparty,
     Instrument,
     Issuer,
+    Buyer,
+    Seller,
+    /// What may identify a deposit, such as `Payment Reference`.
+    Reference,
+    /// What may be the mode of an agreement.
+    Mode,
+    /// Like `Other`, but a future date is harmless, as in `maturity`.
+    UnrelatedDate,
     Other,
 }
 
@@ -67,6 +88,40 @@ const COMMON_CURRENCIES: [&str; 24] = [
 
 /// Knows the usual English names, and those of FIX and ISO 20022.
 fn classify_column(name: &str) -> ColumnKind {
+    match classify_name(name) {
+        ColumnKind::Other => split_words(name).iter().find_map(|word| classify_word(word)),
+        kind => Some(kind),
+    }
+    .unwrap_or(ColumnKind::Other)
+}
+
+fn classify_word(word: &str) -> Option<ColumnKind> {
+    let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|it| word.starts_with(it));
+    if has_prefix(&["matur", "coupon", "redemption", "dividend"]) {
+        Some(ColumnKind::UnrelatedDate)
+    } else if (has_prefix(&["ref"]) && word != "refund")
+        || word.ends_with("ref")
+        || word.contains("referen")
+    {
+        Some(ColumnKind::Reference)
+    } else {
+        word.ends_with("mode").then_some(ColumnKind::Mode)
+    }
+}
+
+/// Returns the words of `Payment Ref`, `payment_ref` or `paymentRef`, in lower case.
+pub(super) fn split_words(name: &str) -> Vec<String> {
+    let (mut spaced, mut is_after_lower_case) = (String::new(), false);
+    for character in name.chars().filter(|character| *character != '\'') {
+        spaced.extend((is_after_lower_case && character.is_uppercase()).then_some(' '));
+        spaced.push(character.to_ascii_lowercase());
+        is_after_lower_case = character.is_lowercase();
+    }
+    let words = spaced.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).map(str::to_owned).collect()
+}
+
+fn classify_name(name: &str) -> ColumnKind {
     let mut name = normalize_name(name);
     for spelling in ["settlement", "sttlm", "settl"] {
         name = name.replace(spelling, "settle").replace("settlee", "settle");
@@ -95,7 +150,7 @@ fn classify_column(name: &str) -> ColumnKind {
         | "deliverytype" | "dvpfop" => ColumnKind::PaymentType,
         "price" | "px" | "unitprice" | "tradeprice" | "dealprice" | "executionprice"
         | "settleprice" | "priceperunit" | "lastpx" | "avgpx" | "averageprice" => ColumnKind::Price,
-        "amt" | "netamount" | "netamt" | "netmoney" | "settleamount" | "settleamt"
+        "amount" | "amt" | "netamount" | "netamt" | "netmoney" | "settleamount" | "settleamt"
         | "cashamount" | "totalamount" | "consideration" | "netconsideration" => ColumnKind::Amount,
         "quantity" | "qty" | "settlequantity" | "settleqty" | "lastqty" | "shares" | "units" => {
             ColumnKind::Quantity
@@ -105,11 +160,19 @@ fn classify_column(name: &str) -> ColumnKind {
             ColumnKind::Instrument
         }
         "issuer" | "issuerid" => ColumnKind::Issuer,
+        "buyer" | "buyerbic" => ColumnKind::Buyer,
+        "seller" | "sellerbic" => ColumnKind::Seller,
+        "id" | "paymentid" | "pmtid" | "paymentno" | "paymentnumber" | "depositid"
+        | "transferid" | "transactionid" | "txid" | "txnid" | "instructionid" | "instrid"
+        | "endtoendid" | "e2eid" | "msgid" | "messageid" | "uetr" | "trn" => ColumnKind::Reference,
+        "trusted" | "trust" | "matching" => ColumnKind::Mode,
         name => match name.strip_prefix("is").unwrap_or(name) {
             "settled" | "test" => ColumnKind::BlockingFlag,
             name if is_blocking_keyword(name) => ColumnKind::BlockingFlag,
-            "active" | "enabled" | "matched" | "confirmed" | "approved" | "dvp"
-            | "againstpayment" => ColumnKind::RequiredFlag,
+            "matched" => ColumnKind::MatchedFlag,
+            "active" | "enabled" | "confirmed" | "approved" | "dvp" | "againstpayment" => {
+                ColumnKind::RequiredFlag
+            }
             _ => ColumnKind::Other,
         },
     }
@@ -118,8 +181,10 @@ fn classify_column(name: &str) -> ColumnKind {
 /// Above the header, an amount is a total, and a date may be that of the export or its period.
 fn classify_title(name: &str) -> ColumnKind {
     match classify_column(name) {
-        ColumnKind::Amount | ColumnKind::Quantity | ColumnKind::EndDate => ColumnKind::Other,
-        _ if normalize_name(name) == "date" => ColumnKind::Other,
+        ColumnKind::Amount | ColumnKind::Quantity | ColumnKind::EndDate => {
+            ColumnKind::UnrelatedDate
+        }
+        _ if normalize_name(name) == "date" => ColumnKind::UnrelatedDate,
         kind => kind,
     }
 }
@@ -149,7 +214,7 @@ fn is_against_payment(keyword: &str) -> bool {
         | "deliveryversuspayment" | "deliveryvspayment" | "receiveversuspayment" | "cash" | "t0")
 }
 
-fn parse_flag(keyword: &str) -> Option<bool> {
+pub(super) fn parse_flag(keyword: &str) -> Option<bool> {
     match keyword {
         "y" | "yes" | "t" | "true" | "1" => Some(true),
         "n" | "no" | "f" | "false" | "0" => Some(false),
@@ -204,13 +269,15 @@ impl ExtraColumns {
         let columns = (table.get_extra_columns().iter())
             .filter(|(_, name)| is_checked(name))
             .map(|(index, name)| (*index, name.clone(), classify_column(name)));
-        let titles = table.get_title_rows().iter().filter_map(|(line, fields)| {
-            let text = fields.join(": ");
-            let (name, value) = text.split_once([':', '=']).unwrap_or((&text, &text));
-            let kind = if name == text { ColumnKind::Other } else { classify_title(name) };
-            let (name, value) = (name.trim().into(), value.trim_matches([':', ' ']).into());
-            Some((Title { line: *line, name, value }, kind)).filter(|it| is_checked(&it.0.name))
-        });
+        let titles =
+            table.get_title_rows().iter().filter_map(|TitleRow { line, fields, .. }| {
+                let text = fields.join(": ");
+                let (name, value) = text.split_once([':', '=']).unwrap_or((&text, &text));
+                let kind =
+                    if name == text { ColumnKind::UnrelatedDate } else { classify_title(name) };
+                let (name, value) = (name.trim().into(), value.trim_matches([':', ' ']).into());
+                Some((Title { line: *line, name, value }, kind)).filter(|it| is_checked(&it.0.name))
+            });
         Self {
             columns: columns.collect(),
             titles: titles.collect(),
@@ -223,28 +290,56 @@ impl ExtraColumns {
         self.titles.iter().map(|(title, _)| title)
     }
 
-    pub(super) fn check_row(&self, row: Row, terms: &Terms) -> Result<(), InputError> {
+    /// Returns whether a column or a title states a term that only the trade itself can confirm.
+    pub(super) fn has_trade_terms(&self) -> bool {
+        use ColumnKind::*;
+        let mut kinds = self.columns.iter().map(|it| it.2).chain(self.titles.iter().map(|it| it.1));
+        kinds.any(|kind| {
+            matches!(kind, TradeDate | Direction | Type | Price | Amount | Quantity)
+                || matches!(kind, Counterparty | Instrument | Buyer | Seller)
+        })
+    }
+
+    /// Returns the number of the row's columns that request [`Terms::instruction`].
+    pub(super) fn check_row(&self, row: Row, terms: &Terms) -> Result<u32, InputError> {
         let build_error = |name: &str, value: &str, effect: String| {
             row.build_error(format!(
                 "{name:.80} is \"{value:.80}\", but {effect}; correct the file, or pass \
                  --ignore-column \"{name:.80}\" if that does not concern this command"
             ))
         };
+        let check_cell = |name: &str, value: &str, kind: ColumnKind| {
+            let flag = terms.instruction.and_then(|it| parse_instruction_flag(it, name, value));
+            let effect = match flag {
+                Some(InstructionFlag::Declined) => {
+                    terms.instruction.map(|it| format!("the {it} would apply to every row"))
+                }
+                Some(InstructionFlag::Requested | InstructionFlag::Permitted) => None,
+                None => self.find_contradiction(kind, value, terms),
+            };
+            effect.map_or(Ok(flag), |effect| Err(build_error(name, value, effect)))
+        };
+        let mut request_count = 0;
         for (index, name, kind) in &self.columns {
-            let value = row.get_extra_text(*index);
-            if let Some(effect) = self.find_contradiction(*kind, value.trim(), terms) {
-                return Err(build_error(name, value.trim(), effect));
-            }
+            let flag = check_cell(name, row.get_extra_text(*index).trim(), *kind)?;
+            request_count += u32::from(flag == Some(InstructionFlag::Requested));
         }
         for (Title { name, value, .. }, kind) in &self.titles {
+            check_cell(name, value, *kind)?;
             let mut words = value.split(|character: char| !character.is_ascii_alphanumeric());
-            let effect = (self.find_contradiction(*kind, value, terms))
-                .or_else(|| words.find_map(|word| self.find_other_currency(word, terms)));
-            if let Some(effect) = effect {
+            if let Some(effect) = words.find_map(|word| self.find_other_currency(word, terms)) {
                 return Err(build_error(name, value, effect));
             }
         }
-        Ok(())
+        Ok(request_count)
+    }
+
+    /// A listing or a hold may describe something that is due later.
+    fn is_future_date(&self, value: &str, terms: &Terms) -> bool {
+        let latest_date = terms.trade_date.map_or(self.today, |date| date.max(self.today));
+        terms.issuer.is_none()
+            && terms.instruction.is_none()
+            && parse_earliest_date(value).is_some_and(|date| date > latest_date)
     }
 
     fn find_other_currency(&self, word: &str, terms: &Terms) -> Option<String> {
@@ -263,7 +358,26 @@ impl ExtraColumns {
         }
         let describe_unless = |agrees: bool, effect: &str| (!agrees).then(|| effect.to_owned());
         let require_live = |is_live| describe_unless(is_live, "the row would apply like any other");
+        if let Some(mode) = terms.agreement_mode
+            && (kind == ColumnKind::Mode || matches!(keyword, "matched" | "trusted"))
+        {
+            return match mode {
+                Some(mode) => (mode.to_string() != keyword).then(|| format!("the mode is {mode}")),
+                None => Some("only --mode or a column named mode sets the mode".to_owned()),
+            };
+        }
         match kind {
+            // Adopting the column would credit the rows of an earlier run again.
+            ColumnKind::Reference if terms.lacks_reference => Some(
+                "only a column named reference keeps a deposit from being credited twice. If this \
+                 file was ever sent, do not rename the column, or its rows are credited again"
+                    .to_owned(),
+            ),
+            ColumnKind::Buyer | ColumnKind::Seller => {
+                let bic = terms.parties?[usize::from(kind == ColumnKind::Seller)];
+                (is_valid_bic(value) && normalize_bic(value) != normalize_bic(bic))
+                    .then(|| format!("that party is {bic}"))
+            }
             ColumnKind::Currency => {
                 let is_same = value.eq_ignore_ascii_case(currency)
                     || matches!((value, &**currency), ("€", "EUR") | ("£", "GBP") | ("$", "USD"));
@@ -301,7 +415,14 @@ impl ExtraColumns {
             },
             ColumnKind::Status => require_live(is_live_status(keyword)),
             ColumnKind::BlockingFlag => require_live(parse_flag(keyword) == Some(false)),
-            ColumnKind::RequiredFlag => require_live(parse_flag(keyword) == Some(true)),
+            ColumnKind::MatchedFlag
+                if terms.agreement_mode.is_some() && parse_flag(keyword) == Some(true) =>
+            {
+                self.find_contradiction(ColumnKind::Mode, "matched", terms)
+            }
+            ColumnKind::RequiredFlag | ColumnKind::MatchedFlag => {
+                require_live(parse_flag(keyword) == Some(true))
+            }
             ColumnKind::PaymentType if terms.trade_date.is_some() => describe_unless(
                 is_against_payment(keyword),
                 "the trade would settle now, as delivery versus payment (DVP)",
@@ -331,7 +452,7 @@ impl ExtraColumns {
             }
             ColumnKind::Instrument if is_valid_isin(value) => match terms.asset {
                 Some(asset) => (value != asset).then(|| format!("the asset is {asset}")),
-                None if terms.is_trade_reference => None,
+                None if terms.instruction.is_some() => None,
                 None => Some("the row would apply to every instrument".to_owned()),
             },
             ColumnKind::Issuer => {
@@ -339,14 +460,20 @@ impl ExtraColumns {
                 (value.parse::<u64>().ok()? != u64::from(issuer.0))
                     .then(|| format!("--issuer is {issuer}"))
             }
-            ColumnKind::PaymentType | ColumnKind::Instrument | ColumnKind::Other => {
-                require_live(!is_blocking_keyword(keyword))
-                    .or_else(|| {
-                        let is_deferred = matches!(value.as_bytes(), [b'T', b'+', b'1'..=b'9']);
-                        describe_unless(!is_deferred, "the row would apply now")
-                    })
-                    .or_else(|| self.find_other_currency(value, terms))
+            ColumnKind::Other if self.is_future_date(value, terms) => {
+                Some("the row would apply now, before that date".to_owned())
             }
+            ColumnKind::PaymentType
+            | ColumnKind::Instrument
+            | ColumnKind::Reference
+            | ColumnKind::Mode
+            | ColumnKind::UnrelatedDate
+            | ColumnKind::Other => require_live(!is_blocking_keyword(keyword))
+                .or_else(|| {
+                    let is_deferred = matches!(value.as_bytes(), [b'T', b'+', b'1'..=b'9']);
+                    describe_unless(!is_deferred, "the row would apply now")
+                })
+                .or_else(|| self.find_other_currency(value, terms)),
         }
     }
 }

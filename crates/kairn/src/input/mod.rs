@@ -4,10 +4,13 @@
 //! another, or has an extra column that contradicts it, or if a control total does not match.
 
 mod columns;
+mod dates;
+mod instruction_flags;
 mod price;
 mod totals;
 
 use std::{
+    fmt::Display,
     hash::{BuildHasher, Hash},
     io::Cursor,
     path::Path,
@@ -16,13 +19,12 @@ use std::{
 use anyhow::bail;
 use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashMap};
-use kairn_protocol::{is_valid_bic, is_valid_isin};
-use kairn_table::{InputError, Row, Table};
+use kairn_table::{DataRowPredicate, InputError, Row, Table};
 
 use columns::ExtraColumns;
 pub use columns::{Direction, Terms};
 use totals::ControlTotal;
-pub use totals::Totals;
+pub use totals::{Totals, is_total_label};
 
 /// The most errors that the refusal of a file lists.
 const MAX_LISTED_ERRORS: usize = 20;
@@ -46,6 +48,7 @@ pub trait Record: Send + 'static {
     const OPTIONAL_COLUMNS: &[&str] = &[];
     /// What an error calls the result of [`Self::get_key`].
     const KEY_NAME: &str;
+    const IS_DATA_ROW: DataRowPredicate = |_| false;
 
     /// Returns a value that no other row of the file may have, if the row has one.
     fn get_key(&self) -> Option<impl Eq + Hash>;
@@ -62,8 +65,8 @@ pub struct Records<T> {
 }
 
 enum ParsedRow<T> {
-    /// With the hash of its key.
-    Record(T, Option<u64>),
+    /// With the hash of its key, and the number of its columns that request the instruction.
+    Record(T, Option<u64>, u32),
     Totals(Vec<ControlTotal>),
 }
 
@@ -82,21 +85,27 @@ impl InputFile {
 
     pub fn open_table<T: Record>(&self) -> Result<Table, InputError> {
         let source = Cursor::new(self.bytes.clone());
-        let table =
-            Table::from_reader(&self.name, source, T::REQUIRED_COLUMNS, T::OPTIONAL_COLUMNS)?;
-        // Sorting a spreadsheet can move rows above its header, where they would be skipped.
-        for (line, fields) in table.get_title_rows() {
-            let has_identifier =
-                fields.iter().any(|it| is_valid_isin(it) || (fields.len() > 1 && is_valid_bic(it)));
-            if has_identifier && fields.len() >= T::REQUIRED_COLUMNS.len() {
-                return Err(InputError::new(
-                    &self.name,
-                    Some(*line),
-                    "a data row precedes the header",
-                ));
-            }
-        }
-        Ok(table)
+        Table::from_reader(
+            &self.name,
+            source,
+            T::REQUIRED_COLUMNS,
+            T::OPTIONAL_COLUMNS,
+            T::IS_DATA_ROW,
+        )
+    }
+
+    /// Returns whether [`Self::read_records`] needs each row's trade to check the extra columns.
+    pub fn has_trade_terms<T: Record>(
+        &self,
+        args: &FileArgs,
+        currency: &str,
+    ) -> Result<bool, InputError> {
+        let table = self.open_table::<T>()?;
+        Ok(ExtraColumns::new(&table, &args.ignored_columns, currency).has_trade_terms())
+    }
+
+    pub fn build_error(&self, line: u64, cause: impl Display) -> InputError {
+        InputError::new(&self.name, Some(line), cause)
     }
 
     /// `currency` is the network's.
@@ -110,20 +119,23 @@ impl InputFile {
         let extra_columns = ExtraColumns::new(&table, &args.ignored_columns, currency);
         let mut control_totals =
             ControlTotal::from_options(args.expected_count, args.expected_total);
-        control_totals.extend(extra_columns.iter_titles().filter_map(ControlTotal::from_title));
+        for title in extra_columns.iter_titles() {
+            let total = ControlTotal::from_title(title, currency);
+            control_totals.extend(total.map_err(|cause| self.build_error(title.line, cause))?);
+        }
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {
             if let Some(totals) = ControlTotal::from_total_row(row, T::REQUIRED_COLUMNS)? {
                 return Ok(ParsedRow::Totals(totals));
             }
             let record = parse_record(row)?;
-            extra_columns.check_row(row, &record.get_terms())?;
+            let request_count = extra_columns.check_row(row, &record.get_terms())?;
             let key_hash = record.get_key().map(|key| hasher.hash_one(key));
-            Ok(ParsedRow::Record(record, key_hash))
+            Ok(ParsedRow::Record(record, key_hash, request_count))
         };
 
         let (mut rows, mut lines, mut errors) = (Vec::new(), Vec::new(), Vec::<InputError>::new());
-        let mut key_hashes = Vec::new();
+        let (mut key_hashes, mut request_counts) = (Vec::new(), Vec::new());
         for block in table.parse_in_parallel(move |row, _| Ok((row.get_line(), parse_row(row)))) {
             if rows.is_empty() {
                 // Growing by doubling would copy every row, and touch twice the memory.
@@ -132,7 +144,8 @@ impl InputFile {
             }
             for (line, parsed) in block.values {
                 match parsed {
-                    Ok(ParsedRow::Record(record, key_hash)) => {
+                    Ok(ParsedRow::Record(record, key_hash, request_count)) => {
+                        request_counts.push(request_count);
                         key_hashes.extend(key_hash);
                         rows.push(record);
                         lines.push(line);
@@ -148,12 +161,21 @@ impl InputFile {
         }
         report_errors(errors.into_iter())?;
 
+        // In a file that marks some rows, an unmarked row is not meant.
+        let max_count = request_counts.iter().max();
+        let unmarked = request_counts.iter().zip(&lines).filter(|it| Some(it.0) != max_count);
+        report_errors(unmarked.map(|(_, line)| {
+            let cause = "an extra column requests the instruction for other rows, but not for this \
+                one; remove the row, or pass --ignore-column with the name of that column";
+            self.build_error(*line, cause)
+        }))?;
+
         // Sorting the hashes takes a tenth of the time of a table of the keys.
         key_hashes.sort_unstable();
         if key_hashes.windows(2).any(|pair| pair[0] == pair[1]) {
             report_errors(find_repeated_keys(&rows).map(|(index, first_index)| {
                 let cause = format!("repeats the {} of line {}", T::KEY_NAME, lines[first_index]);
-                InputError::new(&self.name, Some(lines[index]), cause)
+                self.build_error(lines[index], cause)
             }))?;
         }
 

@@ -5,10 +5,14 @@ use std::fmt;
 use kairn_table::{InputError, Row, normalize_name};
 use serde::Serialize;
 
-use super::columns::{Terms, Title};
+use super::columns::{Terms, Title, split_words};
 
 /// The labels of a row of totals, normalised.
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "grandtotal", "controltotal", "sum"];
+
+pub fn is_total_label(text: &str) -> bool {
+    TOTAL_LABELS.contains(&normalize_name(text).as_str())
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Totals {
@@ -67,16 +71,34 @@ impl ControlTotal {
             .collect()
     }
 
-    pub(super) fn from_title(title: &Title) -> Option<Self> {
-        let measure = match normalize_name(&title.name).as_str() {
+    /// Reads `Total: 125007`, `Total EUR 125007` or `Total amount (EUR),125007`. A title that states
+    /// a total in any other form is an error, because the user relies on its check.
+    pub(super) fn from_title(title: &Title, currency: &str) -> Result<Option<Self>, String> {
+        let Title { name, value, line } = title;
+        let text = if name == value { name.clone() } else { format!("{name} {value}") };
+        let Some(start) = text.find(|it: char| it.is_ascii_digit()) else { return Ok(None) };
+        let mut words = split_words(&text[..start]);
+        words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
+        let is_unit = |it: char| it.is_whitespace() || matches!(it, '€' | '£' | '$' | '¥');
+        let expected = text[start..].trim_end_matches(currency).trim_end_matches(is_unit);
+        let is_number = !expected.contains(char::is_alphabetic);
+        let measure = match words.concat().as_str() {
             "count" | "rowcount" | "recordcount" | "tradecount" | "rows" | "records"
-            | "numberofrecords" | "numberoftrades" | "nboftxs" => Measure::RowCount,
-            "total" | "totalamount" | "controltotal" | "controlsum" | "ctrlsum" => Measure::Amount,
-            "totalquantity" => Measure::Quantity,
-            _ => return None,
+            | "numberofrecords" | "numberoftrades" | "numberofrows" | "totalrows"
+            | "totalrecords" | "totaltrades" | "totalcount" | "nboftxs" => Measure::RowCount,
+            "total" | "totals" | "sum" | "totalamount" | "grandtotal" | "controltotal"
+            | "controlsum" | "ctrlsum" => Measure::Amount,
+            "totalquantity" | "totalqty" => Measure::Quantity,
+            _ if is_number && words.iter().any(|it| is_total_label(it) || it == "count") => {
+                return Err(format!(
+                    "{text:.80} may be a control total, but would not be checked; write it as \
+                     Count, Total or Total quantity, or pass --ignore-column \"{name:.80}\""
+                ));
+            }
+            _ => return Ok(None),
         };
-        let is_number = title.value.starts_with(|character: char| character.is_ascii_digit());
-        is_number.then(|| Self { measure, expected: title.value.clone(), line: Some(title.line) })
+        let sign = if text[..start].ends_with('-') { "-" } else { "" };
+        Ok(Some(Self { measure, expected: format!("{sign}{expected}"), line: Some(*line) }))
     }
 
     /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums.
@@ -91,7 +113,7 @@ impl ControlTotal {
                 _ if text.is_empty() => continue,
                 "amount" | "limit" => Measure::Amount,
                 "quantity" => Measure::Quantity,
-                _ if TOTAL_LABELS.contains(&normalize_name(text).as_str()) => {
+                _ if is_total_label(text) => {
                     has_label = true;
                     continue;
                 }

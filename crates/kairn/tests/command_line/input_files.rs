@@ -29,6 +29,8 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
         ("Settlement Date", "2140-01-02", &*today),
         ("SettlDate", "21400102", "20200102"),
         ("value_date", "T+2", "T+0"),
+        ("Valuta", "2140-01-02", &*today),
+        ("Lieferung", "2.1.2140", "2.1.2020"),
         ("Date", "2020-01-02", &*today),
         ("Side", "SELL", "Buy"),
         ("B/S", "S", "B"),
@@ -63,7 +65,9 @@ fn a_column_that_contradicts_its_trade_refuses_the_file() {
     assert_no_trade_is_pending(&workspace);
 
     let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
-    let text = format!("Trades in EUR\n{TRADES_HEADER},{names},fee_currency\n{trade},{values},USD");
+    let text = format!(
+        "Trades in EUR\n{TRADES_HEADER},{names},fee_currency,maturity\n{trade},{values},USD,2140-01-02"
+    );
     workspace.write_file("trades.csv", &text);
     let report = workspace.get_json(&format!("{SUBMIT} --ignore-column FeeCurrency"));
     assert_eq!(report["accepted"], 1);
@@ -100,6 +104,9 @@ fn control_totals_reveal_a_truncated_file() {
         ("", "", "--expected-total 125007", "total amount is 132, but the control total is 125007"),
         ("", "", "--expected-count 3", "row count is 2, but the control total is 3"),
         ("Total amount: 125007\n", "", "", "line 1: the total amount is 132"),
+        ("Total: EUR 125007\n", "", "", "line 1: the total amount is 132"),
+        ("Total (EUR) 125007\n", "", "", "line 1: the total amount is 132"),
+        ("Total value: 125007\n", "", "", "line 1: Total value 125007 may be a control total"),
         ("Record count,3\n", "", "", "line 1: the row count is 2"),
         ("", "\nTotal,,,,3,125007", "", "line 4: the total amount is 132"),
         ("", "\nTotal,,,,4,132", "", "line 4: the total quantity is 3"),
@@ -111,7 +118,8 @@ fn control_totals_reveal_a_truncated_file() {
 
     workspace.write_file("trades.csv", &text);
     assert!(workspace.get_text(&submit).contains("rows read: 2; total amount: 132\n2 accepted"));
-    workspace.write_file("trades.csv", &format!("Count: 2\n{text}\nTotal,,,,3,132\n"));
+    workspace
+        .write_file("trades.csv", &format!("Count: 2\nTotal: EUR 132\n{text}\nTotal,,,,3,132\n"));
     let report = workspace.get_json(&format!("{submit} --expected-count 2 --expected-total 132"));
     assert!(report["row_count"] == 2 && report["total_amount"] == "132", "{report}");
 }
@@ -152,6 +160,12 @@ fn the_files_of_the_other_commands_are_checked_too() {
         (deposit, "action", "withdraw"),
         (deposit, "status", "returned"),
         (deposit, "isin", ISIN),
+        (deposit, "Payment Reference", "PAY-1"),
+        (deposit, "Ref", "PAY-1"),
+        (deposit, "EndToEndId", "PAY-1"),
+        (agreement, "Agreement Mode", "matched"),
+        (agreement, "matched", "yes"),
+        (agreement, "Art", "Trusted"),
         (listing, "issuer", "2"),
         (listing, "status", "delisted"),
         (listing, "settlement_currency", "AUD"),
@@ -193,4 +207,23 @@ fn a_conflicting_row_holds_the_counterparty_trade_unless_disabled() {
     workspace.wait_for_holding(BUYER, ISIN, "balance", "1");
     workspace.get_text(&format!("release HELD --as {SELLER}"));
     workspace.wait_for_trade_status("HELD", "settled");
+}
+
+#[test]
+fn a_deposit_file_that_can_be_read_in_two_ways_credits_nothing() {
+    let workspace = Workspace::start_network();
+    for (text, expected) in [
+        ("member,asset,amount,note\n$M,EUR,750,000,\n", "line 2: the row has 5 fields"),
+        ("member,note,asset,amount\n$M,\"a,EUR,5\n$M,\"b\" c,EUR,9\n", "line 2: text follows"),
+        ("member, asset, amount, reference\n$M, EUR, 5, \"R 1\"\n", "line 2: a space precedes"),
+    ] {
+        workspace.write_file("a.csv", &text.replace("$M", BUYER));
+        workspace.expect_error("deposit --file a.csv", 1, expected);
+    }
+    assert!(!workspace.get_text("movements").contains(BUYER));
+
+    let text = "member,asset,amount,reference\r$M,EUR,500,R1\r$M,EUR,700,R2\n";
+    workspace.write_file("a.csv", &text.replace("$M", BUYER));
+    assert_eq!(workspace.get_json("deposit --file a.csv")["total_amount"], "1200");
+    assert!(workspace.get_text("movements").contains(BUYER));
 }

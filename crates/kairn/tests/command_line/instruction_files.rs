@@ -21,3 +21,89 @@ fn an_id_without_a_date_fails_if_it_has_settled_on_another_date() {
     assert_eq!(report["failures"][0]["trade"]["trade_id"], "T1");
     assert!(report["failures"][0]["reason"].as_str().unwrap().contains("several dates"));
 }
+
+/// Writes `text` with today's date for `$D`, and returns the buyer's command for that file.
+fn prepare_command(workspace: &Workspace, instruction: &str, text: &str) -> String {
+    workspace.write_file("a.csv", &text.replace("$D", &workspace.trade_date.to_string()));
+    format!("{instruction} --file a.csv --as {BUYER}")
+}
+
+#[track_caller]
+fn assert_no_trade_is_instructed(workspace: &Workspace) {
+    let pending = workspace.get_json(&format!("pending --as {BUYER}"));
+    for trade in pending["trades"].as_array().unwrap() {
+        assert!(trade["is_held"] == false && trade["is_cancel_requested"] == false, "{trade}");
+    }
+}
+
+#[test]
+fn a_column_that_contradicts_the_pending_trade_refuses_the_file() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1"]);
+    let columns = [
+        ("date", "2020-01-02", "$D"),
+        ("counterparty", "OTHRDEFF", SELLER),
+        ("buyer", SELLER, BUYER),
+        ("seller", BUYER, SELLER),
+        ("isin", "AU0000XVGZA3", ISIN),
+        ("side", "sell", "buy"),
+        ("quantity", "2", "1"),
+        ("amount", "777", "10"),
+    ];
+    for (name, value, _) in columns {
+        let command =
+            prepare_command(&workspace, "cancel", &format!("trade_id,{name}\nT1,{value}"));
+        workspace.expect_error(&command, 1, &format!("line 2: {name} is \"{value}\", but"));
+    }
+    assert_no_trade_is_instructed(&workspace);
+
+    let (names, values) = (columns.map(|it| it.0).join(","), columns.map(|it| it.2).join(","));
+    let text = format!("trade_id,{names}\nT0,{values}\nT1,{values}\n");
+    let output = workspace.run_command(&prepare_command(&workspace, "hold", &text));
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stdout).unwrap().contains("1 held, 1 failed"));
+}
+
+#[test]
+fn a_column_named_after_the_instruction_must_request_it_in_every_row() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1", "T2"]);
+    for (instruction, name, [first, second], expected) in [
+        ("cancel", "cancel", ["no", "no"], "line 2: cancel is \"no\", but"),
+        ("cancel", "Cancel trade?", ["Y", "N"], "line 3: Cancel trade? is \"N\", but"),
+        ("cancel", "cancel", ["yes", ""], "line 3: an extra column requests the instruction"),
+        ("cancel", "action", ["", "cancel"], "line 2: an extra column requests the instruction"),
+        ("cancel", "do_not_cancel", ["0", "1"], "line 3: do_not_cancel is \"1\", but"),
+        ("hold", "isHeld", ["false", "false"], "line 2: isHeld is \"false\", but"),
+        ("hold", "action", ["release", "release"], "line 2: action is \"release\", but"),
+        ("release", "release", ["no", "no"], "line 2: release is \"no\", but"),
+    ] {
+        let text = format!("trade_id,{name}\nT1,{first}\nT2,{second}\n");
+        workspace.expect_error(&prepare_command(&workspace, instruction, &text), 1, expected);
+    }
+    assert_no_trade_is_instructed(&workspace);
+    for name in ["hold", "release", "cancel"] {
+        let text = format!("trade_id,{name},{name}_reason\nT1,yes,error\nT2,TRUE,\n");
+        assert_eq!(
+            workspace.get_json(&prepare_command(&workspace, name, &text))["applied_count"],
+            2
+        );
+    }
+}
+
+#[test]
+fn an_id_is_never_skipped_as_a_title_or_a_total() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["BND-1", "ALPHA", "EQ 7", "SUM", "XS-3"]);
+    for (text, expected) in [
+        ("BND-1,$D\ntrade_id,trade_date\nXS-3,$D\n", "line 1: a data row precedes the header"),
+        ("ALPHA\ntrade_id\nXS-3\n", "line 1: \"ALPHA\" is the id of a trade"),
+        ("Holds\nEQ 7\ntrade_id\nXS-3\n", "line 2: \"EQ 7\" is the id of a trade"),
+        ("trade_id\nSUM\nXS-3\n", "line 2: \"SUM\" is the id of a trade"),
+    ] {
+        workspace.expect_error(&prepare_command(&workspace, "hold", text), 1, expected);
+    }
+    assert_no_trade_is_instructed(&workspace);
+    let text = "Trades to hold on $D\nCount: 1\n\nTrade ID\nXS-3\nTotal\n";
+    assert_eq!(workspace.get_json(&prepare_command(&workspace, "hold", text))["applied_count"], 1);
+}

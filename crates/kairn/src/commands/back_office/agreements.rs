@@ -72,7 +72,12 @@ impl Record for AgreementView {
             AgreementLimitView::Value(value) => Some(value.0),
             AgreementLimitView::Unlimited | AgreementLimitView::Revoked => None,
         };
-        Terms { counterparty: Some(&self.submitter), amount, ..Terms::default() }
+        Terms {
+            counterparty: Some(&self.submitter),
+            amount,
+            agreement_mode: Some(self.mode),
+            ..Terms::default()
+        }
     }
 }
 

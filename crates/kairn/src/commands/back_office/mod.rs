@@ -4,6 +4,7 @@
 mod agreements;
 mod events;
 mod funding;
+mod instruction_file;
 mod instructions;
 mod node_args;
 mod reports;

@@ -1,21 +1,18 @@
 //! `kairn hold`, `release` and `cancel`: of one trade, those of a file, or all with a counterparty.
 
-use std::{hash::Hash, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::ensure;
 use kairn_member::api::{
     ApiClient,
-    types::{
-        CommandRequest, InstructionKind, InstructionReport, InstructionRequest, TradeReference,
-    },
+    types::{CommandRequest, InstructionKind, InstructionReport, InstructionRequest},
 };
-use kairn_protocol::{TradeDate, TradeId, parse_trade_date};
-use kairn_table::{InputError, Row};
+use kairn_protocol::TradeDate;
 
-use super::instructions::IdempotencyArgs;
+use super::{instruction_file::read_instruction_file, instructions::IdempotencyArgs};
 use crate::{
     exit::DefiniteFailure,
-    input::{FileArgs, InputFile, Record, Terms},
+    input::FileArgs,
     output::{Output, format_optional, format_table},
 };
 
@@ -44,36 +41,6 @@ pub struct TradeInstructionArgs {
     file_args: FileArgs,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-struct ReferenceRow {
-    trade_id: TradeId,
-    trade_date: Option<TradeDate>,
-}
-
-impl Record for ReferenceRow {
-    const REQUIRED_COLUMNS: &[&str] = &["trade_id"];
-    const OPTIONAL_COLUMNS: &[&str] = &["trade_date"];
-    const KEY_NAME: &str = "trade_id and trade_date";
-
-    fn get_key(&self) -> Option<impl Eq + Hash> {
-        Some(self)
-    }
-
-    fn get_terms(&self) -> Terms<'_> {
-        Terms { trade_date: self.trade_date, is_trade_reference: true, ..Terms::default() }
-    }
-}
-
-fn parse_reference(row: Row, default_date: Option<TradeDate>) -> Result<ReferenceRow, InputError> {
-    let invalid_id = || row.build_error("trade_id is not 1 to 52 printable ASCII characters");
-    let trade_id = TradeId::new(row.get_bytes(0)).ok_or_else(invalid_id)?;
-    let trade_date = match row.get_text(1)? {
-        "" => default_date,
-        _ => Some(row.parse_field(1, parse_trade_date)?),
-    };
-    Ok(ReferenceRow { trade_id, trade_date })
-}
-
 pub async fn instruct_trades(
     client: &ApiClient,
     instruction: InstructionKind,
@@ -85,17 +52,16 @@ pub async fn instruct_trades(
     }
     let mut request =
         InstructionRequest { instruction, counterparty: args.counterparty, trades: None };
+    let mut unsent = Vec::new();
     if let Some(path) = &args.file {
-        let (file, currency) = (InputFile::load(path)?, client.get_status().await?.currency);
-        let parse_row = move |row: Row| parse_reference(row, args.trade_date);
-        let rows = file.read_records(&args.file_args, &currency, parse_row)?.rows;
-        let references = rows.iter().map(|row| TradeReference {
-            trade_id: row.trade_id.to_string(),
-            trade_date: row.trade_date.map(|date| date.to_string()),
-        });
-        request.trades = Some(references.collect());
+        let file =
+            read_instruction_file(client, path, &args.file_args, instruction, args.trade_date)
+                .await?;
+        (request.trades, unsent) = (Some(file.references), file.failures);
     }
-    let report = client.instruct_trades(request).await?;
+    let mut report = client.instruct_trades(request).await?;
+    report.failed_count += unsent.len() as u64;
+    report.failures.extend(unsent);
     output.print(&report, || format_report(&report, instruction))?;
     ensure!(
         report.failed_count == 0,

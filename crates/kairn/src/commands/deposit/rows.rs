@@ -67,6 +67,7 @@ impl Record for DepositRow {
     fn get_terms(&self) -> Terms<'_> {
         Terms {
             is_securities_only: self.deposit.asset != AssetId::CASH,
+            lacks_reference: self.reference.is_none(),
             direction: Some(Direction::Credit),
             counterparty: Some(&self.bic),
             asset: Some(&self.asset_name),
