@@ -205,3 +205,20 @@ def test_saved_statement_lists_each_settled_trade(cluster, buyer, seller, build_
     assert (
         kairn.verify_statement_file(path, cluster.network, cluster.executable).trade_count >= 1000
     )
+
+
+@pytest.mark.parametrize(
+    ("anchor", "key"), [('"balances":[\n{', "asset"), ('"trades": [\n{"trade":{', "note")]
+)
+def test_statement_cannot_hide_a_second_array_of_trades(
+    cluster, buyer, build_trade, tmp_path, anchor, key
+):
+    batch_id = settle_trade(buyer, build_trade(amount=777)).final_batch
+    path = tmp_path / "statement.json"
+    buyer.save_statement(datetime.now(UTC).date(), path, first_batch=batch_id)
+    before, after = path.read_text().split('"trades":[\n')
+    invented = after.splitlines()[0].rstrip(",").replace('"777"', '"999000"')
+    text = f'{before}"trades": [\n{after}'
+    path.write_text(text.replace(anchor, f'{anchor}"{key}":{{\n"trades":[\n{invented}\n]}},', 1))
+    with pytest.raises(kairn.VerificationError):
+        kairn.verify_statement_file(path, cluster.network, cluster.executable)

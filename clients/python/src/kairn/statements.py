@@ -70,7 +70,7 @@ class VerifiedStatement:
 
 @dataclass(frozen=True, slots=True)
 class VerificationReport:
-    """The fields are those of `VerifiedStatement`."""
+    """What `kairn verify` has shown. `VerifiedStatement` describes the fields that it shares."""
 
     settlement_digest: str
     uncertified_assets: list[str]
@@ -78,6 +78,14 @@ class VerificationReport:
     certified_bic: str | None = None
     trade_count: int = 0
     are_trades_certified: bool = False
+    # None if the statement does not list the pending trades.
+    pending_count: int | None = None
+    # The first and the last of each omitted range of batches, which closed on other dates.
+    gaps: list[tuple[int, int]] = field(default_factory=list)
+    # None before rules 4.
+    history_epoch: int | None = None
+    # False if the statement claims to start at the member's admission, after batch 1.
+    is_start_certified: bool = False
 
 
 def verify_statement_file(
@@ -118,12 +126,20 @@ def verify_statement(
 
 
 def iterate_statement_trades(path: str | PathLike[str]) -> Iterator[FinalTrade]:
-    """Yield the settled and cancelled trades of a JSON statement, as the node wrote it."""
+    """Yield the settled and cancelled trades of a JSON statement, as the node wrote it.
+
+    A file that `verify_statement_file` accepts has the key `trades` only once, so these are the
+    verified trades. One with another layout raises `ValueError`.
+    """
     decoder = msgspec.json.Decoder(FinalTrade, strict=False)
     with open(path, "rb") as file:
         if b'"trades":[\n' in file:
             for line in file:
                 if line.startswith(b"]"):
                     return
-                yield decoder.decode(line.rstrip(b",\n"))
+                try:
+                    trade = decoder.decode(line.rstrip(b",\n"))
+                except msgspec.DecodeError as error:
+                    raise ValueError(f"{path} has a line that is not one trade: {error}") from error
+                yield trade
     raise ValueError(f"{path} has no complete array of trades with one trade per line")

@@ -220,6 +220,7 @@ pub struct SubmitResponse {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct TradeView {
     pub trade_id: String,
     pub trade_date: String,

@@ -1,4 +1,7 @@
 //! Reads a JSON statement in one pass. Of each long array, it keeps only a digest.
+//!
+//! Every object is read into a type that refuses unknown and repeated fields. So the file has no text
+//! that another parser could take for data, and that was not verified.
 
 use std::{
     collections::BTreeSet,
@@ -19,7 +22,9 @@ use super::{
     proof::{FORMAT_VERSION, ProofBatch},
     verify::{Verifier, decode_hex, require},
 };
-use crate::api::types::{DailyStatement, FinalTradeLine, MovementView, PendingLine};
+use crate::api::types::{
+    BalanceLine, CounterpartyLine, DailyStatement, FinalTradeLine, MovementView, PendingLine,
+};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -159,8 +164,18 @@ impl<'de> Visitor<'de> for &mut DocumentReader<'_> {
                         self.failure.is_none()
                     }))?;
                 }
+                // A `Value` would keep only the last of two equal keys.
+                "balances" => {
+                    fields.insert(name, json!(map.next_value::<Vec<BalanceLine>>()?));
+                }
+                "counterparties" => {
+                    fields.insert(name, json!(map.next_value::<Vec<CounterpartyLine>>()?));
+                }
                 _ => drop(fields.insert(name, map.next_value()?)),
             }
+        }
+        if !names.contains("pending") {
+            return Err(de::Error::missing_field("pending"));
         }
         let summary = serde_json::from_value(fields.into()).map_err(de::Error::custom)?;
         Ok(Document { summary, movements, trades, pending: has_pending.then_some(pending) })

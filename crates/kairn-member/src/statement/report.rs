@@ -27,6 +27,8 @@ pub struct VerificationReport {
     pub movement_count: usize,
     /// The settled and cancelled trades.
     pub trade_count: usize,
+    /// The trades that are unsettled after `last_batch`, or `None` if the statement omits them.
+    pub pending_count: Option<usize>,
     /// Whether the ids, dates and terms of all trades are certified, and that no final one is left out.
     pub are_trades_certified: bool,
     pub certified_balance_count: usize,
@@ -67,6 +69,9 @@ impl fmt::Display for VerificationReport {
                 "- ANY BIC OR ISIN, because these batches precede rules 4. Only member_id and \
                  asset_id are certified: compare the names with `kairn directory`."
             )?;
+        }
+        if self.pending_count.is_none() {
+            writeln!(formatter, "- THE PENDING TRADES, which this statement does not list.")?;
         }
         let mut assets: Vec<_> = self.uncertified_assets.iter().map(String::as_str).collect();
         let asset_count = assets.len();

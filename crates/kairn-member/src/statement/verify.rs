@@ -235,6 +235,7 @@ impl<'a> Verifier<'a> {
             is_start_certified: self.header.previous.is_some() || first_batch == BatchId::FIRST,
             movement_count: self.movement_lines.line_count,
             trade_count: self.trade_lines.line_count,
+            pending_count: document.pending.as_ref().map(|pending| pending.line_count),
             are_trades_certified: self.trades.uncertified_batch_count == 0,
             certified_balance_count: certified_assets.len(),
             uncertified_assets: uncertified.map(|line| line.asset).collect(),

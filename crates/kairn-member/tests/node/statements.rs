@@ -70,6 +70,27 @@ fn check_forgeries(statement: &DailyStatement, genesis: &Genesis) {
     ));
 }
 
+/// No object may have a field that the verifier skips, and that another parser could read.
+fn check_unverified_fields(statement: &DailyStatement, genesis: &Genesis) {
+    let text = serde_json::to_string(statement).unwrap();
+    for (start, _) in text.match_indices("{\"") {
+        let (before, after) = text.split_at(start + 1);
+        let first_key = after.split(':').next().unwrap();
+        for key in ["\"note\"", first_key] {
+            let forged = format!("{before}{key}:{{\"trades\":[]}},{after}");
+            let result = verify_statement_file(forged.as_bytes(), genesis);
+            assert!(result.is_err(), "{key} before {after:.60}");
+        }
+    }
+    let mut forged = serde_json::to_value(statement).unwrap();
+    forged.as_object_mut().unwrap().remove("pending");
+    assert!(verify_statement_file(forged.to_string().as_bytes(), genesis).is_err());
+    let partial = DailyStatement { pending: None, ..statement.clone() };
+    let reports = [statement, &partial].map(|it| verify_daily_statement(it, genesis).unwrap());
+    assert_eq!(reports.each_ref().map(|it| it.pending_count), [Some(1), None]);
+    assert_eq!(reports.map(|it| it.to_string().contains("THE PENDING TRADES")), [false, true]);
+}
+
 /// A proof with a mutated item must be refused, or certify the same batches.
 fn check_mutated_proofs(statement: &DailyStatement, genesis: &Genesis) {
     let expected = verify_daily_statement(statement, genesis).unwrap().settlement_digest;
@@ -123,6 +144,7 @@ async fn statements_of_two_dates_join_and_verify_offline() {
         );
     }
     check_forgeries(&second, genesis);
+    check_unverified_fields(&second, genesis);
     let part = api.get_statement_range(&second_date, final_batch, final_batch).await.unwrap();
     assert_eq!(verify_daily_statement(&part, genesis).unwrap().certified_balance_count, 2);
     assert_eq!(get_error_code(api.get_statement("2020-01-01").await), "not_found");
