@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_api::{
     create_settlement_client,
     proto::{QueryRequest, ReadHistoryRequest},
@@ -23,6 +24,8 @@ use crate::{
 
 /// Each attempt that times out adds this to the next one's timeout, so a slow answer still arrives.
 const ATTEMPT_TIMEOUT_STEP: Duration = Duration::from_secs(1);
+/// How every release begins its refusal of a query that it does not know.
+const UNKNOWN_QUERY_PREFIX: &str = "cannot decode";
 /// The longest time without data while history is read.
 const HISTORY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -115,10 +118,23 @@ impl Client {
     /// The timeout ends the retries, but not an answer that is arriving.
     pub async fn query(&self, query: &Query) -> Result<Answer, ClientError> {
         let servers = &*self.shared.servers;
-        self.retry_read(|replica, attempt_timeout| async move {
+        let send = |replica: Arc<Server>, attempt_timeout| async move {
             send_query(servers, &replica, query, attempt_timeout).await
-        })
-        .await
+        };
+        match self.retry_read(send).await {
+            Err(ClientError::InvalidRequest(cause)) if cause.starts_with(UNKNOWN_QUERY_PREFIX) => {
+                // During an upgrade, another replica may know the query.
+                let others = servers.rank_replicas().into_iter().filter(|_| self.target.is_none());
+                let answers = others.map(|replica| send(replica, ATTEMPT_TIMEOUT_STEP));
+                let answers = FuturesUnordered::from_iter(answers);
+                answers.filter_map(|it| future::ready(it.ok())).next().await.ok_or_else(|| {
+                    let cause =
+                        "the replicas that answer run an older release, which lacks this query";
+                    ClientError::InvalidRequest(format!("{cause}; complete their upgrade"))
+                })
+            }
+            result => result,
+        }
     }
 
     /// Returns the event frames of every stream in one batch's chunk of history, or `None` if the

@@ -1,6 +1,6 @@
 //! Settings, and their translation to openraft's.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use kairn_protocol::ReplicaId;
 use openraft::SnapshotPolicy;
@@ -13,13 +13,15 @@ pub struct ConsensusConfig {
     pub replica_id: ReplicaId,
     /// The first membership of a new cluster. It must be the same on every replica.
     pub genesis_voters: BTreeSet<ReplicaId>,
-    /// Further replicas to contact while the own log names no current membership.
+    /// Further replicas to contact, because the own log may name an old membership.
     pub seed_replicas: BTreeSet<ReplicaId>,
     /// Replicas that the operator declares permanently dead, so that a restart of the whole cluster
     /// does not wait for them. Each counts as a lost disk, and its calls are refused.
     pub lost_replicas: BTreeSet<ReplicaId>,
     /// From this Unix time on, empty disks everywhere are a lost majority and not a new cluster.
     pub bootstrap_deadline_ms: u64,
+    /// How long a replica whose log names no other voter waits before it starts to write.
+    pub sole_voter_delay: Duration,
     /// Holds the log and the vote.
     pub directory: PathBuf,
     pub payload_codec: Option<Arc<dyn PayloadCodec>>,
@@ -38,6 +40,7 @@ impl ConsensusConfig {
             seed_replicas: BTreeSet::new(),
             lost_replicas: BTreeSet::new(),
             bootstrap_deadline_ms: u64::MAX,
+            sole_voter_delay: Duration::ZERO,
             directory,
             payload_codec: None,
             tuning: ConsensusTuning::default(),

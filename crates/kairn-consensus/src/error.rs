@@ -1,5 +1,6 @@
 use std::{fmt::Display, io};
 
+use kairn_coordinator::rejoin::Blocker;
 use kairn_protocol::ReplicaId;
 use kairn_storage::StorageError;
 
@@ -42,6 +43,8 @@ pub enum FatalError {
          data directory away, keep it as evidence, and start again"
     )]
     AbandonedHistory { index: u64 },
+    #[error("{}", Blocker::Forked(*witness))]
+    Forked { witness: ReplicaId },
     #[error(
         "replica {witness} has seen a later state of this process, which must have been resumed from \
          a memory image; start it again"

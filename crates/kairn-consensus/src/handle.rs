@@ -111,8 +111,19 @@ impl Consensus {
         self.node.get_read_index(ReadScope::AnyReplica).await
     }
 
-    /// On the leader, makes `voters` the committed membership. New voters first catch up as
-    /// learners, without a timeout. The call is idempotent and may be cancelled.
+    /// Returns whether `replica` is a voter or a learner in the log's newest membership.
+    pub fn is_member(&self, replica: ReplicaId) -> bool {
+        self.node.is_member(replica)
+    }
+
+    /// Returns whether this replica is the only voter of the log's newest membership, or of the genesis.
+    pub fn is_sole_voter(&self) -> bool {
+        self.node.is_sole_voter()
+    }
+
+    /// On the leader, makes `voters` the committed membership. Each new voter first catches up as a
+    /// learner, without a timeout. The old ones leave as soon as a majority of `voters` votes and
+    /// responds. The call is idempotent and may be cancelled.
     pub async fn set_membership(&self, voters: BTreeSet<ReplicaId>) -> Result<(), ConsensusError> {
         membership::set_membership(&self.node, &voters).await
     }

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures::future::join_all;
 use kairn_protocol::ReplicaId;
 use openraft::{ChangeMembers, EmptyNode};
 use tokio::time::sleep;
@@ -51,8 +52,11 @@ async fn change_until_equal(
         } else if !new_learners.is_empty() {
             ChangeMembers::AddNodes(new_learners.iter().map(|id| (id.0, EmptyNode {})).collect())
         } else if membership.voter_sets != std::slice::from_ref(voters) {
-            wait_until_caught_up(node, raft, &new_voters).await?;
-            ChangeMembers::ReplaceAllVoters(voters.iter().map(|id| id.0).collect())
+            let next_voters = match membership.voter_sets.as_slice() {
+                [current] => wait_for_next_voters(node, raft, current, voters).await?,
+                joint => joint.last().expect("a leader has a membership").clone(),
+            };
+            ChangeMembers::ReplaceAllVoters(next_voters.iter().map(|id| id.0).collect())
         } else {
             return Ok(());
         };
@@ -60,25 +64,35 @@ async fn change_until_equal(
     }
 }
 
-/// Returns when each of `learners` has rejoined and trails the commit by at most one check.
-async fn wait_until_caught_up(
+/// Returns the next set of voters on the way from `current` to `desired`, once one is safe.
+///
+/// A removal revokes a key, so it waits for no learner unless the remaining voters need that one.
+async fn wait_for_next_voters(
     node: &Node,
     raft: &Raft,
-    learners: &BTreeSet<ReplicaId>,
-) -> Result<(), ConsensusError> {
+    current: &BTreeSet<ReplicaId>,
+    desired: &BTreeSet<ReplicaId>,
+) -> Result<BTreeSet<ReplicaId>, ConsensusError> {
     let read_metrics = || read_metrics(raft).map_err(ConsensusError::from_cause);
-    for &learner in learners {
-        loop {
-            let committed_index = get_committed_index(&read_metrics()?);
-            sleep(CHECK_INTERVAL * 4).await;
-            let report = poll_replica(node, learner);
-            let has_rejoined = report.await.is_ok_and(|report| !report.has_lost_disk);
-            let is_current = iter_matched_indexes(&read_metrics()?)
-                .any(|(id, matched_index)| id == learner && matched_index >= committed_index);
-            if has_rejoined && is_current {
-                break;
-            }
+    loop {
+        let committed_index = get_committed_index(&read_metrics()?);
+        sleep(CHECK_INTERVAL * 4).await;
+        let has_rejoined = async |&id| {
+            let is_rejoined = id == node.config.replica_id
+                || poll_replica(node, id).await.is_ok_and(|report| !report.has_lost_disk);
+            is_rejoined.then_some(id)
+        };
+        let rejoined = join_all(desired.iter().map(has_rejoined)).await;
+        // Each of these runs, and trails the commit by at most one check.
+        let responsive: BTreeSet<_> = iter_matched_indexes(&read_metrics()?)
+            .filter(|&(id, index)| index >= committed_index && rejoined.contains(&Some(id)))
+            .map(|(id, _)| id)
+            .collect();
+        let extended = current | &responsive;
+        let has_majority = 2 * responsive.len() > desired.len();
+        let next_voters = if has_majority { &extended & desired } else { extended };
+        if next_voters != *current {
+            return Ok(next_voters);
         }
     }
-    Ok(())
 }

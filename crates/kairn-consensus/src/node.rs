@@ -18,6 +18,7 @@ use crate::{
     config::ConsensusConfig,
     delivery::{Delivery, StateMachine},
     detector::FailureDetector,
+    entry::Membership,
     error::{ConsensusError, FatalError},
     incarnation::Incarnation,
     lifecycle::Lifecycle,
@@ -103,6 +104,24 @@ impl Node {
         {
             self.lifecycle.fail(FatalError::from_raft(error));
         }
+    }
+
+    /// Returns the newest membership of the log or the snapshot, which may not be committed.
+    pub fn get_last_membership(&self) -> Option<Arc<Membership>> {
+        let snapshot = self.delivery.get_published();
+        let membership = self.log.lock_view().get_last_membership().cloned();
+        membership.or(snapshot.map(|snapshot| snapshot.point.membership))
+    }
+
+    pub fn is_member(&self, replica: ReplicaId) -> bool {
+        self.get_last_membership().is_some_and(|membership| {
+            membership.learners.contains(&replica) || membership.collect_voters().contains(&replica)
+        })
+    }
+
+    pub fn is_sole_voter(&self) -> bool {
+        let voters = self.get_last_membership().map(|membership| membership.collect_voters());
+        voters.as_ref().unwrap_or(&self.config.genesis_voters).iter().eq([&self.config.replica_id])
     }
 
     pub fn get_raft(&self) -> Result<Raft, ConsensusError> {

@@ -27,7 +27,7 @@ const NOTHING_TO_WRITE: PollOutcome = PollOutcome { must_write_genesis: false, c
 
 /// Returns the running Raft once this replica may vote and campaign.
 pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
-    let mut outcome = acquire_floors(node).await;
+    let mut outcome = acquire_floors(node).await?;
     loop {
         let floors = node.rejoin.lock().get_floors().expect("floors were acquired");
         node.log.raise_vote(floors.vote).await?;
@@ -53,7 +53,7 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
             biased;
             result = wait_until_rejoined(node) => return result.map(|()| raft),
             error = wait_for_raft_error(&raft) => return Err(error),
-            next_outcome = wait_until_write_is_needed(node) => outcome = next_outcome,
+            next_outcome = wait_until_write_is_needed(node) => outcome = next_outcome?,
         }
         node.stop_raft().await;
         node.log.flush().await?;
@@ -76,26 +76,30 @@ fn set_blocker(node: &Node, mut blocker: String) {
 }
 
 /// Tries both sources of floors at once.
-async fn acquire_floors(node: &Node) -> PollOutcome {
+async fn acquire_floors(node: &Node) -> Result<PollOutcome, FatalError> {
     let poller = Poller::new(node);
     tokio::select! {
         biased;
         floors = poller.request_leader_floors() => {
+            // The leader has only now committed that entry, so no log of its history is past it.
+            if let Some(last) = node.log.lock_view().get_last().filter(|last| *last >= floors.log) {
+                return Err(FatalError::AbandonedHistory { index: last.index });
+            }
             node.rejoin.lock().handle_floors(floors);
-            NOTHING_TO_WRITE
+            Ok(NOTHING_TO_WRITE)
         }
         outcome = poller.poll_until_floors() => outcome,
     }
 }
 
 /// Keeps polling, and returns when no leader will bring the log to its floor.
-async fn wait_until_write_is_needed(node: &Node) -> PollOutcome {
+async fn wait_until_write_is_needed(node: &Node) -> Result<PollOutcome, FatalError> {
     let poller = Poller::new(node);
     loop {
         sleep(RETRY_INTERVAL * 2).await;
-        let outcome = poller.poll_until_floors().await;
+        let outcome = poller.poll_until_floors().await?;
         if outcome != NOTHING_TO_WRITE {
-            return outcome;
+            return Ok(outcome);
         }
     }
 }
@@ -154,7 +158,7 @@ impl<'a> Poller<'a> {
         }
     }
 
-    async fn poll_until_floors(&self) -> PollOutcome {
+    async fn poll_until_floors(&self) -> Result<PollOutcome, FatalError> {
         let mut was_unconfirmed = false;
         loop {
             let reports = self.poll_peers().await;
@@ -166,7 +170,8 @@ impl<'a> Poller<'a> {
             }
             let result = self.node.rejoin.lock().handle_poll(&own_report, &reports);
             match result {
-                Ok(outcome) => return outcome,
+                Ok(outcome) => return Ok(outcome),
+                Err(Blocker::Forked(witness)) => return Err(FatalError::Forked { witness }),
                 Err(Blocker::Unconfirmed) if !was_unconfirmed => was_unconfirmed = true,
                 Err(blocker) => {
                     was_unconfirmed = false;

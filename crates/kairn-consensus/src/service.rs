@@ -287,6 +287,10 @@ impl raft_server::Raft for Service {
 
     async fn copy_log(&self, request: Request<Envelope>) -> Reply {
         let call = self.authorize(request)?;
+        // Until the log is applied, the owner does not know of a removal in it.
+        if !call.node.is_member(call.caller) {
+            return Err(to_refusal(format!("replica {} is not in the membership", call.caller)));
+        }
         let ballot_ends: Vec<LogId> = call.message.decode_header()?;
         call.reply(rejoin::read_copy_page(&call.node, &ballot_ends).await.map_err(to_refusal)?)
     }

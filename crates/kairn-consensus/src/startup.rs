@@ -57,6 +57,7 @@ impl Consensus {
         let rejoin = Rejoin::new(RejoinConfig {
             replica_id: config.replica_id,
             genesis_voters: config.genesis_voters.clone(),
+            added_replicas: &config.seed_replicas - &config.genesis_voters,
             lost_replicas: config.lost_replicas.clone(),
         });
         let (proposals, proposal_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
@@ -102,6 +103,9 @@ impl Node {
     }
 
     async fn rejoin_and_serve(&self) -> Result<(), FatalError> {
+        if self.is_sole_voter() {
+            tokio::time::sleep(self.config.sole_voter_delay).await;
+        }
         let raft = rejoin::rejoin_cluster(self).await?;
         raft.runtime_config().elect(true);
         tokio::try_join!(

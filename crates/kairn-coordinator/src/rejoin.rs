@@ -12,6 +12,9 @@
 //! only once its durable log reaches the log floor. If there is no leader to fill the log, the
 //! caller copies it from [`PollOutcome::copy_source`].
 //!
+//! An old disk also has an old set of voters, which may be a minority of the current one. The polls
+//! then include [`RejoinConfig::added_replicas`].
+//!
 //! The rule is safe while, for every committed entry, only a minority has lost it. After the loss
 //! of a majority, the operator can allow a start in a new history epoch ([`compute_epoch`]).
 
@@ -82,6 +85,26 @@ pub struct Report {
     pub is_active_leader: bool,
 }
 
+impl Report {
+    /// Returns the number of voters, unless the membership is joint or the log is empty.
+    fn count_voters(&self) -> Option<usize> {
+        match self.voter_sets.as_slice() {
+            [voters] => Some(voters.len()),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this log's only voter has continued it, in the epoch in which `other` shows
+    /// that more voters had joined. Raft's order of logs does not hold between two such branches.
+    fn is_fork_of(&self, other: &Self) -> bool {
+        let get_epoch = |it: &Self| it.last_log_id.map(|log_id| compute_epoch(log_id.ballot.term));
+        self.count_voters() == Some(1)
+            && other.count_voters() > Some(1)
+            && self.last_log_id >= other.last_log_id
+            && get_epoch(self) == get_epoch(other)
+    }
+}
+
 /// Upper bounds on what earlier processes of this replica have promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Floors {
@@ -93,6 +116,8 @@ pub struct Floors {
 pub struct RejoinConfig {
     pub replica_id: ReplicaId,
     pub genesis_voters: BTreeSet<ReplicaId>,
+    /// The replicas of the configuration that are not in the genesis, and not known to be removed.
+    pub added_replicas: BTreeSet<ReplicaId>,
     /// Replicas that the operator declares permanently dead. Each counts as a lost disk.
     pub lost_replicas: BTreeSet<ReplicaId>,
 }
@@ -109,6 +134,12 @@ pub enum Blocker {
          restore their disks, or accept the loss with `kairn restore --allow-lost-majority`"
     )]
     LostMajority(Vec<u64>),
+    #[error(
+        "this replica's log continues with it as the only voter, but the log of replica {0} has more \
+         voters; if that replica was removed, install the newest network.toml; otherwise move the \
+         data directory away, keep it as evidence, and start again"
+    )]
+    Forked(ReplicaId),
 }
 
 /// What the caller must do after a poll that gave floors.
@@ -196,8 +227,13 @@ impl Rejoin {
         let mut reports: BTreeMap<_, _> =
             peer_reports.iter().map(|(&id, report)| (id, report)).collect();
         reports.insert(own_id, own_report);
-        let (&best_id, best) =
-            reports.iter().max_by_key(|(_, report)| report.last_log_id).expect("own report exists");
+        if let Some((&witness, _)) = reports.iter().find(|(_, it)| own_report.is_fork_of(it)) {
+            return Err(Blocker::Forked(witness));
+        }
+        let is_forked = |report: &Report| reports.values().any(|other| report.is_fork_of(other));
+        let (&best_id, best) = (reports.iter().filter(|(_, report)| !is_forked(report)))
+            .max_by_key(|(_, report)| report.last_log_id)
+            .expect("the own report is not forked");
         let log_floor = best.last_log_id.unwrap_or(LogId::GENESIS);
         let voter_sets = match best.voter_sets.as_slice() {
             [] => std::slice::from_ref(&self.config.genesis_voters),
@@ -205,6 +241,11 @@ impl Rejoin {
         };
 
         let mut required: BTreeSet<_> = voter_sets.iter().flatten().collect();
+        let later: Vec<_> =
+            self.config.added_replicas.iter().filter(|id| !required.contains(id)).collect();
+        if later.len() >= required.len() {
+            required.extend(later);
+        }
         required.retain(|&&id| id != own_id && !self.config.lost_replicas.contains(&id));
         let missing: Vec<_> =
             required.iter().filter(|id| !reports.contains_key(id)).map(|id| id.0).collect();

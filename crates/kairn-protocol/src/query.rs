@@ -49,6 +49,8 @@ pub enum Query {
     /// The first deposits and redemptions of those assets in the log after `after_index`, and none after
     /// `max_index`. Linearizable.
     Movements { after_index: LogIndex, max_index: LogIndex },
+    /// What a change of the replicas must respect. Linearizable.
+    ReplicaSet,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -78,6 +80,14 @@ pub enum Answer {
         through_index: LogIndex,
         movements: Vec<SupplyMovement>,
     },
+    ReplicaSet(ReplicaSetView),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSetView {
+    /// Each set of replicas of which a majority must sign a batch that has not settled, oldest first.
+    pub signer_sets: Vec<Vec<ReplicaId>>,
+    pub removed_replicas: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,7 +218,7 @@ pub struct ReplicaStatus {
     pub role: ReplicaRole,
     pub term: u64,
     pub leader: Option<ReplicaId>,
-    /// Includes a removed replica until its removal is committed. Empty while the replica rejoins.
+    /// Includes a removed replica until its key is revoked. Empty while the replica rejoins.
     pub voters: Vec<ReplicaId>,
     /// Whether the replica takes commands and linearizable reads.
     pub is_serving: bool,

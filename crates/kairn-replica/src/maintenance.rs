@@ -67,9 +67,19 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
         node.relay
             .is_disk_full
             .store(is_disk_low || 2 * low_disk_count > peer_ids.len(), Ordering::Relaxed);
-        node.peers.record_health(reports);
+        node.peers.record_health(reports, node.consensus.get_vote_epoch());
         crate::monitoring::update_problems(&node);
-        node.consensus.set_lagging_replicas(leader::list_lagging_replicas(&node));
+        leader::update_leader_preference(&node);
         tokio::time::sleep(HEALTH_INTERVAL).await;
+    }
+}
+
+/// Looks for each peer that did not answer the last poll at its other known addresses.
+pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaError> {
+    loop {
+        tokio::time::sleep(HEALTH_INTERVAL).await;
+        let (mut peers, reports) = (node.peers.list_peers(), node.peers.list_health());
+        peers.retain(|id| reports.iter().all(|report| report.status.replica != *id));
+        join_all(peers.into_iter().map(|id| node.peers.locate_replica(id))).await;
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub settlement_progress: watch::Sender<SettlementProgress>,
     /// Changes only when a batch changes phase.
     pub pipeline: watch::Sender<PipelineView>,
+    /// See [`Admission::list_signer_sets`].
+    pub signer_sets: Mutex<[Vec<ReplicaId>; 3]>,
     /// Signals that history has funding calls or statements, which subscribers get without delay.
     pub urgent_events: watch::Sender<()>,
     /// Whether the replica is in contact with a majority and has caught up. It then answers
@@ -65,6 +67,8 @@ pub(crate) struct Node {
     pub is_serving: watch::Sender<bool>,
     /// When `is_serving` last changed while batches were scheduled, which a new network's start is not.
     pub serving_change_time: Mutex<Option<Instant>>,
+    /// A replica whose addition this one has signed, and that neither its disk nor its file names.
+    pub forgotten_replica: watch::Sender<Option<ReplicaId>>,
     pub is_disk_low: AtomicBool,
     pub faults: watch::Sender<Faults>,
 }
@@ -117,6 +121,7 @@ impl Node {
         if was_serving != is_serving {
             let is_scheduled = self.pipeline.borrow().pipeline.next_close_ms.is_some();
             *self.serving_change_time.lock() = is_scheduled.then(Instant::now);
+            self.peers.set_directory_current(is_serving);
             self.is_serving.send_replace(is_serving);
         }
         was_serving

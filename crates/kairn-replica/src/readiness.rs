@@ -14,6 +14,7 @@ use crate::{
     backup::is_epoch_pending,
     durability,
     node::{Node, wait_until},
+    peer::compare_with_voters,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -21,6 +22,7 @@ const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How far each stage may be behind a majority's. `Settlement` differs more, at the close of a batch.
 const MAX_ADMISSION_LAG: Duration = Duration::from_millis(500);
 const MAX_SETTLEMENT_LAG: Duration = Duration::from_millis(1_500);
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const RULES_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 fn is_in_majority(status: &Status) -> bool {
@@ -34,7 +36,7 @@ pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError>
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !is_in_majority(status)) => {}
-            () = serve_once_caught_up(&node) => {}
+            result = serve_once_caught_up(&node) => result?,
         }
         if node.set_serving(false) {
             tracing::warn!("not in contact with a majority; refusing commands and reads");
@@ -43,7 +45,7 @@ pub(crate) async fn track_readiness(node: Arc<Node>) -> Result<(), ReplicaError>
     Ok(())
 }
 
-async fn serve_once_caught_up(node: &Arc<Node>) {
+async fn serve_once_caught_up(node: &Arc<Node>) -> Result<(), ReplicaError> {
     wait_until(&node.admission_progress, |it| !is_epoch_pending(node, it.history_epoch)).await;
     // The second pass covers what was committed during the first.
     for _ in 0..2 {
@@ -54,6 +56,10 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
             }
         };
         node.wait_for_settlement(read_index).await;
+    }
+    while !compare_with_voters(node).await? {
+        tracing::warn!("another voter has another history; waiting for a majority to decide");
+        tokio::time::sleep(COMPARISON_INTERVAL).await;
     }
     node.durability.replayed_batch.store(node.history.get_sealed_batch().0, Ordering::Relaxed);
     node.set_serving(true);
@@ -67,7 +73,18 @@ async fn serve_once_caught_up(node: &Arc<Node>) {
             tokio::time::sleep(RULES_REPORT_INTERVAL).await;
         }
     };
-    tokio::join!(biased; report_periodically, refuse_while_lagging(node));
+    let compare_periodically = async {
+        loop {
+            tokio::time::sleep(COMPARISON_INTERVAL).await;
+            compare_with_voters(node).await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = report_periodically => Ok(()),
+        () = refuse_while_lagging(node) => Ok(()),
+        result = compare_periodically => result,
+    }
 }
 
 /// The leader waits for the replicas that serve. So one that cannot keep up sends its members away.
@@ -115,6 +132,10 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
     let admission = *node.admission_progress.borrow();
     let is_caught_up = *node.is_serving.borrow();
     let (cpu_time_ms, peak_rss_bytes) = node.environment.measure_resource_usage();
+    let mut voters = &status.voters | &status.committed_voters;
+    if status.is_rejoined {
+        voters.extend(node.peers.get_voters());
+    }
     ReplicaStatus {
         replica: node.id,
         role: match status.role {
@@ -126,7 +147,7 @@ pub(crate) fn get_status(node: &Node) -> ReplicaStatus {
         },
         term: status.term,
         leader: status.leader,
-        voters: status.voters.union(&status.committed_voters).copied().collect(),
+        voters: voters.into_iter().collect(),
         is_serving: is_caught_up && durability::find_pending_repair(node).is_none(),
         applied_index: admission.index,
         snapshot_index: node.snapshots.store.get_latest().map_or(0, |snapshot| snapshot.index),

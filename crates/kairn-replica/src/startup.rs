@@ -135,7 +135,7 @@ pub(crate) async fn run_replica_with_console(
         state.index,
     )?;
 
-    let peers = Arc::new(PeerTable::new(id, &network, connector.clone()));
+    let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
     peers.update_directory(state.admission.directory());
     let genesis_voters: BTreeSet<_> =
         network.genesis.replicas.iter().map(|replica| replica.id).collect();
@@ -153,8 +153,9 @@ pub(crate) async fn run_replica_with_console(
             "allow_lost_majority has no effect; use `kairn restore --allow-lost-majority`"
         );
     }
+    consensus_config.sole_voter_delay = peer::SOLE_VOTER_DELAY;
     consensus_config.tuning = config.consensus.clone();
-    consensus_config.seed_replicas = network.replicas.iter().map(|replica| replica.id).collect();
+    consensus_config.seed_replicas = peers.list_peers().into_iter().collect();
     let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;
     if let Some(restored) = &restored {
         peers.set_voters(restored.point.get_voters());
@@ -199,9 +200,11 @@ pub(crate) async fn run_replica_with_console(
         admission_progress: watch::Sender::default(),
         settlement_progress: watch::Sender::default(),
         pipeline: watch::Sender::default(),
+        signer_sets: Mutex::default(),
         urgent_events: watch::Sender::default(),
         is_serving: watch::Sender::default(),
         serving_change_time: Mutex::default(),
+        forgotten_replica: watch::Sender::default(),
         is_disk_low: Default::default(),
         faults: watch::Sender::default(),
         config,
@@ -220,6 +223,11 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(backup::record_first_service(node.clone()));
     supervisor.spawn(leader::lead_when_elected(node.clone()));
     supervisor.spawn(maintenance::monitor_health(node.clone()));
+    supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
+    if let [first] = network.genesis.replicas[..] {
+        supervisor.spawn(peer::report_growth(node.clone(), first.id));
+        supervisor.spawn(peer::stop_if_outdated(node.clone()));
+    }
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(durability::poll_peer_storage(node.clone()));
     let commit_points = supervisor.supervise(backup::record_commit_points(node.clone()));

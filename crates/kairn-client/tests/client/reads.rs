@@ -29,6 +29,19 @@ async fn a_query_reaches_the_only_working_replica() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn query_that_one_replica_does_not_know_goes_to_the_others() {
+    let fixture = Fixture::start().await;
+    for upgraded in list_replica_ids() {
+        let others = list_replica_ids().filter(|id| *id != upgraded).collect();
+        fixture.state.lock().outdated_replicas = others;
+        assert_eq!(get_answering_replica(&fixture.create_client()).await, upgraded);
+    }
+    fixture.state.lock().outdated_replicas = list_replica_ids().collect();
+    let error = fixture.create_client().get_identity().await.unwrap_err();
+    assert!(matches!(&error, ClientError::InvalidRequest(cause) if cause.contains("upgrade")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_ends_at_its_deadline_with_the_last_cause() {
     let fixture = Fixture::start().await;
     fixture.network.set_host_isolated("client", true);

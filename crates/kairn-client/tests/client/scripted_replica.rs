@@ -18,6 +18,8 @@ pub struct SharedState {
     pub leader: Option<ReplicaId>,
     /// Replicas that fail every call with this code.
     pub failures: BTreeMap<ReplicaId, Code>,
+    /// These replicas cannot decode any query.
+    pub outdated_replicas: Vec<ReplicaId>,
     /// Replicas that refuse every command.
     pub refusals: BTreeMap<ReplicaId, Refusal>,
     /// Sequences that every replica refuses.
@@ -150,6 +152,10 @@ impl Settlement for ScriptedReplica {
         &self,
         request: Request<QueryRequest>,
     ) -> Result<Response<QueryResponse>, Status> {
+        if self.state.lock().outdated_replicas.contains(&self.id) {
+            let error = decode::<Query>(&encode(&u32::MAX)).unwrap_err();
+            return Err(Status::invalid_argument(error.to_string()));
+        }
         self.check_failure()?;
         let answer = self.answer_query(decode(&request.get_ref().query).unwrap());
         Ok(Response::new(QueryResponse { answer: encode(&answer).into() }))

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BatchId, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    Parameters, PipelineState, RULES_4, ReplicaKey, SettleEntry, TradeDate, compute_backlog_digest,
-    limits::MAX_BATCHES_IN_FLIGHT,
+    Parameters, PipelineState, RULES_4, ReplicaId, ReplicaKey, SettleEntry, TradeDate,
+    compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,14 @@ fn compute_next_close_ms(
 }
 
 impl Admission {
+    /// Returns the signers of the next batch to settle, of the batch after the last closed one, and
+    /// of the later batches unless the replicas change.
+    pub fn list_signer_sets(&self) -> [Vec<ReplicaId>; 3] {
+        let later = self.directory.list_next_signers(self.pipeline.state.last_closed.next());
+        [&self.pipeline.chain.signers, &self.pipeline.next_signers, &later]
+            .map(|signers| signers.iter().map(|signer| signer.id).collect())
+    }
+
     pub(super) fn freeze_batch(&mut self, batch_id: BatchId, time_ms: u64) -> Option<AdmittedBody> {
         let parameters = self.directory.parameters();
         let state = &mut self.pipeline.state;

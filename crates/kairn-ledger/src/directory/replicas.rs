@@ -61,6 +61,14 @@ impl Directory {
         self.removed_replicas.contains(&replica)
     }
 
+    pub fn list_removed_replicas(&self) -> Vec<ReplicaId> {
+        self.removed_replicas.iter().copied().collect()
+    }
+
+    pub fn has_replica(&self, replica: ReplicaId) -> bool {
+        self.replicas.contains_key(&replica)
+    }
+
     /// Returns the newest rules that `replica` implements, or 0 if it has not reported yet.
     pub fn get_reported_rules(&self, replica: ReplicaId) -> Option<u32> {
         self.replicas.get(&replica).map(|replica| replica.reported_rules)

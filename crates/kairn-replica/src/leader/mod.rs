@@ -1,5 +1,6 @@
 //! What only the leader does: it proposes commands and control entries, and changes membership.
 
+mod membership;
 mod proposal;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -23,7 +24,6 @@ use crate::{
     peer::{PeerHealth, Subject, gather_attestations},
 };
 
-const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the followers' reports are read while a batch awaits funding.
 const FUNDING_POLL_INTERVAL_MS: u64 = 20;
@@ -71,7 +71,7 @@ async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
         result = certify_batches(node, &certified) => result,
         result = schedule_batches(node, &certified) => result,
         () = proposal::propose_commands(node) => Ok(()),
-        () = reconcile_membership(node) => Ok(()),
+        () = membership::reconcile_membership(node) => Ok(()),
         () = hand_over_when_lagging(node) => Ok(()),
     }
 }
@@ -106,13 +106,23 @@ pub(crate) async fn hand_over(node: &Node) {
 
 /// Returns the replicas, possibly this one, that have applied far less than another. The peers'
 /// reports are older than the own index, so they are compared only with each other.
-pub(crate) fn list_lagging_replicas(node: &Node) -> BTreeSet<ReplicaId> {
+fn list_lagging_replicas(node: &Node) -> BTreeSet<ReplicaId> {
     let get_index = |peer: &PeerHealth| (peer.status.replica, peer.status.applied_index);
-    let mut indexes: Vec<_> = node.peers.list_health().iter().map(get_index).collect();
-    let max_peer_index = indexes.iter().map(|&(_, index)| index).max().unwrap_or(0);
+    let (reports, epoch) = (node.peers.list_health(), node.consensus.get_vote_epoch());
+    let mut indexes: Vec<_> = reports.iter().map(get_index).collect();
+    // The indexes of a replica that missed a restore are of another history.
+    let rejoined = reports.iter().filter(|report| report.has_rejoined(epoch));
+    let max_peer_index = rejoined.map(|report| report.status.applied_index).max().unwrap_or(0);
     indexes.push((node.id, node.admission_progress.borrow().index));
     let lagging = indexes.into_iter().filter(|(_, index)| index + MAX_LAG_ENTRIES < max_peer_index);
     lagging.map(|(replica, _)| replica).collect()
+}
+
+/// Tells consensus which replicas should lead only if no other can: the lagging and the removed ones.
+pub(crate) fn update_leader_preference(node: &Node) {
+    let mut replicas = list_lagging_replicas(node);
+    replicas.extend(node.get_directory().list_removed_replicas());
+    node.consensus.set_lagging_replicas(replicas);
 }
 
 /// Raft elects by the log alone, so a replica that is still replaying its log can win. It would
@@ -267,46 +277,6 @@ async fn propose_settlement(
         return Err(faults::crash(node));
     }
     Ok(())
-}
-
-/// Makes Raft's voters equal to the ledger's replicas.
-async fn reconcile_membership(node: &Node) {
-    let list_replicas = || {
-        node.get_directory()
-            .list_replica_keys()
-            .iter()
-            .map(|replica| replica.id)
-            .collect::<BTreeSet<_>>()
-    };
-    loop {
-        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
-        // A new leader's directory may lag the log, and must not undo a newer change.
-        let status = node.consensus.watch_status().borrow().clone();
-        if status.voters == list_replicas() && !status.is_joint && status.learners.is_empty() {
-            continue;
-        }
-        let Ok(read_index) = node.consensus.get_read_index().await else { continue };
-        node.wait_for_admission(read_index).await;
-        let replicas = list_replicas();
-        // A new replica does not know a removed leader, and refuses its entries. If at least half
-        // of the voters remain, every majority includes one that can lead instead.
-        let has_successor = replicas.is_subset(&status.voters)
-            || 2 * replicas.intersection(&status.voters).count() >= status.voters.len();
-        if !replicas.contains(&node.id) && has_successor {
-            hand_over(node).await;
-            continue;
-        }
-        let superseded = async {
-            while list_replicas() == replicas {
-                tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            result = node.consensus.set_membership(replicas.clone()) => tracing::info!(?replicas, ?result, "membership change ended"),
-            () = superseded => {}
-        }
-    }
 }
 
 #[cfg(test)]

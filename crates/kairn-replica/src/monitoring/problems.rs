@@ -4,16 +4,17 @@
 use std::sync::atomic::Ordering;
 
 use kairn_coordinator::schedule::PipelineView;
-use kairn_protocol::{BatchCounts, DAY_MS, Problem, TradeDate};
+use kairn_protocol::{BatchCounts, DAY_MS, Problem, ReplicaId, TradeDate};
 
 use super::health::find_unready_reason;
 use crate::node::Node;
 
 /// The codes of the outages that concern the whole network.
-pub(super) const NETWORK_OUTAGE_CODES: [&str; 8] = [
+pub(super) const NETWORK_OUTAGE_CODES: [&str; 9] = [
     "paused",
     "not_scheduled",
     "schedule_ahead",
+    "no_signer_majority",
     "stalled",
     "nothing_settles",
     "clock_ahead",
@@ -41,6 +42,7 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
             Some((report.certificate.result.close_time_ms, report.counts))
         });
         let retention_days = node.get_directory().parameters().retention_days;
+        problems.extend(find_signer_problem(node));
         problems.extend(
             find_schedule_problem(&view, has_trades, time_ms)
                 .or_else(|| find_funding_problem(&batches)),
@@ -101,6 +103,36 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
         problems.push(Problem::new_warning("gateway_unreachable", message));
     }
     problems
+}
+
+/// The signers follow the replicas only as batches settle, so a majority of the voters may be none of
+/// the signers.
+fn find_signer_problem(node: &Node) -> Option<Problem> {
+    let (voters, signer_sets) = (node.peers.get_voters(), node.signer_sets.lock().clone());
+    let mut running: Vec<_> = node.peers.list_health().iter().map(|it| it.status.replica).collect();
+    running.push(node.id);
+    let count_running = |set: &[ReplicaId]| set.iter().filter(|id| running.contains(id)).count();
+    let format_ids =
+        |set: &[ReplicaId]| Vec::from_iter(set.iter().map(|id| id.to_string())).join(", ");
+    // A replica that serves is in contact with a majority of the voters.
+    let mut other_sets = signer_sets.iter().filter(|set| !set.iter().eq(&voters));
+    if let Some(signers) = other_sets.find(|set| count_running(set) <= set.len() / 2) {
+        let message = format!(
+            "Nothing settles: an unsettled batch needs the signatures of a majority of replicas {}, \
+             and only {} of them can sign. Start the others that have not been removed.",
+            format_ids(signers),
+            count_running(signers)
+        );
+        return Some(Problem::new_outage("no_signer_majority", message));
+    }
+    let signers = signer_sets.iter().find(|set| **set != signer_sets[2])?;
+    let message = format!(
+        "The change of replicas is incomplete: until up to two more batches have settled, a majority \
+         of replicas {} must sign, and {} of them can. Stop none of them.",
+        format_ids(signers),
+        count_running(signers)
+    );
+    Some(Problem::new_warning("signers_changing", message))
 }
 
 fn find_schedule_problem(view: &PipelineView, has_trades: bool, time_ms: u64) -> Option<Problem> {

@@ -1,16 +1,23 @@
 //! Replica-to-replica traffic apart from consensus: forwarding, attestations, files and health.
 
 mod attestation;
+mod fork;
+mod growth;
 mod server;
 mod table;
 
+use kairn_coordinator::rejoin::compute_epoch;
 use kairn_gateway::broadcast::BundleId;
 use kairn_http::BucketCounts;
-use kairn_protocol::{BatchId, Digest, LogIndex, ReplicaInfo, ReplicaStatus};
+use kairn_protocol::{
+    BatchId, Digest, HistoryEpochId, LogIndex, ReplicaInfo, ReplicaRole, ReplicaStatus,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     attestation::{Attestations, Subject, gather_attestations},
+    fork::{check_settled_digest, compare_with_voters},
+    growth::{SOLE_VOTER_DELAY, report_growth, stop_if_outdated},
     server::create_server,
     table::PeerTable,
 };
@@ -48,6 +55,8 @@ pub(crate) enum PeerRequest {
     HashChunks(Vec<BatchId>),
     /// Answered with the peer's `CommitPoint`.
     CommitPoint,
+    /// Answered with the digest of the batch's certified result, if the peer's history has it.
+    SettledDigest(BatchId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,4 +69,16 @@ pub(crate) struct PeerHealth {
     pub replicas: Vec<ReplicaInfo>,
     /// The latencies of the trades that this process has acknowledged, for the console.
     pub ack_counts: BucketCounts,
+}
+
+impl PeerHealth {
+    /// Returns the history epoch of the peer's term.
+    pub fn get_epoch(&self) -> HistoryEpochId {
+        HistoryEpochId(compute_epoch(self.status.term))
+    }
+
+    /// Returns whether the peer has rejoined in `epoch`. Only then can its indexes be compared.
+    pub fn has_rejoined(&self, epoch: HistoryEpochId) -> bool {
+        self.status.role != ReplicaRole::Rejoining && self.get_epoch() == epoch
+    }
 }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use kairn_api::Caller;
 use kairn_consensus::Peers;
 use kairn_gateway::{decode_bundle, link::proto::Bundle};
-use kairn_protocol::{decode, encode};
+use kairn_protocol::{ReplicaId, decode, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
     FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
+    growth::handle_growth_report,
     proto::{
         Encoded,
         peer_server::{Peer, PeerServer},
@@ -20,7 +21,7 @@ use crate::{
     durability,
     node::Node,
     readiness,
-    service::{to_invalid_argument, to_unavailable},
+    service::{find_report, to_invalid_argument, to_unavailable},
 };
 
 pub(crate) struct PeerService(Arc<Node>);
@@ -30,9 +31,18 @@ pub(crate) fn create_server(node: Arc<Node>) -> PeerServer<PeerService> {
 }
 
 impl PeerService {
-    fn authorize(&self, caller: &Caller) -> Result<(), Status> {
+    fn identify(&self, caller: &Caller) -> Result<ReplicaId, Status> {
         let replica = self.0.peers.authorize_caller(&caller.0);
-        replica.map(drop).ok_or_else(|| Status::permission_denied("the caller is not a replica"))
+        replica.ok_or_else(|| Status::permission_denied("the caller is not a replica"))
+    }
+
+    /// A key that only the network file or a peer names may be of a history that a restore abandoned.
+    fn authorize(&self, caller: &Caller) -> Result<(), Status> {
+        let (node, id) = (&self.0, self.identify(caller)?);
+        if node.get_directory().has_replica(id) || node.consensus.is_member(id) {
+            return Ok(());
+        }
+        Err(Status::permission_denied(format!("replica {id} is not in the ledger or the log")))
     }
 
     /// Caches each bundle that has an id, and passes every bundle to `handle_bundle`.
@@ -77,6 +87,10 @@ impl PeerService {
             PeerRequest::CommitPoint => {
                 let point = node.run_blocking(crate::backup::read_commit_point).await;
                 return Ok(encode(&point.map_err(to_unavailable)?));
+            }
+            PeerRequest::SettledDigest(batch_id) => {
+                let report = node.run_blocking(move |node| find_report(node, batch_id)).await?;
+                return Ok(encode(&report.map(|it| it.certificate.result.compute_digest())));
             }
             PeerRequest::ReportCorruptFile { digest } => {
                 node.snapshots.reported_file.send_replace(digest);
@@ -133,12 +147,21 @@ impl Peer for PeerService {
         self.receive_bundles(request, |_| Ok(())).await
     }
 
+    async fn report_growth(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
+        let certificate = decode(&request.get_ref().postcard).map_err(to_invalid_argument)?;
+        handle_growth_report(&self.0, &certificate);
+        Ok(Response::new(Encoded::default()))
+    }
+
     async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
         let caller = Caller::from_request(&request)?;
-        self.authorize(&caller)?;
-        let answer =
-            self.answer(decode(&request.get_ref().postcard).map_err(to_invalid_argument)?).await?;
-        self.authorize(&caller)?;
+        self.identify(&caller)?;
+        let request = decode(&request.get_ref().postcard).map_err(to_invalid_argument)?;
+        let is_health = matches!(request, PeerRequest::Health);
+        let authorize = || if is_health { Ok(()) } else { self.authorize(&caller) };
+        authorize()?;
+        let answer = self.answer(request).await?;
+        authorize()?;
         Ok(Response::new(Encoded { postcard: answer.into() }))
     }
 }

@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_api::{Channel, Connector, NetworkConfig};
 use kairn_consensus::{PeerEndpoint, Peers};
 use kairn_ledger::Directory;
-use kairn_protocol::{PublicKey, ReplicaId, ReplicaInfo, decode, encode};
+use kairn_protocol::{HistoryEpochId, PublicKey, ReplicaId, ReplicaInfo, decode, encode};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tonic::Status;
@@ -31,46 +32,123 @@ fn create_client(channel: Channel) -> PeerClient<Channel> {
 pub(crate) struct PeerTable {
     own_id: ReplicaId,
     connector: Arc<dyn Connector>,
+    /// The replicas of the network file.
+    configured: Vec<ReplicaInfo>,
     state: RwLock<State>,
     /// Files have their own connection to each peer, so that they never delay an attestation.
     channels: Mutex<BTreeMap<(ReplicaId, bool), Connection>>,
     health: Mutex<Vec<PeerHealth>>,
 }
 
+/// Where a replica's key comes from. Of two ids with one key, the later variant's is the newer,
+/// because the ledger accepts a key again only after it has removed the first id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum KeySource {
+    Ledger,
+    NetworkFile,
+    /// The ledger of a peer, which may be ahead of this replica's.
+    Peer,
+}
+
+struct Entry {
+    key: PublicKey,
+    source: KeySource,
+    /// The address in use.
+    address: String,
+    /// The ledger's address, or else the first one known.
+    registered_address: String,
+}
+
+impl Entry {
+    fn new(replica: &ReplicaInfo, source: KeySource) -> Self {
+        let (key, address) = (replica.key, replica.address.clone());
+        Self { key, source, registered_address: address.clone(), address }
+    }
+}
+
 #[derive(Default)]
 struct State {
-    replicas: BTreeMap<ReplicaId, ReplicaInfo>,
+    replicas: BTreeMap<ReplicaId, Entry>,
     directory: Option<Arc<Directory>>,
+    /// Whether `directory` is known to be up to date, so that a replica outside it is none.
+    is_directory_current: bool,
     voters: BTreeSet<ReplicaId>,
+    lost: Vec<u64>,
     blocked: Vec<u64>,
 }
 
 impl State {
     /// A removed replica stays reachable until Raft no longer counts its vote.
-    fn is_revoked(&self, id: ReplicaId) -> bool {
-        !self.voters.contains(&id)
-            && self.directory.as_ref().is_some_and(|directory| directory.is_replica_removed(id))
+    fn is_removed(&self, id: ReplicaId) -> bool {
+        let is_absent = |directory: &Arc<Directory>| {
+            directory.is_replica_removed(id)
+                || (self.is_directory_current && !directory.has_replica(id))
+        };
+        !self.voters.contains(&id) && self.directory.as_ref().is_some_and(is_absent)
     }
 
-    fn is_reachable(&self, id: ReplicaId) -> bool {
-        !self.is_revoked(id) && !self.blocked.contains(&id.0)
+    /// Returns the newest id that has `key`, and has not been removed.
+    fn find_replica(&self, key: &PublicKey) -> Option<ReplicaId> {
+        let entries =
+            self.replicas.iter().filter(|(id, it)| it.key == *key && !self.is_removed(**id));
+        entries.max_by_key(|(id, entry)| (entry.source, **id)).map(|(id, _)| *id)
+    }
+
+    fn is_revoked(&self, id: ReplicaId) -> bool {
+        self.replicas.get(&id).is_none_or(|entry| self.find_replica(&entry.key) != Some(id))
+    }
+
+    fn is_blocked(&self, id: ReplicaId) -> bool {
+        self.blocked.contains(&id.0) || self.lost.contains(&id.0)
+    }
+
+    fn find_reachable_entry(&self, id: ReplicaId) -> Option<&Entry> {
+        self.replicas.get(&id).filter(|_| !self.is_revoked(id) && !self.is_blocked(id))
     }
 }
 
 impl PeerTable {
-    pub fn new(own_id: ReplicaId, network: &NetworkConfig, connector: Arc<dyn Connector>) -> Self {
-        let replicas =
-            network.replicas.iter().map(|replica| (replica.id, replica.clone())).collect();
-        let state = RwLock::new(State { replicas, ..State::default() });
-        Self { own_id, connector, state, channels: Mutex::default(), health: Mutex::default() }
+    pub fn new(
+        own_id: ReplicaId,
+        network: &NetworkConfig,
+        lost_replicas: &[u64],
+        connector: Arc<dyn Connector>,
+    ) -> Self {
+        let entries =
+            network.replicas.iter().map(|it| (it.id, Entry::new(it, KeySource::NetworkFile)));
+        let state =
+            State { replicas: entries.collect(), lost: lost_replicas.into(), ..State::default() };
+        Self {
+            own_id,
+            connector,
+            configured: network.replicas.clone(),
+            state: RwLock::new(state),
+            channels: Mutex::default(),
+            health: Mutex::default(),
+        }
     }
 
     pub fn update_directory(&self, directory: &Arc<Directory>) {
         let mut state = self.state.write();
-        let located =
-            directory.list_replicas().into_iter().filter(|replica| !replica.address.is_empty());
-        state.replicas.extend(located.map(|replica| (replica.id, replica)));
+        for replica in directory.list_replicas() {
+            let is_unchanged = |entry: &&mut Entry| {
+                entry.key == replica.key
+                    && ["", &entry.registered_address].contains(&&*replica.address)
+            };
+            if let Some(entry) = state.replicas.get_mut(&replica.id).filter(is_unchanged) {
+                entry.source = KeySource::Ledger;
+            } else if !replica.address.is_empty() {
+                state.replicas.insert(replica.id, Entry::new(&replica, KeySource::Ledger));
+            }
+        }
         state.directory = Some(directory.clone());
+    }
+
+    /// While the directory is current, only its replicas count, and the peers' are forgotten.
+    pub fn set_directory_current(&self, is_current: bool) {
+        let mut state = self.state.write();
+        state.is_directory_current = is_current;
+        state.replicas.retain(|_, entry| !is_current || entry.source != KeySource::Peer);
     }
 
     /// Returns whether `key` is that of a replica or of any principal of the ledger.
@@ -84,17 +162,63 @@ impl PeerTable {
         self.state.write().voters = voters;
     }
 
+    /// Returns the voters as of the last applied entry.
+    pub fn get_voters(&self) -> BTreeSet<ReplicaId> {
+        self.state.read().voters.clone()
+    }
+
     pub fn set_blocked(&self, blocked: &[u64]) {
         blocked.clone_into(&mut self.state.write().blocked);
     }
 
-    /// Keeps the latest answers of the reachable peers, and learns of new replicas from them.
-    pub fn record_health(&self, reports: Vec<PeerHealth>) {
-        let replicas = reports.iter().flat_map(|report| &report.replicas);
-        for replica in replicas.filter(|replica| !replica.address.is_empty()) {
-            self.state.write().replicas.entry(replica.id).or_insert_with(|| replica.clone());
+    /// Keeps the latest answers of the reachable peers. Unless the directory is current, it learns of
+    /// new replicas from the peers that have not missed the beginning of `epoch`.
+    pub fn record_health(&self, reports: Vec<PeerHealth>, epoch: HistoryEpochId) {
+        let mut state = self.state.write();
+        if !state.is_directory_current {
+            let sources = reports.iter().filter(|report| report.get_epoch() >= epoch);
+            for replica in sources.flat_map(|it| &it.replicas).filter(|it| !it.address.is_empty()) {
+                state
+                    .replicas
+                    .entry(replica.id)
+                    .or_insert_with(|| Entry::new(replica, KeySource::Peer));
+            }
         }
+        drop(state);
         *self.health.lock() = reports;
+    }
+
+    /// Returns the addresses that are not in use at which replica `id` may listen. Until the
+    /// directory is current, the network file or a peer may have a newer one.
+    fn list_other_endpoints(&self, id: ReplicaId) -> Vec<PeerEndpoint> {
+        let (reports, state) = (self.list_health(), self.state.read());
+        let Some(entry) = state.find_reachable_entry(id) else { return Vec::new() };
+        let listed = self.configured.iter().chain(reports.iter().flat_map(|it| &it.replicas));
+        let listed = listed.filter(|it| it.id == id && !state.is_directory_current);
+        let mut addresses: BTreeSet<_> = listed.map(|replica| &replica.address).collect();
+        addresses.insert(&entry.registered_address);
+        addresses.retain(|address| !address.is_empty() && **address != entry.address);
+        addresses
+            .into_iter()
+            .map(|it| PeerEndpoint { address: it.clone(), key: entry.key })
+            .collect()
+    }
+
+    /// Changes to another address of replica `id` if the replica answers there. TLS pins its key.
+    pub async fn locate_replica(&self, id: ReplicaId) {
+        let probe = async |PeerEndpoint { address, key }| {
+            let channel = self.connector.create_channel(&address, key);
+            let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;
+            (health.status.replica == id).then_some(address)
+        };
+        let probes: FuturesUnordered<_> =
+            self.list_other_endpoints(id).into_iter().map(probe).collect();
+        if let Some(address) = probes.filter_map(future::ready).next().await
+            && self.list_other_endpoints(id).iter().any(|endpoint| endpoint.address == address)
+        {
+            tracing::info!(replica = %id, address, "the replica answers at another address");
+            self.state.write().replicas.entry(id).and_modify(|entry| entry.address = address);
+        }
     }
 
     pub fn list_health(&self) -> Vec<PeerHealth> {
@@ -104,6 +228,13 @@ impl PeerTable {
     /// Returns whether `key` is a replica's, even one that is blocked or removed.
     pub fn has_key(&self, key: &PublicKey) -> bool {
         self.state.read().replicas.values().any(|replica| replica.key == *key)
+    }
+
+    /// Returns whether `id` is a replica's, even one that is blocked or removed.
+    pub fn has_id(&self, id: ReplicaId) -> bool {
+        let state = self.state.read();
+        state.replicas.contains_key(&id)
+            || state.directory.as_ref().is_some_and(|directory| directory.is_replica_removed(id))
     }
 
     /// Returns the other replicas that have not been removed.
@@ -148,29 +279,55 @@ impl PeerTable {
     ) -> Result<T, Status> {
         let is_for_files =
             matches!(request, PeerRequest::ReadSnapshotFile { .. } | PeerRequest::ReadChunk { .. });
-        let request = Encoded { postcard: encode(request).into() };
-        let send_request = |channel| async move { create_client(channel).call(request).await };
-        let channel = self.get_channel(id, is_for_files)?;
-        let response = (channel.call_with_idle_timeout(IDLE_TIMEOUT, send_request).await)
-            .ok_or_else(|| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
-        decode(&response.into_inner().postcard)
-            .map_err(|error| Status::data_loss(error.to_string()))
+        send_request(self.get_channel(id, is_for_files)?, id, request).await
     }
+}
+
+async fn send_request<T: DeserializeOwned>(
+    channel: Channel,
+    id: ReplicaId,
+    request: &PeerRequest,
+) -> Result<T, Status> {
+    let request = Encoded { postcard: encode(request).into() };
+    let start_call = |channel| async move { create_client(channel).call(request).await };
+    let response = (channel.call_with_idle_timeout(IDLE_TIMEOUT, start_call).await)
+        .ok_or_else(|| Status::deadline_exceeded(format!("replica {id} did not answer")))??;
+    decode(&response.into_inner().postcard).map_err(|error| Status::data_loss(error.to_string()))
 }
 
 impl Peers for PeerTable {
     fn get_endpoint(&self, id: ReplicaId) -> Option<PeerEndpoint> {
         let state = self.state.read();
-        let replica = state.replicas.get(&id).filter(|_| state.is_reachable(id))?;
-        Some(PeerEndpoint { address: replica.address.clone(), key: replica.key })
+        let entry = state.find_reachable_entry(id)?;
+        Some(PeerEndpoint { address: entry.address.clone(), key: entry.key })
     }
 
     fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId> {
         let state = self.state.read();
-        state
-            .replicas
-            .values()
-            .find(|replica| replica.key == *key && state.is_reachable(replica.id))
-            .map(|replica| replica.id)
+        state.find_replica(key).filter(|id| !state.is_blocked(*id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::Parameters;
+
+    use super::*;
+    use crate::testing::{MemoryCluster, derive_key};
+
+    #[tokio::test]
+    async fn key_that_was_added_again_has_only_its_newer_id() {
+        let mut cluster = MemoryCluster::new(1, 3, Parameters::default());
+        let (old_id, new_id) = (ReplicaId(3), ReplicaId(4));
+        let replica = ReplicaInfo { id: new_id, ..cluster.config.replicas[2].clone() };
+        cluster.config.replicas.push(replica.clone());
+        let connector = cluster.create_connector("replica-1", &derive_key("replica-1"));
+        let table = PeerTable::new(ReplicaId(1), &cluster.config, &[], connector);
+        let admission = kairn_ledger::Admission::new(&cluster.config.genesis).unwrap();
+        table.update_directory(admission.directory());
+        assert_eq!(table.authorize_caller(&replica.key), Some(new_id));
+        assert_eq!(table.get_endpoint(old_id), None);
+        table.set_directory_current(true);
+        assert_eq!(table.authorize_caller(&replica.key), Some(old_id));
     }
 }

@@ -13,6 +13,7 @@ use super::{Prepared, prepare_committed, settlement::Admitted};
 use crate::{
     ReplicaError,
     node::Node,
+    peer::check_settled_digest,
     relay::deliver_replies,
     snapshot::{self, AdmissionSnapshot, LedgerState},
 };
@@ -57,6 +58,7 @@ impl AdmissionStage {
                     }
                 }
                 Prepared::InstallSnapshot { snapshot, sender, done } => {
+                    check_settled_digest(&self.node, sender).await?;
                     let state = snapshot::download_snapshot(
                         &self.node,
                         &snapshot,
@@ -207,6 +209,7 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         view.batch_interval_ms = parameters.batch_interval_ms;
         view.funding_timeout_ms = parameters.funding_timeout_ms;
     });
+    *node.signer_sets.lock() = admission.list_signer_sets();
     node.consensus.update_report(|report| report.applied.admission = index);
     node.admission_progress.send_modify(|progress| {
         progress.index = index;

@@ -19,11 +19,12 @@ use tonic::{Status, service::Routes};
 use super::{to_invalid_argument, to_unavailable};
 use crate::peer::PeerTable;
 
-const CLIENT_PATH_PREFIXES: [&str; 4] = [
+const CLIENT_PATH_PREFIXES: [&str; 5] = [
     "/kairn.v1.Settlement/",
     "/kairn.v1.Checkpoints/",
     RELAY_PATH_PREFIX,
     "/kairn.peer.v1.Backup/",
+    "/kairn.peer.v1.Peer/ReportGrowth",
 ];
 /// These calls read their streams of messages only after they have authenticated the caller.
 const STREAM_PATHS: [&str; 2] = ["/kairn.v1.Settlement/Submit", "/kairn.v1.Checkpoints/Store"];

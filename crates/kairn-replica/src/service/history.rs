@@ -110,7 +110,7 @@ fn find_settle_event(
     find_event(node, stream, index - 1, index, |_, event| Some(event))
 }
 
-pub(super) fn find_report(node: &Node, batch_id: BatchId) -> Result<Option<BatchReport>, Status> {
+pub(crate) fn find_report(node: &Node, batch_id: BatchId) -> Result<Option<BatchReport>, Status> {
     let Some(Event::BatchSettled(report)) = find_settle_event(node, StreamId::NETWORK, batch_id)?
     else {
         return Ok(None);

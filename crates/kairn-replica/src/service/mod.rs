@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::{Access, CallLimits};
-pub(crate) use self::guard::guard_routes;
+pub(crate) use self::{guard::guard_routes, history::find_report};
 use crate::node::Node;
 
 #[derive(Clone)]

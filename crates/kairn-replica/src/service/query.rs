@@ -5,7 +5,8 @@ mod issuer;
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
     Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
-    RequestView, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus, TradeView,
+    ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus,
+    TradeView,
 };
 use tonic::Status;
 
@@ -57,6 +58,17 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             return Err(Status::permission_denied(
                 "only the operator and auditors may read the backlog",
             ));
+        }
+        Query::ReplicaSet => {
+            access.synchronize_admission().await?;
+            let read_view = |node: &Node| {
+                let admission = node.admission.lock();
+                ReplicaSetView {
+                    signer_sets: admission.list_signer_sets().into(),
+                    removed_replicas: admission.directory().list_removed_replicas(),
+                }
+            };
+            Answer::ReplicaSet(access.run_read(read_view).await)
         }
         Query::Supply => issuer::get_supply(access).await?,
         Query::Movements { after_index, max_index } => {

@@ -7,7 +7,7 @@ use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
 use kairn_replica::{
     Faults,
-    testing::{MemoryCluster, START_TIME_MS, derive_key},
+    testing::{MemoryCluster, START_TIME_MS, derive_key, describe_replica},
 };
 
 pub const BOND: AssetId = AssetId(1);
@@ -55,6 +55,10 @@ impl Fixture {
     }
 
     pub async fn start_with_rules(rules_version: u32) -> Self {
+        Self::start_network(rules_version, 5).await
+    }
+
+    pub async fn start_network(rules_version: u32, replica_count: u64) -> Self {
         let _ = tracing_subscriber::fmt()
             .with_env_filter(tracing_subscriber::EnvFilter::from_env("KAIRN_LOG"))
             .with_test_writer()
@@ -64,10 +68,10 @@ impl Fixture {
             funding_timeout_ms: 200,
             ..Parameters::default()
         };
-        let mut cluster = MemoryCluster::new(1, 5, parameters);
+        let mut cluster = MemoryCluster::new(1, replica_count, parameters);
         cluster.config.genesis.rules_version = rules_version;
         cluster.network.set_default_delay(Duration::from_millis(1)..=Duration::from_millis(2));
-        for id in (1..=5).map(ReplicaId) {
+        for id in (1..=replica_count).map(ReplicaId) {
             cluster.set_faults(id, &Faults::default());
             cluster.get_machine(id).config.consensus.retained_log_bytes = 0;
         }
@@ -158,6 +162,31 @@ impl Fixture {
             status.is_serving && status.pipeline.last_settled >= batch_id
         })
         .await;
+    }
+
+    /// Adds replica `id` to the network file and the ledger, and does not start it.
+    pub async fn add_replica(&mut self, id: ReplicaId) {
+        self.cluster.add_machine(id);
+        self.operator.execute(&Command::AddReplica(describe_replica(id))).await.unwrap();
+        self.operator = create_client(&mut self.cluster, "operator");
+    }
+
+    /// Adds and starts replica `id`, and waits until it votes and signs.
+    pub async fn join_replica(&mut self, id: ReplicaId) {
+        self.add_replica(id).await;
+        self.cluster.start_replica(id);
+        let status = self.wait_for_status(id, |it| it.is_serving && it.voters.contains(&id)).await;
+        self.wait_for_batch(id, BatchId(status.pipeline.last_settled.0 + 3)).await;
+    }
+
+    pub async fn is_serving(&self, replica: ReplicaId) -> bool {
+        self.get_status(replica).await.is_some_and(|status| status.is_serving)
+    }
+
+    pub async fn list_problem_codes(&self, replica: ReplicaId) -> Vec<String> {
+        let answer = self.operator.with_replica(replica).query(&Query::Problems).await;
+        let Ok(Answer::Problems(problems)) = answer else { panic!("unexpected {answer:?}") };
+        problems.into_iter().map(|problem| problem.code).collect()
     }
 
     pub async fn find_leader(&self) -> ReplicaId {

@@ -39,7 +39,7 @@ pub struct NetworkStatus {
     history_epoch: Option<HistoryEpoch>,
     history_copies: Option<HistoryCopies>,
     /// Outages first.
-    problems: Vec<Problem>,
+    pub problems: Vec<Problem>,
     pub replicas: Vec<ReplicaEntry>,
     gateways: Vec<GatewayView>,
 }
@@ -47,7 +47,7 @@ pub struct NetworkStatus {
 #[derive(Serialize)]
 pub struct ReplicaEntry {
     pub id: ReplicaId,
-    address: String,
+    pub address: String,
     pub status: Option<ReplicaStatus>,
     /// This and the next are also `None` for a replica of release 0.4.0.
     pub storage: Option<StorageStatus>,
@@ -89,20 +89,37 @@ pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
-    let client = &client.with_timeout(REPLICA_TIMEOUT);
-    // This updates the replica set. Without a majority, that of the network file is shown.
-    match client.get_directory(u32::MAX, u32::MAX).await {
-        Ok(_) | Err(ClientError::Unavailable { .. }) => {}
-        Err(error) => return Err(error.into()),
+    // Without a majority, the replicas of the network file are shown.
+    let replicas = match fetch_replicas(&client.with_timeout(REPLICA_TIMEOUT)).await {
+        Err(ClientError::Unavailable { .. }) => client.list_replicas(),
+        result => result?,
+    };
+    Ok(query_replicas(client, replicas).await)
+}
+
+/// Returns the ledger's replicas. The address of one is empty if the network file lacks it too.
+pub async fn fetch_replicas(client: &Client) -> Result<Vec<ReplicaInfo>, ClientError> {
+    let mut replicas = client.get_directory(u32::MAX, u32::MAX).await?.replicas;
+    let located = client.list_replicas();
+    for replica in &mut replicas {
+        if let Some(known) = located.iter().find(|it| (it.id, it.key) == (replica.id, replica.key))
+        {
+            replica.address.clone_from(&known.address);
+        }
     }
-    let replicas = join_all(client.list_replicas().into_iter().map(|it| query_replica(client, it)));
+    Ok(replicas)
+}
+
+pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> NetworkStatus {
+    let client = &client.with_timeout(REPLICA_TIMEOUT);
+    let replicas = join_all(replicas.into_iter().map(|it| query_replica(client, it)));
     let (replicas, gateways) = tokio::join!(replicas, list_gateways(client));
-    let is_available = replicas.iter().filter(|it| it.is_caught_up()).count() > replicas.len() / 2;
+    let is_available = has_serving_majority(&replicas);
     // A replica that missed a restore can have the highest index, but not the highest term.
     let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
     let view = views.max_by_key(|(it, _)| (it.term, it.applied_index)).map(|(_, view)| view);
     let storage: Vec<_> = replicas.iter().flat_map(|replica| &replica.storage).collect();
-    Ok(NetworkStatus {
+    NetworkStatus {
         network_id: client.network_id(),
         is_available,
         is_paused: view.map(|view| view.is_paused),
@@ -111,7 +128,18 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         problems: merge_problems(&replicas, is_available, view),
         replicas,
         gateways,
-    })
+    }
+}
+
+/// An added replica counts only once it votes.
+fn has_serving_majority(replicas: &[ReplicaEntry]) -> bool {
+    let serving: Vec<_> = replicas.iter().filter(|it| it.is_caught_up()).collect();
+    let statuses = serving.iter().flat_map(|replica| &replica.status);
+    let newest = statuses.max_by_key(|status| (status.term, status.applied_index));
+    let is_majority = |voters: &[ReplicaId]| {
+        serving.iter().filter(|replica| voters.contains(&replica.id)).count() > voters.len() / 2
+    };
+    serving.len() > replicas.len() / 2 || newest.is_some_and(|status| is_majority(&status.voters))
 }
 
 /// `view` is that of the replica that has come furthest.
@@ -156,11 +184,17 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
     );
     ReplicaEntry {
         id: replica.id,
-        address: replica.address,
         error: status.as_ref().err().map(|error| match error {
+            _ if replica.address.is_empty() => {
+                format!(
+                    "neither the ledger nor network.toml has the address of replica {}",
+                    replica.id
+                )
+            }
             ClientError::Unavailable { cause } => cause.clone(),
             error => error.to_string(),
         }),
+        address: replica.address,
         status: status.ok(),
         problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },

@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 pub mod gateways;
 mod genesis;
+mod replica_guards;
 mod replicas;
 mod rules;
 

@@ -2,16 +2,15 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use kairn_api::{NetworkConfig, validate_address};
 use kairn_client::Client;
-use kairn_protocol::{
-    BatchId, Command, PublicKey, ReplicaId, ReplicaInfo, count_copies, partition_batches,
-};
+use kairn_protocol::{Command, PublicKey, ReplicaId, ReplicaInfo};
 use serde_json::json;
 
+use super::replica_guards::{HistoryGuard, MajorityGuard, ReplicaSet};
 use crate::{
-    commands::status::{ReplicaEntry, collect_status},
+    commands::status::{collect_status, fetch_replicas},
     output::{Output, format_table},
     session::SessionArgs,
 };
@@ -54,22 +53,6 @@ pub struct ReplaceReplicaArgs {
     history_guard: HistoryGuard,
 }
 
-#[derive(Debug, clap::Args)]
-struct MajorityGuard {
-    /// Proceed even if the replicas that serve now would be no majority afterwards, which stops
-    /// settlement until more of them serve
-    #[arg(long)]
-    force: bool,
-}
-
-#[derive(Debug, clap::Args)]
-struct HistoryGuard {
-    /// Proceed even if the removed replica may have history that no majority of the resulting
-    /// replicas has. History that only it has is then lost
-    #[arg(long)]
-    allow_history_loss: bool,
-}
-
 fn parse_address(text: &str) -> Result<String, String> {
     validate_address(text).map(|()| text.to_owned())
 }
@@ -80,65 +63,14 @@ impl AddReplicaArgs {
     }
 }
 
-impl MajorityGuard {
-    /// Returns the resulting number of replicas.
-    fn check_change(
-        &self,
-        replicas: &[ReplicaEntry],
-        removed: Option<ReplicaId>,
-        added: Option<ReplicaId>,
-    ) -> anyhow::Result<usize> {
-        let replicas: Vec<_> = replicas.iter().filter(|it| Some(it.id) != removed).collect();
-        let is_growing = added.is_some_and(|id| replicas.iter().all(|replica| replica.id != id));
-        let replica_count = replicas.len() + usize::from(is_growing);
-        let serving_count = replicas.iter().filter(|replica| replica.is_caught_up()).count();
-        ensure!(
-            self.force || serving_count > replica_count / 2,
-            "only {serving_count} of the resulting {replica_count} replicas serve now, which is no \
-             majority; repair a replica first, or pass --force"
-        );
-        Ok(replica_count)
-    }
-}
-
-impl HistoryGuard {
-    /// A removed replica that does not answer may have any batch. A remaining one counts only once
-    /// it has caught up, because it may have missed a restore.
-    fn check_removal(
-        &self,
-        replicas: &[ReplicaEntry],
-        removed: ReplicaId,
-        resulting_count: usize,
-    ) -> anyhow::Result<()> {
-        let Some(entry) = replicas.iter().find(|it| it.id == removed) else { return Ok(()) };
-        let others = replicas.iter().filter(|it| it.id != removed && it.is_caught_up());
-        let remaining: Vec<_> = others.flat_map(|it| &it.storage).collect();
-        let all: Vec<_> = replicas.iter().flat_map(|it| &it.storage).collect();
-        let settled = replicas.iter().flat_map(|it| &it.status).map(|it| it.pipeline.last_settled);
-        for batches in partition_batches(&all, settled.max().unwrap_or_default()) {
-            let (first, last) = (BatchId(batches.start), batches.end - 1);
-            let copy_count = count_copies(&remaining, first);
-            let is_needed = copy_count <= resulting_count as u64 / 2
-                && entry.storage.as_ref().is_none_or(|storage| storage.has_copy(first));
-            ensure!(
-                self.allow_history_loss || !is_needed,
-                "without replica {removed}, only {copy_count} of the resulting {resulting_count} \
-                 replicas report the history of batches {first} to {last}; wait until `kairn status` \
-                 shows a majority of copies on the others, or pass --allow-history-loss"
-            );
-        }
-        Ok(())
-    }
-}
-
 pub async fn add_replica(
     client: &Client,
     args: AddReplicaArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let replicas = collect_status(client).await?.replicas;
-    args.guard.check_change(&replicas, None, Some(ReplicaId(args.id)))?;
-    client.execute(&Command::AddReplica(args.to_replica_info())).await?;
+    let new = args.to_replica_info();
+    args.guard.check_change(&ReplicaSet::fetch(client).await?, None, Some(&new))?;
+    client.execute(&Command::AddReplica(new)).await?;
     print_replicas(client, output).await
 }
 
@@ -147,60 +79,71 @@ pub async fn remove_replica(
     args: RemoveReplicaArgs,
     output: Output,
 ) -> anyhow::Result<()> {
-    let replica = ReplicaId(args.id);
-    let replicas = collect_status(client).await?.replicas;
-    let resulting_count = args.guard.check_change(&replicas, Some(replica), None)?;
-    args.history_guard.check_removal(&replicas, replica, resulting_count)?;
-    client.execute(&Command::RemoveReplica { replica }).await?;
-    let result = tokio::time::timeout(REMOVAL_TIMEOUT, wait_for_removal(client, replica)).await;
-    result.ok().with_context(|| {
-        format!(
-            "replica {replica} was removed, but still votes after {REMOVAL_TIMEOUT:?}; keep it \
-             running until `kairn status --json` lists it among no serving replica's voters"
-        )
-    })??;
+    let (replica, set) = (ReplicaId(args.id), ReplicaSet::fetch(client).await?);
+    if !set.is_removed(replica) {
+        let resulting_count = args.guard.check_change(&set, Some(replica), None)?;
+        args.history_guard.check_removal(&set.status.replicas, replica, resulting_count)?;
+        client.execute(&Command::RemoveReplica { replica }).await?;
+    }
+    wait_for_removal(client, replica).await?;
     print_replicas(client, output).await
 }
 
-/// Raft follows the ledger's replica set with a delay. If `removed` stopped before that, the loss of
-/// one more replica could leave no majority.
+/// Raft follows the ledger's replica set with a delay. Until then the key of `removed` is valid, and
+/// if that replica stopped, the loss of one more could leave no majority.
 async fn wait_for_removal(client: &Client, removed: ReplicaId) -> anyhow::Result<()> {
-    loop {
-        let replicas = collect_status(client).await.context("the change was applied")?.replicas;
-        let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
-        if statuses.filter(|status| status.confirms_removal(removed)).count() > replicas.len() / 2 {
-            return Ok(());
+    let poll_replicas = async {
+        loop {
+            let replicas = collect_status(client).await.context("the change was applied")?.replicas;
+            let serving = replicas.iter().filter(|replica| replica.is_caught_up());
+            let voter_sets: Vec<_> =
+                serving.flat_map(|it| &it.status).map(|it| &it.voters).collect();
+            if voter_sets.len() > replicas.len() / 2
+                && voter_sets.iter().all(|it| !it.is_empty() && !it.contains(&removed))
+            {
+                return Ok(());
+            }
+            tokio::time::sleep(REMOVAL_POLL_INTERVAL).await;
         }
-        tokio::time::sleep(REMOVAL_POLL_INTERVAL).await;
-    }
+    };
+    tokio::time::timeout(REMOVAL_TIMEOUT, poll_replicas).await.ok().with_context(|| {
+        format!(
+            "replica {removed} was removed, but still votes after {REMOVAL_TIMEOUT:?}, so its key is \
+             still valid; keep it running, start the other replicas, and repeat this command"
+        )
+    })?
 }
 
 /// The removal goes first: the other order would count two absent replicas against the majority.
+/// A repetition continues after the last step that has applied.
 pub async fn replace_replica(
     client: &Client,
     ReplaceReplicaArgs { old_id, new: args, history_guard }: ReplaceReplicaArgs,
     output: Output,
 ) -> anyhow::Result<()> {
     let (old, new) = (ReplicaId(old_id), args.to_replica_info());
-    let replicas = collect_status(client).await?.replicas;
-    let resulting_count = args.guard.check_change(&replicas, Some(old), Some(new.id))?;
-    history_guard.check_removal(&replicas, old, resulting_count)?;
-    for replica in client.list_replicas() {
-        ensure!(
-            replica.id != new.id && replica.key != new.key,
-            "--id and --public-key must be new, but replica {} has one of them",
-            replica.id
-        );
+    let set = ReplicaSet::fetch(client).await?;
+    if !(set.is_removed(old) && set.replicas.contains(&new)) {
+        let removed = Some(old).filter(|_| !set.is_removed(old));
+        let resulting_count = args.guard.check_change(&set, removed, Some(&new))?;
+        history_guard.check_removal(&set.status.replicas, old, resulting_count)?;
+        ensure!(!set.is_removed(new.id), "--id must be new, but replica {} was removed", new.id);
+        for replica in &set.replicas {
+            ensure!(
+                replica.id != new.id && replica.key != new.key,
+                "--id and --public-key must be new, but replica {} has one of them",
+                replica.id
+            );
+        }
+        if let Some(replica) = removed {
+            client.execute(&Command::RemoveReplica { replica }).await?;
+        }
+        let result = client.execute(&Command::AddReplica(new)).await;
+        result
+            .with_context(|| format!("replica {old} was removed; repeat this command to finish"))?;
     }
-    client.execute(&Command::RemoveReplica { replica: old }).await?;
-    let result = client.execute(&Command::AddReplica(new)).await;
-    result.with_context(|| format!("replica {old} was removed; finish with `add-replica`"))?;
+    wait_for_removal(client, old).await?;
     print_replicas(client, output).await
-}
-
-async fn fetch_replicas(client: &Client) -> anyhow::Result<Vec<ReplicaInfo>> {
-    client.get_directory(u32::MAX, u32::MAX).await?;
-    Ok(client.list_replicas())
 }
 
 async fn print_replicas(client: &Client, output: Output) -> anyhow::Result<()> {
@@ -226,6 +169,13 @@ pub async fn export_network(
         file.display()
     );
     let network = NetworkConfig { genesis, replicas: fetch_replicas(client).await? };
+    if let Some(replica) = network.replicas.iter().find(|replica| replica.address.is_empty()) {
+        bail!(
+            "neither the ledger nor network.toml has the address of replica {}; use a network.toml \
+             that lists it, such as the one from the time of a restored backup",
+            replica.id
+        );
+    }
     network.save(file)?;
     output.print(&json!({ "network_file": file, "replicas": network.replicas }), || {
         format!("wrote {} with {} replicas", file.display(), network.replicas.len())

@@ -1,0 +1,116 @@
+//! The first replica of a network that has grown returns on a disk from before the growth.
+
+use kairn_consensus::FatalError;
+use kairn_platform::MemoryFileSystem;
+use kairn_protocol::*;
+use kairn_replica::ReplicaError;
+
+use crate::fixture::*;
+
+const FIRST: ReplicaId = ReplicaId(1);
+const ADDED: [ReplicaId; 2] = [ReplicaId(2), ReplicaId(3)];
+
+/// Returns a network of three with one settled purchase, and replica 1's disk from before both.
+/// That replica has restarted `restart_count` times in between, each time in a new term.
+async fn grow_network(restart_count: usize) -> (Fixture, MemoryFileSystem) {
+    let mut fixture = Fixture::start_network(RULES_VERSION, 1).await;
+    fixture.wait_for_batch(FIRST, BatchId(1)).await;
+    let image = fixture.cluster.get_machine(FIRST).disk.clone_image();
+    restart_first_replica(&mut fixture, restart_count).await;
+    for id in ADDED {
+        fixture.join_replica(id).await;
+    }
+    let batch_id = fixture.purchase("shared").await.batch_id();
+    fixture.check_settled(FIRST, batch_id, 1).await;
+    (fixture, image)
+}
+
+async fn restart_first_replica(fixture: &mut Fixture, restart_count: usize) {
+    for _ in 0..restart_count {
+        fixture.cluster.kill_replica(FIRST);
+        fixture.cluster.start_replica(FIRST);
+        fixture.wait_for_status(FIRST, |status| status.is_serving).await;
+    }
+}
+
+async fn wait_for_failure(fixture: &mut Fixture) -> ReplicaError {
+    for _ in 0..3_000 {
+        if let Some(error) = fixture.cluster.take_failure(FIRST).await {
+            return error;
+        }
+        assert!(!fixture.is_serving(FIRST).await);
+        sleep_ms(10).await;
+    }
+    panic!("replica 1 has not stopped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_or_empty_disk_of_the_first_replica_waits_for_the_added_replicas() {
+    for is_empty in [false, true] {
+        let (mut fixture, image) = grow_network(0).await;
+        ADDED.into_iter().for_each(|id| fixture.cluster.cut_power(id));
+        fixture.cluster.replace_disk(FIRST, Some(image).filter(|_| !is_empty));
+        fixture.cluster.start_replica(FIRST);
+        sleep_ms(10_000).await;
+        assert!(!fixture.is_serving(FIRST).await);
+        fixture.cluster.start_all();
+        let batch_id = fixture.purchase("later").await.batch_id();
+        fixture.check_settled(FIRST, batch_id, 2).await;
+    }
+}
+
+/// The branches have equal ballots, or those of the fork are higher.
+#[tokio::test(start_paused = true)]
+async fn replica_that_has_served_alone_stops_and_the_majority_keeps_its_history() {
+    for (fork_restart_count, is_majority_running) in [(1, true), (1, false), (9, true), (9, false)]
+    {
+        let (mut fixture, image) = grow_network(1).await;
+        if !is_majority_running {
+            ADDED.into_iter().for_each(|id| fixture.cluster.cut_power(id));
+        }
+        fixture.cluster.replace_disk(FIRST, Some(image));
+        fixture.cluster.get_machine(FIRST).config.lost_replicas = vec![2, 3];
+        restart_first_replica(&mut fixture, fork_restart_count).await;
+        let network = fixture.cluster.config.clone();
+        fixture.cluster.config.replicas.truncate(1);
+        let member = create_client(&mut fixture.cluster, "AAAADEFF");
+        fixture.cluster.config = network;
+        member.execute(&build_purchases(&["forked-1", "forked-2"])).await.unwrap();
+        let index = fixture.get_status(FIRST).await.unwrap().applied_index;
+        fixture.wait_for_status(FIRST, |status| status.snapshot_index > index).await;
+
+        fixture.cluster.kill_replica(FIRST);
+        fixture.cluster.get_machine(FIRST).config.lost_replicas.clear();
+        fixture.cluster.start_all();
+        let error = wait_for_failure(&mut fixture).await;
+        assert!(
+            matches!(
+                error,
+                ReplicaError::Forked { .. }
+                    | ReplicaError::Consensus(
+                        FatalError::Forked { .. } | FatalError::AbandonedHistory { .. }
+                    )
+            ),
+            "{error}"
+        );
+        fixture.cluster.replace_disk(FIRST, None);
+        fixture.cluster.start_replica(FIRST);
+        let batch_id = fixture.purchase("later").await.batch_id();
+        fixture.check_settled(FIRST, batch_id, 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn image_with_its_old_network_file_stops_before_it_serves() {
+    let (mut fixture, image) = grow_network(0).await;
+    let newest_file = fixture.cluster.config.clone();
+    fixture.cluster.config.replicas.truncate(1);
+    fixture.cluster.replace_disk(FIRST, Some(image));
+    fixture.cluster.start_replica(FIRST);
+    let error = wait_for_failure(&mut fixture).await;
+    assert!(matches!(error, ReplicaError::OutdatedImage { .. }), "{error}");
+    fixture.cluster.config = newest_file;
+    fixture.cluster.start_replica(FIRST);
+    let batch_id = fixture.purchase("later").await.batch_id();
+    fixture.check_settled(FIRST, batch_id, 2).await;
+}

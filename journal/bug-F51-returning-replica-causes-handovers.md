@@ -1,0 +1,13 @@
+# F51: a replica that returned after a restore moved the leadership nine times a second
+
+Status: fixed
+
+A model testing recovery found it. The replica was in `lost_replicas`, and its snapshot was ahead of the backup. The funding timeout then never expired.
+
+**Cause.** Each leader saw a peer with a far higher applied index, and handed over. That index was of another history.
+
+**Fix.** Only peers that have rejoined in the same history epoch count, and a replica in `lost_replicas` is not polled.
+
+**Cost.** None.
+
+**Test.** `lost_replica_that_returns_after_a_restore_causes_no_change_of_leader`.
