@@ -20,6 +20,9 @@ const MAX_UNREGISTERED_CONNECTIONS: usize = 8192;
 /// A key with this many connections never loses one to another party.
 const PROTECTED_CONNECTIONS_PER_KEY: usize = 16;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A revoked key's connections close after one to two of these, so that the reply to its own
+/// `RotateKey` still arrives. Until then, the services check the key before each message.
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Tells whether a key belongs to a participant of the network.
 type KeyRegistry<K> = Arc<dyn Fn(&K) -> bool + Send + Sync>;
@@ -108,6 +111,33 @@ impl<K: Copy + Ord> ConnectionTable<K> {
         let owner = Owner::Address(address);
         state.insert(id, Connection { owner, key: None, eviction: eviction.clone() });
         Some(Slot { table: self.clone(), id, eviction })
+    }
+
+    /// Closes each connection whose key was registered, and is no longer. A call that is idle, or
+    /// that its caller does not read, would otherwise never end. It never returns.
+    pub(crate) async fn close_revoked_connections(&self) {
+        loop {
+            let revoked = self.list_revoked_connections();
+            tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
+            revoked.iter().for_each(CancellationToken::cancel);
+        }
+    }
+
+    /// Also assigns each connection to its key, if that has been admitted since the handshake.
+    fn list_revoked_connections(&self) -> Vec<CancellationToken> {
+        let (mut state, mut revoked, mut admitted) = (self.state.lock(), Vec::new(), Vec::new());
+        for (id, connection) in &state.connections {
+            match (connection.owner, self.find_registered_owner(connection.key)) {
+                (Owner::Key(_), None) => revoked.push(connection.eviction.clone()),
+                (Owner::Address(_), Some(owner)) => admitted.push((*id, owner)),
+                _ => {}
+            }
+        }
+        for (id, owner) in admitted {
+            let connection = state.remove(id).expect("the connection was just listed");
+            state.insert(id, Connection { owner, ..connection });
+        }
+        revoked
     }
 
     fn find_registered_owner(&self, key: Option<K>) -> Option<Owner<K>> {

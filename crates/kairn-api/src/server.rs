@@ -80,7 +80,8 @@ impl Listener {
 }
 
 /// Serves `routes` as the holder of `key` until `shutdown`. Each request has a [`Caller`]. At
-/// the limit of connections, those whose key `is_registered` displace the others.
+/// the limit of connections, those whose key `is_registered` displace the others. A
+/// connection closes once its key is no longer registered.
 ///
 /// When this future returns or is dropped, every open call is reset: streams never end by
 /// themselves, and clients handle a reset as they handle a crash.
@@ -148,7 +149,10 @@ async fn accept_connections(
     let serve = |stream, slot| {
         serve_connection(stream, slot, acceptor.clone(), handler.clone(), prioritization.clone())
     };
-    serve_connections(listener, table, serve).await
+    tokio::join!(
+        serve_connections(listener, table.clone(), serve),
+        table.close_revoked_connections()
+    );
 }
 
 async fn serve_connection(
@@ -199,33 +203,64 @@ async fn serve_calls(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use parking_lot::Mutex;
     use tokio::{io::AsyncReadExt, time::timeout};
+    use tokio_rustls::client::TlsStream;
 
     use super::*;
 
-    #[tokio::test]
-    async fn registered_key_connects_and_stays_while_others_fill_the_limit() {
-        let [server_key, member_key, unknown_key] =
-            [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
-        let (server, member) = (server_key.public_key(), member_key.public_key());
+    fn derive_key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    async fn start_server(table: Arc<ConnectionTable<PublicKey>>) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let metadata = NetworkMetadata::new(NetworkId([0; 32]));
         let handler = Handler { metadata, routes: Routes::default() };
-        let table = ConnectionTable::new(2, Arc::new(move |key| *key == member));
         tokio::spawn(async move {
-            accept_connections(listener, &server_key, handler, table, None).await
+            accept_connections(listener, &derive_key(1), handler, table, None).await
         });
-        let connect = async |key: &SecretKey| {
-            let config = Credentials::new(key).create_client_config(server);
-            let socket = TcpStream::connect(address).await.unwrap();
-            let handshake =
-                tokio_rustls::TlsConnector::from(config).connect(address.ip().into(), socket);
-            let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap().unwrap();
-            // The server's first HTTP/2 frame shows that it has finished the handshake too.
-            stream.read_u8().await.unwrap();
-            stream
-        };
+        address
+    }
+
+    async fn open_connection(address: SocketAddr, key: &SecretKey) -> TlsStream<TcpStream> {
+        let config = Credentials::new(key).create_client_config(derive_key(1).public_key());
+        let socket = TcpStream::connect(address).await.unwrap();
+        let handshake =
+            tokio_rustls::TlsConnector::from(config).connect(address.ip().into(), socket);
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap().unwrap();
+        // The server's first HTTP/2 frame shows that it has finished the handshake too.
+        stream.read_u8().await.unwrap();
+        stream
+    }
+
+    #[tokio::test]
+    async fn idle_connection_closes_once_its_key_is_revoked() {
+        let keys = [2, 3].map(derive_key);
+        let registry =
+            Arc::new(Mutex::new(BTreeSet::from(keys.each_ref().map(SecretKey::public_key))));
+        let registered = registry.clone();
+        let table = ConnectionTable::new(8, Arc::new(move |key| registered.lock().contains(key)));
+        let address = start_server(table).await;
+        let mut revoked = open_connection(address, &keys[0]).await;
+        let mut current = open_connection(address, &keys[1]).await;
+        registry.lock().remove(&keys[0].public_key());
+        let mut received = Vec::new();
+        drop(timeout(KEEP_ALIVE_TIMEOUT, revoked.read_to_end(&mut received)).await.unwrap());
+        let closed = timeout(Duration::from_millis(200), current.read_to_end(&mut received));
+        assert!(closed.await.is_err());
+    }
+
+    #[tokio::test]
+    async fn registered_key_connects_and_stays_while_others_fill_the_limit() {
+        let [member_key, unknown_key] = [2, 3].map(derive_key);
+        let member = member_key.public_key();
+        let address =
+            start_server(ConnectionTable::new(2, Arc::new(move |key| *key == member))).await;
+        let connect = |key| open_connection(address, key);
         let mut strangers = vec![connect(&unknown_key).await, connect(&unknown_key).await];
         let mut registered = connect(&member_key).await;
         strangers.extend([connect(&unknown_key).await, connect(&unknown_key).await]);

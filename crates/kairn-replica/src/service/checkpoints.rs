@@ -80,6 +80,7 @@ impl Checkpoints for SettlementService {
         let rename = move |node: &Node| {
             node.environment.file_system.rename_file(&path.with_extension("tmp"), &path)
         };
+        access.check_key()?;
         access.run_read(rename).await.map_err(to_unavailable)?;
         Ok(Response::new(StoreCheckpointResponse {}))
     }
@@ -104,7 +105,10 @@ impl Checkpoints for SettlementService {
                 file.read_exact_at(&mut bytes, offset).map_err(to_unavailable)?;
                 Ok(CheckpointPiece { bytes: bytes.into(), is_last: length - offset <= READ_BYTES })
             };
-            async move { access.run_read(read).await }
+            async move {
+                let piece = access.run_read(read).await;
+                access.check_key().and(piece)
+            }
         });
         Ok(Response::new(pieces.boxed()))
     }

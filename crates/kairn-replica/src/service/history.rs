@@ -47,6 +47,7 @@ pub(super) async fn stream_chunk(
                 .await
                 .map_err(to_unavailable)?;
             access.node.read_pacer.charge_bytes(page.frames.len());
+            access.check_key()?;
             if page.through_index < chunk.get_through_index() {
                 cursors.push_front((stream, page.through_index));
             }

@@ -101,6 +101,24 @@ async fn revoked_auditor_reads_nothing_more_even_on_an_open_stream() {
     assert!(matches!(account, Err(ClientError::UnknownKey(_))), "{account:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn replaced_key_cannot_finish_an_upload_of_its_checkpoint() {
+    let mut fixture = Fixture::start().await;
+    let (sender, pieces) = futures::channel::mpsc::unbounded();
+    let mut client =
+        proto::checkpoints_client::CheckpointsClient::new(create_channel(&fixture, "AAAADEFF"));
+    let upload = tokio::spawn(async move { client.store(pieces).await });
+    sleep_ms(100).await;
+    let new_key = derive_key("new key").public_key();
+    fixture.members[0].execute(&Command::RotateKey { new_key }).await.unwrap();
+    sleep_ms(100).await;
+    sender
+        .unbounded_send(proto::CheckpointPiece { bytes: "stolen".into(), is_last: true })
+        .unwrap();
+    assert_eq!(upload.await.unwrap().unwrap_err().code(), tonic::Code::Unauthenticated);
+    assert!(create_client(&mut fixture.cluster, "new key").load_checkpoints().await.is_empty());
+}
+
 fn create_channel(fixture: &Fixture, name: &str) -> Channel {
     let replica = describe_replica(ReplicaId(1));
     let connector = fixture.cluster.create_connector(name, &derive_key(name));
