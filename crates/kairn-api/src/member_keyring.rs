@@ -52,8 +52,7 @@ impl MemberKeyring {
         self.history_epoch.fetch_max(epoch.0, Ordering::Relaxed);
     }
 
-    /// Returns the item of `SubmitRequest::authenticators` for `command`. Replicas accept it in place
-    /// of the signature, so it is only for a command that this member signed.
+    /// Returns the tags of `command`, as a member of release 0.5.0 sends them. Fault injection uses it.
     pub fn create_authenticator(&self, command: &CommandId) -> Bytes {
         let pair_keys = self.pair_keys.read();
         let newest = pair_keys.values().rev().take(MAX_REPLICAS);

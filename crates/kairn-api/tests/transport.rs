@@ -121,7 +121,7 @@ struct EchoStream {
 impl EchoStream {
     fn send_bytes(&self, bytes: Vec<u8>) {
         self.sender
-            .unbounded_send(SubmitRequest { commands: vec![bytes.into()], ..Default::default() })
+            .unbounded_send(SubmitRequest { commands: vec![bytes.into()] })
             .unwrap();
     }
 

@@ -15,15 +15,15 @@ use crate::{
 /// Enough for the encodings of a command without its payload, and of its endorsement.
 const ENVELOPE_BYTES: usize = 208;
 
-/// A gateway's part of a logged command. It is no input of the ledger: it saves the replicas the
-/// verification of the signature, and says where the reply goes.
+/// A gateway's part of a logged command. It says where the reply goes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
     /// The leader replaces this with the owner of the connection's key.
     pub gateway: GatewayId,
     /// The key with which the member connected. The reply is sealed for it.
     pub member_key: PublicKey,
-    /// The member's tags. Empty unless the gateway has verified the signature under `member_key`.
+    /// The member's tags, which only a leader of release 0.5.0 logs. Before rules 5, a replica that finds
+    /// its own counts the signature as valid under `member_key`.
     pub authenticator: Bytes,
 }
 

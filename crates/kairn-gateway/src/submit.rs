@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use kairn_api::{
-    CommandId, MAX_AUTHENTICATOR_BYTES,
+    CommandId,
     proto::{SubmitRequest, SubmitResponse},
 };
 use kairn_protocol::{
@@ -38,7 +37,7 @@ pub trait Submitter: Send + Sync + 'static {
     /// Fails if the server has stopped serving, or the caller's key has been replaced.
     fn check_current(&self) -> Result<IntakeConditions, Status>;
     /// Returns `None` on a replica, whose own replies the caller trusts.
-    fn create_endorsement(&self, authenticator: Bytes) -> Option<Endorsement>;
+    fn create_endorsement(&self) -> Option<Endorsement>;
     /// Returns a response without replies.
     fn create_heartbeat(&self) -> SubmitResponse;
 }
@@ -122,15 +121,10 @@ impl<S: Submitter> Session<S> {
         if self.waiting_sequences.is_empty() {
             self.last_activity = now;
         }
-        let mut authenticators = request.authenticators.iter();
         for bytes in request.commands {
             let command: SignedCommand =
                 decode(&bytes).map_err(|error| Status::invalid_argument(error.to_string()))?;
-            let authenticator =
-                authenticators.next().filter(|it| it.len() <= MAX_AUTHENTICATOR_BYTES);
-            // A copy, because a slice would keep the whole receive buffer allocated.
-            let authenticator = authenticator.map(|it| Bytes::copy_from_slice(it));
-            let endorsement = self.submitter.create_endorsement(authenticator.unwrap_or_default());
+            let endorsement = self.submitter.create_endorsement();
             let sequence = command.sequence;
             self.waiting_sequences.entry(sequence).or_insert((now, command.is_trade_group()));
             let outcome = match self.find_rejection(&command) {

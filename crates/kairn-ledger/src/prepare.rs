@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kairn_protocol::{
     BatchId, Command, Digest, Entry, FIRST_RULES_VERSION, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    PayloadParts, PublicKey, RULES_4, Rejection, SettleEntry, Signature, SignedCommand, TradeDate,
-    TradeGroup, TradeId, TradeKey, TradeTerms,
+    PayloadParts, PublicKey, RULES_4, RULES_5, Rejection, SettleEntry, Signature, SignedCommand,
+    TradeDate, TradeGroup, TradeId, TradeKey, TradeTerms,
     limits::{MAX_COMMAND_BYTES, MAX_GROUP_TRADES},
     verify_signatures,
 };
@@ -61,6 +61,8 @@ pub(crate) struct PreparedCommand {
     /// The first rules whose replicas can decode the payload.
     pub required_rules: u32,
     signature_status: SignatureStatus,
+    /// The key under which the log entry holds this replica's tag of the command.
+    endorsed_key: Option<PublicKey>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -85,8 +87,9 @@ impl PreparedCommand {
     }
 
     /// Verifies the signature again only if it was not checked against `expected_key`.
-    pub fn is_signed_by(&self, expected_key: PublicKey) -> bool {
+    pub fn is_signed_by(&self, expected_key: PublicKey, rules_version: u32) -> bool {
         match self.signature_status {
+            _ if rules_version < RULES_5 && self.endorsed_key == Some(expected_key) => true,
             SignatureStatus::Trusted => true,
             SignatureStatus::Checked { key, is_valid } if key == expected_key => is_valid,
             _ => expected_key.verify(&self.digest, &self.signed.signature),
@@ -170,8 +173,8 @@ pub fn prepare_entries(
     prepared
 }
 
-/// Like [`prepare_entries`], but a signature counts as valid under the key that `find_endorsed_key`
-/// returns for it. That takes the indexes of the entry and of its command, the digest and the signature.
+/// Like [`prepare_entries`], but before rules 5 a signature also counts as valid under the key that
+/// `find_endorsed_key` returns for it. That takes the indexes of the entry and of its command, the digest and the signature.
 pub fn prepare_endorsed_entries(
     entries: Vec<Entry>,
     directory: &Directory,
@@ -194,9 +197,9 @@ fn check_signatures(
         for (command_index, command) in commands.iter_mut().enumerate() {
             let (digest, signature) = (command.digest, command.signed.signature);
             // This ignores `directory`, so that a replay with an older one gives the same result.
-            if let Some(key) = find_endorsed_key([entry_index, command_index], digest, signature) {
-                command.signature_status = SignatureStatus::Checked { key, is_valid: true };
-            } else if let Some(key) = directory.get_key(command.signed.signer) {
+            command.endorsed_key =
+                find_endorsed_key([entry_index, command_index], digest, signature);
+            if let Some(key) = directory.get_key(command.signed.signer) {
                 items.push((key, digest, signature));
                 statuses.push(&mut command.signature_status);
             }
@@ -234,6 +237,7 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
                     required_rules,
                     signed,
                     signature_status,
+                    endorsed_key: None,
                 }
             });
             let body = PreparedBody::Commands(commands.collect());

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The newest rules whose events the books can follow.
-const SUPPORTED_RULES: u32 = RULES_4;
+const SUPPORTED_RULES: u32 = kairn_protocol::RULES_5;
 const _: () = assert!(SUPPORTED_RULES >= kairn_protocol::RULES_VERSION);
 /// How often a node asks whether the replicas accept its report of supported rules.
 const REPORT_POLL_INTERVAL: Duration = Duration::from_secs(5);

@@ -24,12 +24,9 @@ pub struct ReplicaConfig {
     /// them. Each counts as a lost disk.
     #[serde(default)]
     pub lost_replicas: Vec<u64>,
-    /// While this replica leads, it logs no member's tags, so that every replica verifies every signature,
-    /// and a member that colludes with a gateway gains nothing. It is off because that costs each replica
-    /// a fifth of a core at the association's peak. Set it on all replicas if they have that to spare.
-    /// See `journal/signatures.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub verify_all_signatures: bool,
+    /// Has no effect. It is read so that the files of release 0.5.0 load.
+    #[serde(default, rename = "verify_all_signatures", skip_serializing)]
+    pub has_obsolete_verification_switch: bool,
     /// Has no effect. It is read so that the files of release 0.4.0 load.
     #[serde(default, rename = "allow_lost_majority", skip_serializing)]
     pub(crate) has_obsolete_permission: bool,
@@ -130,7 +127,7 @@ impl ReplicaConfig {
             archive_directory: None,
             console: None,
             lost_replicas: Vec::new(),
-            verify_all_signatures: false,
+            has_obsolete_verification_switch: false,
             has_obsolete_permission: false,
             tuning: Tuning::default(),
             consensus: ConsensusTuning::default(),

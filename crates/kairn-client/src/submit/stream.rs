@@ -155,21 +155,14 @@ impl SubmitStream {
 /// Returns the requests to `server`. The connection pulls each one when it has room, so nothing is
 /// queued in between, and a funding answer overtakes the trade groups that are not sent yet.
 fn create_requests(
-    servers: Arc<ServerSet>,
+    _servers: Arc<ServerSet>,
     server: ServerId,
     state: Weak<Mutex<SharedState>>,
 ) -> impl Stream<Item = SubmitRequest> + use<> {
     futures::stream::poll_fn(move |context| {
         let Some(state) = state.upgrade() else { return Poll::Ready(None) };
         let commands = ready!(state.lock().poll_request(server, context));
-        let mut request = SubmitRequest::default();
-        for command in commands {
-            request.commands.push(encode(&command.signed).into());
-            if server.is_gateway() {
-                let id = command.get_id(servers.network_id);
-                request.authenticators.push(servers.keyring.create_authenticator(&id));
-            }
-        }
-        Poll::Ready(Some(request))
+        let commands = commands.into_iter().map(|it| encode(&it.signed).into()).collect();
+        Poll::Ready(Some(SubmitRequest { commands }))
     })
 }

@@ -15,11 +15,9 @@ pub struct GatewayConfig {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub listen_address: String,
-    /// Leaves the verification of every signature to every replica. It halves the log's bytes for
-    /// small groups, and is off because it costs each replica about 20 us a group. Turn it on only if
-    /// the replicas have cores to spare and the gateways do not. See `journal/signatures.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub skip_endorsement: bool,
+    /// Has no effect. It is read so that the files of release 0.5.0 load.
+    #[serde(default, rename = "skip_endorsement", skip_serializing)]
+    pub has_obsolete_endorsement_switch: bool,
     /// The health checks and metrics, which are off if absent.
     pub monitoring: Option<MonitoringConfig>,
 }
@@ -34,7 +32,7 @@ impl GatewayConfig {
             network_file: network_file.into(),
             key_file: key_file.into(),
             listen_address: listen_address.into(),
-            skip_endorsement: false,
+            has_obsolete_endorsement_switch: false,
             monitoring: None,
         }
     }

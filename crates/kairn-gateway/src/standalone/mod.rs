@@ -57,8 +57,6 @@ pub struct GatewaySetup {
     environment: Environment,
     connector: Arc<dyn Connector>,
     listener: Listener,
-    /// See [`GatewayConfig::skip_endorsement`].
-    pub skip_endorsement: bool,
     #[cfg(feature = "misbehavior")]
     pub misbehavior: watch::Receiver<Misbehavior>,
 }
@@ -78,7 +76,6 @@ impl GatewaySetup {
             environment,
             connector,
             listener,
-            skip_endorsement: false,
             #[cfg(feature = "misbehavior")]
             misbehavior: watch::channel(Misbehavior::None).1,
         }
@@ -91,7 +88,6 @@ impl GatewaySetup {
             key: self.key,
             environment: self.environment,
             connector: self.connector,
-            skip_endorsement: self.skip_endorsement,
             #[cfg(feature = "misbehavior")]
             misbehavior: self.misbehavior,
             intake: Intake::default(),
@@ -114,7 +110,6 @@ struct Gateway {
     key: SecretKey,
     environment: Environment,
     connector: Arc<dyn Connector>,
-    skip_endorsement: bool,
     #[cfg(feature = "misbehavior")]
     misbehavior: watch::Receiver<Misbehavior>,
 

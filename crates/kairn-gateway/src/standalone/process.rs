@@ -21,9 +21,8 @@ pub fn run_process(config: GatewayConfig) -> anyhow::Result<()> {
         let shutdown = watch_shutdown_signals()?;
         let listener = Listener::bind(&config.listen_address).await?;
         let connector = Arc::new(TlsConnector::new(network.compute_network_id(), &key));
-        let mut setup =
+        let setup =
             GatewaySetup::new(network, key, Environment::from_system(), connector, listener);
-        setup.skip_endorsement = config.skip_endorsement;
         let (gateway, listener) = setup.build_gateway();
         if let Some(monitoring) = &config.monitoring {
             let token = Token::load_or_create(&monitoring.token_file, &gateway.environment)?;

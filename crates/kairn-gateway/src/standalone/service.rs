@@ -107,14 +107,10 @@ impl Submitter for MemberCall {
         Ok(self.gateway.upstream.lock().routing.conditions)
     }
 
-    /// `uplink` verifies the signature, together with the others of its bundle.
-    fn create_endorsement(&self, mut authenticator: Bytes) -> Option<Endorsement> {
-        if self.gateway.skip_endorsement {
-            authenticator.clear();
-        }
+    fn create_endorsement(&self) -> Option<Endorsement> {
         let own_id = self.gateway.directory.borrow().own_entry.as_ref().map(|(_, info)| info.id);
         let gateway = own_id.unwrap_or_default();
-        Some(Endorsement { gateway, member_key: self.key, authenticator })
+        Some(Endorsement { gateway, member_key: self.key, authenticator: Bytes::new() })
     }
 
     fn create_heartbeat(&self) -> proto::SubmitResponse {

@@ -1,9 +1,9 @@
-//! Verifies the members' signatures, and sends their commands to the replicas.
+//! Sends the members' commands to the replicas.
 
 use std::time::Duration;
 
 use kairn_api::Tick;
-use kairn_protocol::{NetworkId, ReplicaId, verify_signatures};
+use kairn_protocol::ReplicaId;
 use tokio::sync::mpsc;
 
 use super::Gateway;
@@ -49,8 +49,9 @@ impl BundleSink for Uplink<'_> {
         self.gateway.upstream.lock().routing.tick
     }
 
-    async fn send_bundle(&mut self, mut commands: Vec<BundledCommand>) -> Option<Duration> {
-        remove_invalid_authenticators(&mut commands, self.gateway.network_id);
+    async fn send_bundle(&mut self, commands: Vec<BundledCommand>) -> Option<Duration> {
+        #[cfg(feature = "misbehavior")]
+        let mut commands = commands;
         #[cfg(feature = "misbehavior")]
         super::misbehavior::distort_commands(self.gateway, &mut commands).await;
         let permit = self.bundles.reserve().await.ok()?;
@@ -64,22 +65,5 @@ impl BundleSink for Uplink<'_> {
         }
         permit.send(Body::Proposal(bundle));
         Some(Duration::ZERO)
-    }
-}
-
-/// A command whose signature is invalid goes on without its tags, so that a replica rejects it.
-fn remove_invalid_authenticators(commands: &mut [BundledCommand], network_id: NetworkId) {
-    let tagged =
-        commands.iter_mut().filter_map(|BundledCommand { command, endorsement, .. }| {
-            let endorsement = endorsement.as_mut().filter(|it| !it.authenticator.is_empty())?;
-            let item =
-                (endorsement.member_key, command.compute_digest(network_id), command.signature);
-            Some((item, endorsement))
-        });
-    let (items, endorsements): (Vec<_>, Vec<_>) = tagged.unzip();
-    for (endorsement, is_valid) in endorsements.into_iter().zip(verify_signatures(&items)) {
-        if !is_valid {
-            endorsement.authenticator.clear();
-        }
     }
 }

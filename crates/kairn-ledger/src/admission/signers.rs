@@ -50,13 +50,14 @@ impl Signers {
     ) -> Result<Option<&StoredResult>, Rejection> {
         let (principal, sequence) = (command.signed.signer, command.signed.sequence);
         let key = directory.get_key(principal).ok_or(Rejection::UnknownSigner)?;
-        let is_authentic = command.is_signed_by(key);
+        let is_authentic = command.is_signed_by(key, rules_version);
         let signer = self.0.get(&principal);
         let stored = signer.and_then(|signer| signer.results.get(sequence));
         let previous_key = signer.and_then(|signer| signer.previous_key);
         if let Some((digest, result)) = stored
             && *digest == command.digest
-            && (is_authentic || previous_key.is_some_and(|key| command.is_signed_by(key)))
+            && (is_authentic
+                || previous_key.is_some_and(|key| command.is_signed_by(key, rules_version)))
         {
             return Ok(Some(result));
         }

@@ -1,6 +1,6 @@
 //! Forged, replayed and unauthorised commands.
 
-use kairn_ledger::{SignatureCheck, prepare_entries};
+use kairn_ledger::{SignatureCheck, prepare_endorsed_entries, prepare_entries};
 use kairn_protocol::{limits::*, *};
 
 use crate::network::*;
@@ -52,6 +52,25 @@ fn forged_commands_change_nothing_and_leave_the_sequence_free() {
         network.apply(entry).replies.into_iter().map(|reply| reply.outcome).collect();
     let rejected = Outcome::Rejected(Rejection::InvalidSignature);
     assert_eq!(outcomes, [rejected.clone(), DONE, rejected]);
+}
+
+/// A leader that colludes with the member can log a valid tag for an unsigned command.
+#[test]
+fn logged_endorsement_replaces_the_signature_only_before_rules_5() {
+    let rejected = Outcome::Rejected(Rejection::InvalidSignature);
+    for (rules_version, expected) in [(RULES_4, DONE), (RULES_5, rejected)] {
+        let mut network = Network::with_rules(rules_version, 2, 1);
+        network.deposit(ALICE, CASH, 100);
+        let genuine = network.sign(SIGNER, &build_withdrawal(10));
+        let forgery = SignedCommand { payload: encode(&build_withdrawal(99)).into(), ..genuine };
+        let mut prepared = prepare_endorsed_entries(
+            vec![Entry::Commands(vec![forgery])],
+            network.ledger.admission().directory(),
+            |_, _, _| Some(derive_key(SIGNER).public_key()),
+        );
+        let output = network.ledger.apply_prepared(prepared.remove(0), &mut |_| {}).unwrap();
+        assert_eq!(output.replies[0].outcome, expected, "rules {rules_version}");
+    }
 }
 
 #[test]

@@ -29,8 +29,8 @@ pub(crate) struct RelayedReply {
     pub outcome: Outcome,
 }
 
-/// Prepares the payloads of log entries. It verifies the signature of each command that lacks this
-/// replica's tag under the signer's key.
+/// Prepares the payloads of log entries. It verifies every signature, and the tags that a leader of
+/// release 0.5.0 logged.
 pub(crate) fn prepare_payloads<'a>(
     node: &Node,
     payloads: impl Iterator<Item = (LogIndex, &'a [u8])>,

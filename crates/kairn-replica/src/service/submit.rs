@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use kairn_api::proto::SubmitResponse;
 use kairn_consensus::Role;
 use kairn_gateway::{Endorsement, Intake, IntakeConditions, Submitter};
@@ -34,7 +33,7 @@ impl Submitter for Access {
         Access::check_current(self).map(|()| get_intake_conditions(&self.node))
     }
 
-    fn create_endorsement(&self, _: Bytes) -> Option<Endorsement> {
+    fn create_endorsement(&self) -> Option<Endorsement> {
         None
     }
 

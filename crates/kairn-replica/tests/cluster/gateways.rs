@@ -37,7 +37,12 @@ struct GatewayFixture {
 
 impl GatewayFixture {
     async fn start() -> Self {
-        let (mut network, key) = (Fixture::start().await, derive_key("gateway"));
+        Self::start_with_rules(RULES_VERSION).await
+    }
+
+    async fn start_with_rules(rules_version: u32) -> Self {
+        let (mut network, key) =
+            (Fixture::start_with_rules(rules_version).await, derive_key("gateway"));
         let (id, address) = (GatewayId(1), "gateway:7600".to_owned());
         let cluster = &mut network.cluster;
         let mut setup = GatewaySetup::new(
@@ -82,18 +87,14 @@ impl GatewayFixture {
         )
     }
 
-    /// Submits `command` at the gateway, with the tags of `caller` for `tag_count` replicas.
+    /// Submits `command` at the gateway.
     async fn submit_command(
         &self,
         caller: &str,
         command: &SignedCommand,
-        tag_count: usize,
     ) -> Result<Outcome, Status> {
         let id = CommandId::new(command, self.get_network_id());
-        let request = proto::SubmitRequest {
-            commands: vec![encode(command).into()],
-            authenticators: vec![self.create_keyring(caller, tag_count).create_authenticator(&id)],
-        };
+        let request = proto::SubmitRequest { commands: vec![encode(command).into()] };
         let channel = self.create_channel(caller, &self.info.address, self.info.key);
         let response = create_settlement_client(channel).submit(stream::iter([request])).await?;
         let mut responses = response.into_inner();
@@ -105,7 +106,7 @@ impl GatewayFixture {
     }
 
     async fn submit_purchase(&self, sequence: u64) -> Result<Outcome, Status> {
-        self.submit_command(BUYER, &self.sign_purchase(BUYER, sequence), 5).await
+        self.submit_command(BUYER, &self.sign_purchase(BUYER, sequence)).await
     }
 
     fn create_relay_client(&self, caller: &str, replica: ReplicaId) -> RelayClient<Channel> {
@@ -205,44 +206,28 @@ async fn lying_gateway_forges_no_command_and_no_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn invalid_signature_is_rejected_whichever_replicas_have_a_valid_tag() {
+async fn invalid_signature_is_rejected_through_a_gateway() {
     let mut fixture = GatewayFixture::start().await;
-    for tag_count in 1..=5 {
-        let command = fixture.sign_purchase("another key", 100);
-        let outcome = fixture.submit_command(BUYER, &command, tag_count).await.unwrap();
-        assert_eq!(outcome, Outcome::Rejected(Rejection::InvalidSignature));
-    }
-    for tag_count in 0..5 {
-        let command = fixture.sign_purchase(BUYER, 100 + tag_count as u64);
-        assert_applied(fixture.submit_command(BUYER, &command, tag_count).await);
-    }
-    fixture.check_trade_count(5).await;
-}
-
-/// Two parties are faulty here. It shows that tags replace verification, so the other tests can fail.
-#[tokio::test(start_paused = true)]
-async fn member_and_gateway_together_can_apply_that_members_command_without_a_signature() {
-    let mut fixture = GatewayFixture::start().await;
-    fixture.send_bundle(fixture.sign_purchase("another key", 100), BUYER, (BUYER, 5)).await;
+    let outcome = fixture.submit_command(BUYER, &fixture.sign_purchase("another key", 100)).await;
+    assert_eq!(outcome.unwrap(), Outcome::Rejected(Rejection::InvalidSignature));
+    assert_applied(fixture.submit_purchase(100).await);
     fixture.check_trade_count(1).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn verify_all_signatures_keeps_replicas_equal_when_a_member_and_a_gateway_collude() {
-    let mut fixture = GatewayFixture::start().await;
-    for id in (1..=5).map(ReplicaId) {
-        fixture.network.cluster.kill_replica(id);
-        fixture.network.cluster.get_machine(id).config.verify_all_signatures = true;
-        fixture.network.cluster.start_replica(id);
-        fixture.network.wait_for_status(id, |status| status.is_serving).await;
+async fn replicas_stay_equal_when_a_member_and_a_gateway_collude() {
+    for rules_version in [RULES_4, RULES_5] {
+        let mut fixture = GatewayFixture::start_with_rules(rules_version).await;
+        for tag_count in 1..=5 {
+            let command = fixture.sign_purchase("another key", 100 + tag_count as u64);
+            fixture.send_bundle(command, BUYER, (BUYER, tag_count)).await;
+        }
+        // The same path applies a signed command, so the forgeries reached the log.
+        fixture.send_bundle(fixture.sign_purchase(BUYER, 150), BUYER, (BUYER, 2)).await;
+        sleep_ms(2_000).await;
+        assert_applied(fixture.submit_purchase(200).await);
+        fixture.check_trade_count(2).await;
     }
-    for tag_count in 1..=5 {
-        let command = fixture.sign_purchase("another key", 100 + tag_count as u64);
-        fixture.send_bundle(command, BUYER, (BUYER, tag_count)).await;
-    }
-    sleep_ms(2_000).await;
-    assert_applied(fixture.submit_purchase(200).await);
-    fixture.check_trade_count(1).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -257,7 +242,7 @@ async fn endorsement_under_a_replaced_key_counts_on_no_replica() {
     }
     assert_eq!(fixture.submit_purchase(100).await.unwrap_err().code(), Code::Unauthenticated);
     let command = fixture.sign_purchase("new key", 101);
-    assert_applied(fixture.submit_command("new key", &command, 5).await);
+    assert_applied(fixture.submit_command("new key", &command).await);
     fixture.check_trade_count(1).await;
 }
 

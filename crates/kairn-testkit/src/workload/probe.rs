@@ -40,10 +40,7 @@ pub async fn submit_probe(
     let group =
         TradeGroup::pack(trade.trade_date, [(trade.trade_id.as_bytes(), trade.terms)].into_iter());
     let signed = member.sign_command(&Command::SubmitTrades(group), sequence);
-    let requests = stream::iter([SubmitRequest {
-        commands: vec![encode(&signed).into()],
-        ..Default::default()
-    }]);
+    let requests = stream::iter([SubmitRequest { commands: vec![encode(&signed).into()] }]);
     let channel = member.endpoint.connector.create_channel(&replica.address, replica.key);
     // The transport keeps a request stream that has not ended, which counts against the member's calls.
     let end = CancellationToken::new();

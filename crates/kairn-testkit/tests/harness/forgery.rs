@@ -1,4 +1,4 @@
-//! One faulty member, gateway or replica sends commands without a valid signature, while the member
+//! A faulty member, alone or with a gateway or a replica, sends commands without a valid signature, while the member
 //! rotates its key and replicas lose power.
 
 use std::time::Duration;
@@ -83,7 +83,6 @@ async fn run_forgeries(seed: u64) -> u64 {
                 &derive_key(key_name),
             )
         };
-        // A gateway or a replica has seen this command and its tags, and cannot make others.
         let original = sign_withdrawal(member_name, 1);
         let changed =
             SignedCommand { signature: original.signature, ..sign_withdrawal("another key", 2) };
@@ -92,15 +91,11 @@ async fn run_forgeries(seed: u64) -> u64 {
             .unwrap()
             .clone();
         let tag_name = *[member_name, member_name, "another key"].choose(rng).unwrap();
-        let tagged =
-            if tag_name == member_name && forger != member_name { &original } else { &command };
         let replicas = &cluster.config.replicas[..rng.random_range(1..=REPLICAS.len())];
+        // The member colludes with the forger, and tags any command.
         let keyring = MemberKeyring::new(network_id, derive_key(tag_name), replicas);
-        let authenticator = keyring.create_authenticator(&CommandId::new(tagged, network_id));
-        let request = SubmitRequest {
-            commands: vec![encode(&command).into()],
-            authenticators: vec![authenticator.clone()],
-        };
+        let authenticator = keyring.create_authenticator(&CommandId::new(&command, network_id));
+        let request = SubmitRequest { commands: vec![encode(&command).into()] };
         let endorsement = Endorsement {
             gateway: gateway.id,
             member_key: derive_key(tag_name).public_key(),
@@ -168,7 +163,7 @@ async fn run_forgeries(seed: u64) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_single_party_gets_an_unsigned_command_applied_across_a_key_rotation() {
+async fn no_party_gets_an_unsigned_command_applied_across_a_key_rotation() {
     let mut counts_by_forger = [0; 3];
     for seed in 0..18 {
         counts_by_forger[seed as usize % 3] +=

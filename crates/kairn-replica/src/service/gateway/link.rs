@@ -121,10 +121,9 @@ fn propose_bundle(node: &Node, gateway: GatewayId, bundle: &Bundle) -> Result<()
     if !node.broadcast.cache_proposal(bundle) {
         commands.iter_mut().for_each(|command| command.spans = [None; 2]);
     }
-    if node.config.verify_all_signatures {
-        let endorsements = commands.iter_mut().filter_map(|it| it.endorsement.as_mut());
-        endorsements.for_each(|endorsement| endorsement.authenticator.clear());
-    }
+    // Before rules 5 a logged tag replaces verification, so tags for only some replicas would split them.
+    let endorsements = commands.iter_mut().filter_map(|it| it.endorsement.as_mut());
+    endorsements.for_each(|endorsement| endorsement.authenticator.clear());
     node.proposals.push_commands(Some(gateway), commands);
     Ok(())
 }

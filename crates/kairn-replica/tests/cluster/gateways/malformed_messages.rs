@@ -152,10 +152,7 @@ async fn gateway_and_replicas_serve_after_a_members_mutated_requests() {
     let cursor = encode(&(1u32, 1u64));
     for seed in 0..get_fuzz_seed_count(300) {
         let client = &mut clients[seed as usize % 2];
-        let request = proto::SubmitRequest {
-            commands: vec![mutate_bytes(&command, seed).into()],
-            authenticators: vec![mutate_bytes(&[7; 40], seed).into()],
-        };
+        let request = proto::SubmitRequest { commands: vec![mutate_bytes(&command, seed).into()] };
         read_responses(client.submit(stream::iter([request])).await).await;
         let (stream, after_index) = decode(&mutate_bytes(&cursor, seed)).unwrap_or((1, u64::MAX));
         let grant = if seed % 3 == 0 { mutate_bytes(&grant, seed) } else { grant.clone() };
