@@ -19,13 +19,15 @@ use tokio_util::sync::CancellationToken;
 const MAX_UNREGISTERED_CONNECTIONS: usize = 8192;
 /// A key with this many connections never loses one to another party.
 const PROTECTED_CONNECTIONS_PER_KEY: usize = 16;
+/// Holds the connections of all other replicas and of the operator, and their handshakes.
+const MAX_RESERVED_CONNECTIONS: usize = 128;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A revoked key's connections close after one to two of these, so that the reply to its own
 /// `RotateKey` still arrives. Until then, the services check the key before each message.
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Tells whether a key belongs to a participant of the network.
-type KeyRegistry<K> = Arc<dyn Fn(&K) -> bool + Send + Sync>;
+pub(crate) type KeyRegistry<K> = Arc<dyn Fn(&K) -> bool + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner<K> {
@@ -65,11 +67,15 @@ impl<K: Copy + Ord> State<K> {
     }
 
     /// Returns the connection to close first.
-    fn find_victim(&self) -> Option<u64> {
+    fn find_victim(&self, includes_unregistered: bool) -> Option<u64> {
         let candidates = self.counts.iter().filter_map(|(owner, count)| {
             let is_unregistered = matches!(owner, Owner::Address(_));
-            (is_unregistered || *count > PROTECTED_CONNECTIONS_PER_KEY)
-                .then_some(((is_unregistered, *count), owner))
+            let is_candidate = if is_unregistered {
+                includes_unregistered
+            } else {
+                *count > PROTECTED_CONNECTIONS_PER_KEY
+            };
+            is_candidate.then_some(((is_unregistered, *count), owner))
         });
         let (_, owner) = candidates.max()?;
         self.connections.iter().find(|(_, it)| it.owner == *owner).map(|(id, _)| *id)
@@ -80,14 +86,24 @@ impl<K: Copy + Ord> State<K> {
 pub struct ConnectionTable<K> {
     max_connections: usize,
     is_registered: KeyRegistry<K>,
+    /// The keys that may use the last connections of the table, if it reserves any.
+    may_use_reserve: Option<KeyRegistry<K>>,
     state: Mutex<State<K>>,
 }
 
 impl<K: Copy + Ord> ConnectionTable<K> {
     pub fn new(max_connections: usize, is_registered: KeyRegistry<K>) -> Arc<Self> {
+        Self::with_reserve(max_connections, is_registered, None)
+    }
+
+    pub(crate) fn with_reserve(
+        max_connections: usize,
+        is_registered: KeyRegistry<K>,
+        may_use_reserve: Option<KeyRegistry<K>>,
+    ) -> Arc<Self> {
         let (connections, counts) = (BTreeMap::new(), BTreeMap::new());
         let state = Mutex::new(State { connections, counts, unregistered_count: 0, next_id: 0 });
-        Arc::new(Self { max_connections, is_registered, state })
+        Arc::new(Self { max_connections, is_registered, may_use_reserve, state })
     }
 
     /// Adds a connection from `address`, unless the table is full of protected ones.
@@ -96,7 +112,7 @@ impl<K: Copy + Ord> ConnectionTable<K> {
         while state.connections.len() >= self.max_connections
             || state.unregistered_count >= MAX_UNREGISTERED_CONNECTIONS
         {
-            let id = state.find_victim()?;
+            let id = state.find_victim(true)?;
             let connection = state.remove(id)?;
             // The key may have been admitted since the handshake.
             match self.find_registered_owner(connection.key) {
@@ -156,10 +172,20 @@ pub struct Slot<K: Copy + Ord> {
 impl<K: Copy + Ord> Slot<K> {
     pub fn set_key(&self, key: K) {
         let owner = self.table.find_registered_owner(Some(key));
+        let is_limited =
+            owner.is_some() && self.table.may_use_reserve.as_ref().is_some_and(|it| !it(&key));
         let mut state = self.table.state.lock();
-        if let Some(connection) = state.remove(self.id) {
-            let owner = owner.unwrap_or(connection.owner);
-            state.insert(self.id, Connection { owner, key: Some(key), ..connection });
+        let Some(connection) = state.remove(self.id) else { return };
+        let owner = owner.unwrap_or(connection.owner);
+        state.insert(self.id, Connection { owner, key: Some(key), ..connection });
+        let max_connections = self.table.max_connections;
+        let max_registered = max_connections - MAX_RESERVED_CONNECTIONS.min(max_connections / 4);
+        if is_limited && state.connections.len() - state.unregistered_count > max_registered {
+            let victim = state.find_victim(false).unwrap_or_else(|| {
+                tracing::warn!("refusing a connection: raise the limit on open files");
+                self.id
+            });
+            state.remove(victim).inspect(|it| it.eviction.cancel());
         }
     }
 }
@@ -251,6 +277,15 @@ mod tests {
         assert!(connect(&table, 1, Some(4)).is_none());
         slots.pop();
         assert!(connect(&table, 1, Some(4)).is_some());
+    }
+
+    #[test]
+    fn members_that_fill_the_table_leave_room_for_a_replica() {
+        let is_replica = Arc::new(|key: &PublicKey| key.0[0] == 0);
+        let table = ConnectionTable::with_reserve(8, Arc::new(|_| true), Some(is_replica));
+        let keys = [1, 2, 3, 4, 5, 6, 7, 8, 0, 0];
+        let slots = keys.map(|key| connect(&table, 1, Some(key)).expect("the table has room"));
+        assert_eq!(list_evicted(&slots), [6, 7]);
     }
 
     #[test]

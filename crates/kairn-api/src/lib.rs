@@ -31,7 +31,7 @@ pub use memory::{MemoryListener, MemoryNetwork};
 pub use network_config::{NetworkConfig, validate_address};
 pub use pair_key::{CommandId, MAX_AUTHENTICATOR_BYTES, PairKey, SealContext, SubscriptionGrant};
 pub use priority::Prioritization;
-pub use server::{Caller, Listener, bind_tcp_listener, serve};
+pub use server::{Caller, Listener, bind_tcp_listener, serve, serve_with_reserve};
 pub use settlement::*;
 pub use tick::{Tick, TickHint};
 pub use tls_connector::TlsConnector;

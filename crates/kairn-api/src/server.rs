@@ -13,7 +13,7 @@ use tower::ServiceExt;
 
 use crate::{
     HttpRequest, HttpResponse, MemoryListener,
-    connections::{ConnectionTable, Slot, get_descriptor_limit, serve_connections},
+    connections::{ConnectionTable, KeyRegistry, Slot, get_descriptor_limit, serve_connections},
     metadata::NetworkMetadata,
     priority::{Prioritization, move_socket},
     tls::{Credentials, extract_public_key},
@@ -93,8 +93,25 @@ pub async fn serve(
     is_registered: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
     shutdown: CancellationToken,
 ) {
+    serve_with_reserve(listener, network_id, key, routes, is_registered, None, shutdown).await
+}
+
+/// Like [`serve`], but other keys leave some connections to those that `may_use_reserve`.
+pub async fn serve_with_reserve(
+    listener: Listener,
+    network_id: NetworkId,
+    key: SecretKey,
+    routes: Routes,
+    is_registered: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
+    may_use_reserve: Option<KeyRegistry<PublicKey>>,
+    shutdown: CancellationToken,
+) {
     let handler = Handler { metadata: NetworkMetadata::new(network_id), routes: routes.prepare() };
-    let table = ConnectionTable::new(compute_max_connections(), Arc::new(is_registered));
+    let table = ConnectionTable::with_reserve(
+        compute_max_connections(),
+        Arc::new(is_registered),
+        may_use_reserve,
+    );
     match listener {
         Listener::Tcp(listener) => {
             let accept = accept_connections(listener, &key, handler, table, None);

@@ -120,9 +120,7 @@ struct EchoStream {
 
 impl EchoStream {
     fn send_bytes(&self, bytes: Vec<u8>) {
-        self.sender
-            .unbounded_send(SubmitRequest { commands: vec![bytes.into()] })
-            .unwrap();
+        self.sender.unbounded_send(SubmitRequest { commands: vec![bytes.into()] }).unwrap();
     }
 
     async fn receive_bytes(&mut self) -> Result<Bytes, Status> {

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use kairn_api::{
-    Connector, Listener, NetworkConfig, Prioritization, create_settlement_server, serve,
+    Connector, Listener, NetworkConfig, Prioritization, create_settlement_server,
+    serve_with_reserve,
 };
 use kairn_consensus::{Consensus, ConsensusConfig};
 use kairn_coordinator::flow::fit_batch_to_memory;
@@ -258,13 +259,19 @@ pub(crate) async fn run_replica_with_console(
         .add_service(service.to_relay_server())
         .add_service(peer::proto::backup_server::BackupServer::new(service))
         .add_service(peer::create_server(node.clone()));
-    let peers = node.peers.clone();
-    let server = serve(
+    let (peers, reserve_node) = (node.peers.clone(), node.clone());
+    let may_use_reserve = Arc::new(move |key: &_| {
+        reserve_node.peers.has_key(key)
+            || reserve_node.get_directory().find_principal(key)
+                == Some(kairn_protocol::Principal::Operator)
+    });
+    let server = serve_with_reserve(
         listener,
         network_id,
         key,
         guard_routes(node.consensus.add_service(routes), node.peers.clone()),
         move |key| peers.is_registered(key),
+        Some(may_use_reserve),
         CancellationToken::new(),
     );
     tracing::info!(replica = %id, %network_id, snapshot_index = state.index, "started");
