@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use kairn_protocol::{
     AssetId, BatchId, BatchReport, CertificateChain, Digest, Genesis, HistoryEpochId, LogIndex,
-    MemberId, RULES_4, StreamId, TradeId,
+    MemberId, RULES_5, StreamId, TradeId,
 };
 use serde::Serialize;
 
@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// The ledger may implement newer rules than the auditor does.
-const NEWEST_AUDITED_RULES: u32 = RULES_4;
+const NEWEST_AUDITED_RULES: u32 = RULES_5;
 
 /// The totals of the audited history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

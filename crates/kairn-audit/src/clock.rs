@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kairn_protocol::{Genesis, Parameters, RULES_4, TradeDate};
+use kairn_protocol::{Genesis, Parameters, RULES_4, RULES_5, TradeDate};
+
+/// From rules 5, a date keeps its ids for batch intervals of this sum after it could have lost them.
+const DROP_DELAY_MS: u64 = 21_600_000;
 
 pub(crate) struct Clock {
     time_ms: u64,
@@ -14,6 +17,8 @@ pub(crate) struct Clock {
     pub(crate) traded_dates: BTreeSet<TradeDate>,
     /// Whether a `RewindClock` has applied since the last `Freeze`.
     pub(crate) is_rewind_due: bool,
+    /// The newest date that each of the latest freezes could have dropped, and the sum of their intervals.
+    delayed_drop: Option<(TradeDate, u64)>,
 }
 
 impl Clock {
@@ -29,6 +34,7 @@ impl Clock {
             },
             traded_dates: BTreeSet::new(),
             is_rewind_due: false,
+            delayed_drop: None,
         }
     }
 
@@ -42,6 +48,7 @@ impl Clock {
         if std::mem::take(&mut self.is_rewind_due) {
             self.time_ms = self.time_ms.min(time_ms);
             self.retention_floor = self.index_floor;
+            self.delayed_drop = None;
         }
         let latest_ms = self.time_ms.saturating_add(parameters.max_clock_step_ms);
         self.time_ms = time_ms.clamp(self.time_ms, latest_ms);
@@ -50,9 +57,21 @@ impl Clock {
         if rules_version < RULES_4 {
             self.index_floor = self.retention_floor;
         }
-        let mut excess_dates =
-            self.traded_dates.iter().rev().skip(usize::from(parameters.retention_days) + 1);
-        if let Some(dropped) = excess_dates.find(|date| **date < self.retention_floor) {
+        let kept_count =
+            usize::from(parameters.retention_days) + 1 + usize::from(rules_version >= RULES_5);
+        let mut excess_dates = self.traded_dates.iter().rev().skip(kept_count).copied();
+        let mut dropped = excess_dates.find(|date| *date < self.retention_floor);
+        if rules_version >= RULES_5 {
+            self.delayed_drop = dropped.map(|date| {
+                let (earlier_date, delay_ms) = self.delayed_drop.unwrap_or((date, 0));
+                (date.min(earlier_date), delay_ms + parameters.batch_interval_ms)
+            });
+            dropped = self
+                .delayed_drop
+                .take_if(|(_, delay_ms)| *delay_ms >= DROP_DELAY_MS)
+                .map(|it| it.0);
+        }
+        if let Some(dropped) = dropped {
             self.index_floor = self.index_floor.max(TradeDate(dropped.0 + 1));
         }
         self.traded_dates.retain(|date| *date >= self.index_floor);

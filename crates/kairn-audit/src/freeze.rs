@@ -39,7 +39,7 @@ impl Auditor {
             (self.get_active_rules(), self.schedule.get_rules_version(batch_id));
         self.clock.apply_freeze(time_ms, &self.directory.parameters, version);
         self.pending.start_next_batch();
-        if previous_version < RULES_4 {
+        if previous_version != version {
             self.expect_broadcast("RulesActivated", &Event::RulesActivated { version }, streams)?;
         }
 

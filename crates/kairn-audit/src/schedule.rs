@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kairn_protocol::{BatchId, Genesis, Parameters, RULES_4};
+use kairn_protocol::{BatchId, Genesis, Parameters, RULES_4, RULES_5, TradeDate};
 
 /// From rules 4, a `Freeze` that is early by at most this, or by at most an interval, is on time.
 const MIN_EARLY_TOLERANCE_MS: u64 = 60_000;
@@ -57,6 +57,11 @@ impl Schedule {
             if is_on_time { 0 } else { lateness_ms.checked_div_euclid(interval_ms)? };
         let next_close_ms = i128::from(close_ms) + (skipped_count + 1) * interval_ms;
         self.next_close_ms = Some(next_close_ms.try_into().unwrap_or(u64::MAX));
+        if self.get_rules_version(batch_id) >= RULES_5
+            && TradeDate::from_time_ms(time_ms) > TradeDate::from_time_ms(close_ms)
+        {
+            return Some(time_ms);
+        }
         Some(if has_rules_4 && !is_on_time { close_ms.min(time_ms) } else { close_ms })
     }
 

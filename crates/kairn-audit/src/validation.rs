@@ -6,7 +6,8 @@
 use hashbrown::{HashMap, HashSet};
 use kairn_protocol::{
     Agreement, AgreementMode, AssetAmount, AssetId, BatchAuthorisation, BatchId, Command,
-    FIRST_RULES_VERSION, MemberAdmission, MemberId, Principal, PublicKey, RULES_4, TradeGroup,
+    FIRST_RULES_VERSION, MemberAdmission, MemberId, Principal, PublicKey, RULES_4, RULES_5,
+    TradeGroup,
     limits::{MAX_AMOUNT, MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_GROUP_TRADES, MAX_MEMBERS},
 };
 
@@ -36,6 +37,7 @@ impl Auditor {
         let command = command.ok_or(to_violation("its payload is malformed"))?;
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let required_rules = match command {
+            Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
             _ if decoded.history_epoch.is_some() => RULES_4,
             Command::Fence | Command::RevokeAuditor { .. } => 2,
             Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,

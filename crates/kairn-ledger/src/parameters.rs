@@ -1,15 +1,18 @@
 //! The ranges of the network's parameters.
 
 use kairn_protocol::{
-    DAY_MS, Parameters,
+    DAY_MS, Parameters, RULES_5,
     limits::{MAX_BATCH_TRADES, MAX_GROUP_TRADES},
 };
 
 /// Checks that each parameter is in the range in which batches keep settling.
-pub fn validate_parameters(parameters: &Parameters) -> Result<(), String> {
+pub fn validate_parameters(parameters: &Parameters, rules_version: u32) -> Result<(), String> {
     let numbered_trade_count = u64::from(MAX_BATCH_TRADES);
     // The group that fills a batch is accepted whole, and its trades need numbers too.
     let largest_batch = numbered_trade_count - MAX_GROUP_TRADES as u64;
+    // The ledger's clock catches up after an outage only by the excess of its step over the interval.
+    let min_clock_step_ms =
+        parameters.batch_interval_ms.saturating_mul(if rules_version >= RULES_5 { 2 } else { 1 });
     let ranges = [
         ("batch_interval_ms", parameters.batch_interval_ms, 1, DAY_MS),
         ("funding_timeout_ms", parameters.funding_timeout_ms, 1, 3_600_000),
@@ -17,8 +20,7 @@ pub fn validate_parameters(parameters: &Parameters) -> Result<(), String> {
         ("max_retry_trades", parameters.max_retry_trades.into(), 1, numbered_trade_count),
         ("max_pending_trades", parameters.max_pending_trades, 1, u64::MAX),
         ("retention_days", parameters.retention_days.into(), 5, 3660),
-        // With a smaller step the ledger's clock would fall behind for ever.
-        ("max_clock_step_ms", parameters.max_clock_step_ms, parameters.batch_interval_ms, u64::MAX),
+        ("max_clock_step_ms", parameters.max_clock_step_ms, min_clock_step_ms, u64::MAX),
     ];
     for (name, value, minimum, maximum) in ranges {
         if !(minimum..=maximum).contains(&value) {

@@ -265,7 +265,10 @@ fn decode_payload(
     };
     let request_key = parts.get_effective_key();
     let PayloadParts { command, holds_conflicts, history_epoch, .. } = parts;
-    let required_rules = if holds_conflicts || history_epoch.is_some() {
+    let required_rules = if history_epoch.is_some() && matches!(command, Command::SetPaused { .. })
+    {
+        RULES_5
+    } else if holds_conflicts || history_epoch.is_some() {
         RULES_4
     } else {
         command.get_required_rules()

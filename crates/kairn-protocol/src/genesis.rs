@@ -57,8 +57,8 @@ pub struct Parameters {
     pub max_batch_trades: u32,
     /// The most rolled trades that rejoin one batch before rules 4.
     pub max_retry_trades: u32,
-    /// The most rolled trades that one submitter may have. A quarter of it is the most unsettled trades
-    /// that it may have with one counterparty. Before rules 4, it limits all its unsettled trades.
+    /// The most unsettled trades that one submitter may have; under rules 4, the most rolled trades. From
+    /// rules 4, a quarter of it is the most unsettled trades that it may have with one counterparty.
     pub max_pending_trades: u64,
     /// The number of days before the ledger's date for which trades are accepted; at least 5.
     pub retention_days: u16,

@@ -113,7 +113,7 @@ impl Scenario {
             batch_interval_ms,
             funding_timeout_ms: funding_timeout_ms.clamp(1, MAX_FUNDING_TIMEOUT_MS),
             is_readmission_enabled,
-            max_clock_step_ms: defaults.max_clock_step_ms.max(batch_interval_ms),
+            max_clock_step_ms: defaults.max_clock_step_ms.max(batch_interval_ms.saturating_mul(2)),
             ..defaults
         }
     }

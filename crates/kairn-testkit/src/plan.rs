@@ -95,7 +95,8 @@ impl RunPlan {
         let interval_ms = self.scenario.settings.batch_interval_ms as f64 / speed;
         let batch_interval_ms = (interval_ms.round() as u64).max(1);
         ensure!(batch_interval_ms <= DAY_MS, "speed {speed} makes the batch interval exceed a day");
-        let max_clock_step_ms = self.parameters.max_clock_step_ms.max(batch_interval_ms);
+        let max_clock_step_ms =
+            self.parameters.max_clock_step_ms.max(batch_interval_ms.saturating_mul(2));
         self.parameters = Parameters { batch_interval_ms, max_clock_step_ms, ..self.parameters };
         Ok(self)
     }

@@ -20,6 +20,8 @@ struct Generator {
     rng: Xoshiro256PlusPlus,
     /// The newest rules that the replicas and member nodes implement.
     installed_rules: u32,
+    /// The rules that the operator tries to activate.
+    target_rules: u32,
     /// Each row with its submitter.
     submitted_rows: Vec<(MemberId, Row)>,
     accepted_trades: Vec<Trade>,
@@ -28,20 +30,26 @@ struct Generator {
     last_sequences: BTreeMap<Principal, u64>,
 }
 
+pub const FIRST_RULES_5_SEED: u64 = 120;
+
 /// Returns a network whose last entry is a `Settle`. By `seed % 3`, it keeps rules 3, starts with
-/// rules 4, or is upgraded.
+/// rules 4, or is upgraded. From [`FIRST_RULES_5_SEED`], read rules 4 and 5 for rules 3 and 4.
 pub fn generate_history(seed: u64) -> Network {
+    let target_rules = if seed < FIRST_RULES_5_SEED { RULES_4 } else { RULES_5 };
+    let has_long_interval = target_rules == RULES_5 && seed.is_multiple_of(5);
     let parameters = Parameters {
+        batch_interval_ms: if has_long_interval { 2 * 3_600_000 } else { 10_000 },
         max_retry_trades: if seed.is_multiple_of(2) { 1000 } else { 8 },
         max_pending_trades: if seed.is_multiple_of(7) { 10 } else { 1000 },
         max_clock_step_ms: if seed % 5 < 2 { 7 * DAY_MS } else { 3_600_000 },
         ..Parameters::default()
     };
-    let installed_rules = if seed % 3 == 1 { RULES_4 } else { 3 };
+    let installed_rules = if seed % 3 == 1 { target_rules } else { target_rules - 1 };
     let mut generator = Generator {
         network: Network::with_genesis(installed_rules, 3, 4, 80, parameters),
         rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         installed_rules,
+        target_rules,
         submitted_rows: Vec::new(),
         accepted_trades: Vec::new(),
         delayed_commands: Vec::new(),
@@ -49,7 +57,7 @@ pub fn generate_history(seed: u64) -> Network {
     };
     for step in 0..STEP_COUNT {
         if seed % 3 == 2 && step == STEP_COUNT / 4 {
-            generator.installed_rules = RULES_4;
+            generator.installed_rules = target_rules;
         }
         generator.apply_step();
         while generator.rng.random_bool(0.5) && generator.network.ledger.prepare_step() {}
@@ -341,7 +349,7 @@ impl Generator {
         let first_batch = BatchId(
             self.network.get_pipeline().last_frozen.0 + self.draw_item(&[0, 1, 1, 1, 2, 3]),
         );
-        let version = self.draw_item(&[3, RULES_4, RULES_4, RULES_4, RULES_4]);
+        let version = self.target_rules - self.draw_item(&[1, 0, 0, 0, 0]);
         self.send_command(Principal::Operator, &Command::ActivateRules { version, first_batch });
     }
 

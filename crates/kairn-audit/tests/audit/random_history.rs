@@ -7,7 +7,7 @@ use kairn_audit::Auditor;
 use kairn_protocol::*;
 
 use crate::{
-    generator::generate_history,
+    generator::{FIRST_RULES_5_SEED, generate_history},
     history::audit_chunks,
     network::{Network, derive_key},
 };
@@ -38,7 +38,7 @@ fn describe_event(event: &Event) -> String {
 fn every_history_of_the_ledger_passes() {
     let (mut settled, mut cancelled, mut pending) = (0, 0, 0);
     let mut missing_variants: BTreeSet<_> = EXPECTED_VARIANTS.split_whitespace().collect();
-    for seed in 0..120 {
+    for seed in 0..2 * FIRST_RULES_5_SEED {
         let network = generate_history(seed);
         let auditor = Auditor::new(&network.genesis).with_threads(seed as usize % 3);
         let auditor = auditor.with_trade_id_limit([1 << 20, 16, 1, 100][seed as usize % 4]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kairn_protocol::{
     BatchId, CertificateChain, Genesis, HistoryEpoch, HistoryEpochId, LogIndex, PERMANENT_DATE,
-    Parameters, PipelineState, RULES_4, ReplicaId, ReplicaKey, SettleEntry, TradeDate,
+    Parameters, PipelineState, RULES_4, RULES_5, ReplicaId, ReplicaKey, SettleEntry, TradeDate,
     compute_backlog_digest, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettl
 
 /// From rules 4, a `Freeze` that is early by more than this, and than an interval, resets the schedule.
 const EARLY_FREEZE_TOLERANCE_MS: u64 = 60_000;
+/// From rules 5, the sum of the batch intervals for which a displaced date keeps its ids. A wrong
+/// clock does not shorten it, so the operator has this long to pause and rewind.
+const INDEX_EXPIRY_DELAY_MS: u64 = 6 * 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct History {
@@ -33,6 +36,13 @@ pub(super) struct ClockState {
     /// `None`, which stands for the retention floor, before rules 4.
     pub index_floor: Option<TradeDate>,
     pub is_rewind_due: bool,
+}
+
+/// A rise of the index floor that waits for [`INDEX_EXPIRY_DELAY_MS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IndexExpiry {
+    floor: TradeDate,
+    elapsed_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,13 +133,16 @@ impl Admission {
         state.last_frozen = batch_id;
         state.next_close_ms =
             Some(compute_next_close_ms(close_time_ms, time_ms, interval_ms, tolerance_ms));
-        if has_rules_4 && close_time_ms.saturating_sub(time_ms) > tolerance_ms {
+        // The close dates the batch, and a date's statement must not grow after that date has ended.
+        let is_date_missed = rules_version >= RULES_5
+            && TradeDate::from_time_ms(close_time_ms) < TradeDate::from_time_ms(time_ms);
+        if is_date_missed || (has_rules_4 && close_time_ms.saturating_sub(time_ms) > tolerance_ms) {
             close_time_ms = time_ms;
         }
         self.pipeline.max_collection_ms = Some(interval_ms);
         self.pipeline.collecting_trade_count = 0;
         if has_rules_4 {
-            self.move_reversible_clock(time_ms);
+            self.move_reversible_clock(time_ms, rules_version);
         } else {
             self.pipeline.advance_clock(time_ms, parameters);
         }
@@ -148,19 +161,42 @@ impl Admission {
 
     /// Only trades on newer dates displace a date from the index. A clock that is ahead therefore
     /// leaves the ids of the correct dates in it, and those dates can be accepted again.
-    fn move_reversible_clock(&mut self, time_ms: u64) {
+    fn move_reversible_clock(&mut self, time_ms: u64, rules_version: u32) {
         let (parameters, index_floor) = (self.directory.parameters(), self.index_floor());
         if std::mem::take(&mut self.clock.is_rewind_due) {
             self.pipeline.time_ms = self.pipeline.time_ms.min(time_ms);
             self.pipeline.retention_floor = index_floor;
+            self.index_expiry = None;
         }
         self.pipeline.advance_clock(time_ms, parameters);
         let newest_first =
             self.index_checksums.range(..PERMANENT_DATE).rev().map(|(date, _)| *date);
-        let mut displaced = newest_first.skip(usize::from(parameters.retention_days) + 1);
+        // The window also has today and tomorrow. Rules 4 count only one of them.
+        let extra_date_count = if rules_version >= RULES_5 { 2 } else { 1 };
+        let mut displaced =
+            newest_first.skip(usize::from(parameters.retention_days) + extra_date_count);
         let last_dropped = displaced.find(|date| *date < self.pipeline.retention_floor);
-        self.clock.index_floor =
-            Some(last_dropped.map_or(index_floor, |date| TradeDate(date.0 + 1)));
+        let mut next_floor = last_dropped.map(|date| TradeDate(date.0 + 1));
+        if rules_version >= RULES_5 {
+            next_floor = self.delay_index_expiry(next_floor, parameters.batch_interval_ms);
+        }
+        self.clock.index_floor = Some(next_floor.unwrap_or(index_floor));
+    }
+
+    /// Returns the next index floor, once a rise to at least that date has been due for long enough.
+    fn delay_index_expiry(
+        &mut self,
+        due_floor: Option<TradeDate>,
+        interval_ms: u64,
+    ) -> Option<TradeDate> {
+        let (earlier, due_floor) = (self.index_expiry.take(), due_floor?);
+        let floor = earlier.map_or(due_floor, |it| it.floor.min(due_floor));
+        let elapsed_ms = earlier.map_or(0, |it| it.elapsed_ms) + interval_ms;
+        if elapsed_ms >= INDEX_EXPIRY_DELAY_MS {
+            return Some(floor);
+        }
+        self.index_expiry = Some(IndexExpiry { floor, elapsed_ms });
+        None
     }
 
     pub(super) fn begin_epoch(

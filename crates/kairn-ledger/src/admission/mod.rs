@@ -6,6 +6,7 @@ mod entry_index;
 mod exposure;
 mod nodes;
 mod order;
+mod row_rules;
 mod signers;
 mod trades;
 
@@ -22,7 +23,7 @@ use kairn_protocol::{
 };
 
 use self::{
-    control::{ClockState, History, Pipeline},
+    control::{ClockState, History, IndexExpiry, Pipeline},
     entry_index::EntryIndex,
     exposure::Exposure,
     nodes::MemberNode,
@@ -54,6 +55,7 @@ pub struct Admission {
     nodes: BTreeMap<MemberId, MemberNode>,
     history: History,
     clock: ClockState,
+    index_expiry: Option<IndexExpiry>,
 }
 
 #[derive(Debug)]
@@ -83,6 +85,7 @@ impl Admission {
                 index_floor: (genesis.rules_version >= RULES_4).then_some(TradeDate(0)),
                 is_rewind_due: false,
             },
+            index_expiry: None,
         })
     }
 
@@ -145,7 +148,8 @@ impl Admission {
         let rules_version = self.get_active_rules();
         if command.required_rules > rules_version {
             // A restore pauses a network under any rules, and its replicas all know the command.
-            let is_pause = matches!(command.get_command(), Some(Command::SetPaused { .. }));
+            let is_pause = command.required_rules == RULES_4
+                && matches!(command.get_command(), Some(Command::SetPaused { .. }));
             if !(is_pause && self.history_epochs().len() > 1) {
                 command.discard_payload();
             }
@@ -168,15 +172,23 @@ impl Admission {
                 Err(rejection) => Some(Outcome::Rejected(rejection)),
                 Ok(Some(StoredResult::Deferred)) => return admit(command.signed, Action::Repeated),
                 Ok(Some(StoredResult::Outcome(outcome))) => Some(Outcome::clone(outcome)),
-                Ok(Some(StoredResult::Trades(acks))) => Some(Outcome::Applied(Receipt::Trades(
-                    self.restore_acks(acks, &command, index),
-                ))),
-                Ok(Some(StoredResult::ConflictingTrades(acks))) => {
-                    let action =
-                        Action::RepeatedConflicts(self.restore_acks(acks, &command, index));
-                    return admit(command.signed, action);
+                Ok(Some(
+                    stored @ (StoredResult::Trades(acks) | StoredResult::ConflictingTrades(acks)),
+                )) => {
+                    match (stored, self.restore_acks(acks, &command, index)) {
+                        // This rejection says nothing about the first outcome.
+                        (_, None) => Some(Outcome::Rejected(Rejection::SequenceOutsideWindow {
+                            next_sequence: self.get_next_sequence(signer),
+                        })),
+                        (StoredResult::Trades(_), Some(acks)) => {
+                            Some(Outcome::Applied(Receipt::Trades(acks)))
+                        }
+                        (_, Some(acks)) => {
+                            return admit(command.signed, Action::RepeatedConflicts(acks));
+                        }
+                    }
                 }
-                Ok(None) => self.find_refusal(&command).map(Outcome::Refused),
+                Ok(None) => self.find_refusal(&command, index).map(Outcome::Refused),
             };
         if let Some(outcome) = unrecorded_outcome {
             reply(outcome);
@@ -312,6 +324,7 @@ impl Admission {
         sections.insert("nodes", &self.nodes);
         sections.insert("history", &self.history);
         sections.insert("clock", &self.clock);
+        sections.insert("index_expiry", &self.index_expiry);
         let exposures = self.exposures.iter().enumerate();
         let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
         sections.insert("pair_counts", &pair_counts.collect::<Vec<_>>());
@@ -348,6 +361,7 @@ impl Admission {
             nodes: sections.take("nodes")?,
             history: sections.take("history")?,
             clock: sections.take("clock")?,
+            index_expiry: sections.take("index_expiry")?,
         };
         sections.finish().map(|()| admission)
     }

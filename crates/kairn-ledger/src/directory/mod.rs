@@ -72,7 +72,7 @@ fn format_isin(isin: &Isin) -> &str {
 
 impl Directory {
     pub(crate) fn new(genesis: &Genesis) -> Result<Self, InvalidGenesis> {
-        validate_parameters(&genesis.parameters).map_err(InvalidGenesis)?;
+        validate_parameters(&genesis.parameters, genesis.rules_version).map_err(InvalidGenesis)?;
         let replicas = &genesis.replicas;
         if !(1..=MAX_REPLICAS).contains(&replicas.len())
             || replicas[0].id == ReplicaId(0)

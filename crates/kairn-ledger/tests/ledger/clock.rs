@@ -70,3 +70,95 @@ fn rewind_corrects_a_genesis_time_that_is_ahead() {
     run_batch_at(&mut network, START_MS + 10_000);
     assert!(matches!(submit_on(&mut network, 0, "T1"), TradeAck::Accepted(_)));
 }
+
+/// Returns a network under rules 5 whose clock follows each `Freeze` by up to a day.
+fn create_network_with_daily_step() -> Network {
+    let mut network = Network::with_rules(RULES_5, 2, 1);
+    network.change_parameters(|parameters| parameters.max_clock_step_ms = DAY_MS);
+    network
+}
+
+#[test]
+fn trades_under_a_wrong_clock_close_no_date_for_six_hours_of_batches() {
+    for (interval_ms, is_today_open) in [(10_000, true), (6 * 3_600_000, false)] {
+        let mut network = create_network_with_daily_step();
+        network.change_parameters(|parameters| parameters.batch_interval_ms = interval_ms);
+        for day in 0..12 {
+            assert!(matches!(submit_on(&mut network, day, "T1"), TradeAck::Accepted(_)));
+            run_batch_at(&mut network, START_MS + u64::from(day + 1) * DAY_MS);
+            network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+        }
+        network.operate(Command::RewindClock);
+        run_batch_at(&mut network, START_MS);
+        let [repeat, new] = ["T1", "T2"].map(|trade_id| submit_on(&mut network, 0, trade_id));
+        match is_today_open {
+            true => {
+                assert!(matches!([repeat, new], [TradeAck::Duplicate(_), TradeAck::Accepted(_)]))
+            }
+            false => assert_eq!([repeat, new], [TOO_OLD; 2]),
+        }
+    }
+}
+
+#[test]
+fn clock_jump_alone_drops_no_date_of_a_full_window() {
+    let mut network = create_network_with_daily_step();
+    network.change_parameters(|parameters| parameters.batch_interval_ms = 6 * 3_600_000);
+    let submit_trades = |network: &mut Network| {
+        let dates = (TODAY.0 - 5..=TODAY.0 + 1).map(TradeDate);
+        let terms = build_purchase(BOB, BOND, 1, 1);
+        dates.map(|date| network.submit_row(ALICE, date, "T1", terms)).collect::<Vec<_>>()
+    };
+    submit_trades(&mut network);
+    (1..=4).for_each(|day| run_batch_at(&mut network, START_MS + day * DAY_MS));
+    network.operate(Command::RewindClock);
+    run_batch_at(&mut network, START_MS);
+    let acks = submit_trades(&mut network);
+    assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Duplicate(_))), "{acks:?}");
+}
+
+#[test]
+fn batch_that_freezes_after_midnight_has_the_later_date() {
+    for (rules_version, expected) in [(RULES_4, TODAY), (RULES_5, TradeDate(TODAY.0 + 1))] {
+        let mut network = Network::with_rules(rules_version, 2, 1);
+        assert!(network.freeze_at(START_MS + DAY_MS) && network.close_funding());
+        let close_time_ms = network.ledger.settlement().proposal().unwrap().result.close_time_ms;
+        assert_eq!(TradeDate::from_time_ms(close_time_ms), expected);
+    }
+}
+
+#[test]
+fn rules_5_need_a_clock_step_that_catches_up() {
+    let mut network = Network::new(2, 1);
+    let slow = Parameters { max_clock_step_ms: 19_999, ..Parameters::default() };
+    network.operate(Command::SetParameters(slow.clone()));
+    network.report_replica_rules(RULES_5);
+    for member in [ALICE, BOB] {
+        network.send(member, Command::ReportRules { version: RULES_5 });
+    }
+    let activation = Command::ActivateRules { version: RULES_5, first_batch: BatchId(9) };
+    assert_invalid(network.execute(Principal::Operator, activation.clone()));
+    network.change_parameters(|parameters| parameters.max_clock_step_ms = 20_000);
+    network.operate(activation);
+    assert_invalid(network.execute(Principal::Operator, Command::SetParameters(slow)));
+}
+
+#[test]
+fn repeated_match_is_never_rejected_for_its_date() {
+    let mut network = Network::new(2, 1);
+    network.change_parameters(|parameters| parameters.max_clock_step_ms = 7 * DAY_MS);
+    submit_on(&mut network, 0, "T1");
+    let group = build_group(TODAY, &[("T1", build_sale(ALICE, BOND, 1, 1))]);
+    let signed = network.sign(Principal::Member(BOB), &group);
+    let first_outcome = network.submit(&signed);
+    run_batch_at(&mut network, START_MS + 7 * DAY_MS);
+    assert_eq!(network.submit(&signed), first_outcome);
+
+    (2..=8).for_each(|day| _ = submit_on(&mut network, day, "T1"));
+    run_batch_at(&mut network, START_MS + 7 * DAY_MS + 10_000);
+    let outcome = network.submit(&signed);
+    assert!(
+        matches!(outcome, Outcome::Rejected(Rejection::SequenceOutsideWindow { .. })),
+        "{outcome:?}"
+    );
+}

@@ -60,3 +60,22 @@ fn epoch_begins_once_and_later_results_carry_it() {
     begin_epoch(&mut network, 6, LogIndex::MAX);
     assert_eq!(network.ledger.admission().history_epoch().first_index, network.ledger.log_index());
 }
+
+#[test]
+fn resumption_from_before_a_restore_does_not_end_its_pause() {
+    for rules_version in [RULES_4, RULES_5] {
+        let mut network = Network::with_rules(rules_version, 2, 1);
+        begin_epoch(&mut network, 5, LogIndex::MAX);
+        let mut resume_in_epoch = |id| {
+            let payload =
+                SignedCommand::encode_payload_in_epoch(&RESUME, None, Some(HistoryEpochId(id)));
+            let sequence = network.ledger.admission().get_next_sequence(Principal::Operator);
+            network.submit(&network.sign_payload(Principal::Operator, sequence, payload))
+        };
+        let outcomes = [0, 5].map(&mut resume_in_epoch);
+        match rules_version {
+            RULES_4 => outcomes.into_iter().for_each(assert_invalid),
+            _ => assert_eq!(outcomes, [Outcome::Rejected(Rejection::WrongHistoryEpoch), DONE]),
+        }
+    }
+}

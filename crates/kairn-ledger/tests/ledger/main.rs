@@ -20,6 +20,7 @@ mod network;
 mod order;
 mod pipeline;
 mod preparation;
+mod quotas;
 mod random_backlog;
 mod retry_slices;
 mod roll_reasons;

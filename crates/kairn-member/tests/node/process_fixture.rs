@@ -68,6 +68,10 @@ pub struct ProcessFixture {
 impl ProcessFixture {
     /// The replica's clock starts at `start_time_ms`.
     pub async fn start(start_time_ms: u64) -> Self {
+        Self::start_with_rules(start_time_ms, kairn_protocol::RULES_VERSION).await
+    }
+
+    pub async fn start_with_rules(start_time_ms: u64, rules_version: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -75,6 +79,7 @@ impl ProcessFixture {
             Parameters { batch_interval_ms: 200, retention_days: 60, ..Parameters::default() };
         let mut network = MemoryCluster::new(0, 1, parameters).config;
         (network.genesis.time_ms, network.replicas[0].address) = (start_time_ms, address.clone());
+        network.genesis.rules_version = rules_version;
         network.save(&directory.path().join("network.toml")).unwrap();
         let mut environment = Environment::from_system();
         let start = tokio::time::Instant::now();
@@ -111,8 +116,12 @@ impl ProcessFixture {
 
     /// Starts at noon of the machine's date, around which the node searches for a trade.
     pub async fn start_today() -> Self {
+        Self::start_today_with_rules(kairn_protocol::RULES_VERSION).await
+    }
+
+    pub async fn start_today_with_rules(rules_version: u32) -> Self {
         let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
-        Self::start(today.to_time_ms() + kairn_protocol::DAY_MS / 2).await
+        Self::start_with_rules(today.to_time_ms() + kairn_protocol::DAY_MS / 2, rules_version).await
     }
 
     pub fn connect(&self, name: &str) -> Client {

@@ -163,7 +163,8 @@ async fn statements_of_two_dates_join_and_verify_offline() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batch_is_in_the_statement_of_its_own_date_after_the_schedule_went_back() {
-    let fixture = ProcessFixture::start_today().await;
+    // Rules 5 give such a batch the date of its `Freeze`.
+    let fixture = ProcessFixture::start_today_with_rules(kairn_protocol::RULES_4).await;
     let (buyer, seller) = fixture.start_members().await;
     let (api, today) = (&buyer.api, fixture.date.to_string());
     seller.api.submit_trades(&[fixture.create_trade("before", 10)]).await.unwrap();

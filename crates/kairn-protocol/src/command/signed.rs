@@ -60,10 +60,10 @@ impl PayloadParts {
     }
 }
 
-/// A group has a shorter form of it, and a claim names nothing. `SetPaused` can apply before rules 4.
+/// A group has a shorter form of it, and a claim names nothing.
 fn accepts_history_epoch(command: &Command) -> bool {
     use Command::*;
-    !matches!(command, SubmitTrades(_) | ClaimEpoch { .. } | SetPaused { .. })
+    !matches!(command, SubmitTrades(_) | ClaimEpoch { .. })
 }
 
 impl SignedCommand {
@@ -82,7 +82,7 @@ impl SignedCommand {
         Self::encode_payload_in_epoch(command, request_key, None)
     }
 
-    /// With `history_epoch`, which needs rules 4, the payload ends with the eight bytes of that id.
+    /// With `history_epoch`, which needs rules 4, or rules 5 on `SetPaused`, the payload ends with the eight bytes of that id.
     /// Any other epoch rejects the command, and leaves its key unused.
     pub fn encode_payload_in_epoch(
         command: &Command,

@@ -70,7 +70,13 @@ impl Checker<'_> {
             };
             // The schedule returns if a majority's time has gone back.
             let has_returned = delay_ms < -tolerance_ms;
-            let expected = if has_returned && has_rules_4 { time_ms } else { next_close_ms as u64 };
+            let has_missed_date =
+                rules_version >= RULES_5 && time_ms / DAY_MS > next_close_ms as u64 / DAY_MS;
+            let expected = if (has_returned && has_rules_4) || has_missed_date {
+                time_ms
+            } else {
+                next_close_ms as u64
+            };
             check!(
                 verdict,
                 OrderedFinality,

@@ -42,8 +42,9 @@ impl Settings {
         let batch_interval_ms = random.choose_item([500, 800, 1_200]);
         let mut fault_kinds = random.shuffle_items(FaultKind::ALL.to_vec());
         fault_kinds.retain(|kind| kind.can_overlap());
-        // A network runs the rules before 4 until its operator activates the new ones.
-        let rules_version = if random.draw_bool(0.15) { RULES_4 - 1 } else { RULES_VERSION };
+        // A network runs earlier rules until its operator activates the newest.
+        let later_rules = if seed.is_multiple_of(5) { RULES_4 } else { RULES_VERSION };
+        let rules_version = if random.draw_bool(0.15) { RULES_4 - 1 } else { later_rules };
         fault_kinds.retain(|kind| rules_version >= RULES_4 || !FAULTS_OF_RULES_4.contains(kind));
         let gateway_count =
             if rules_version >= RULES_4 { random.choose_item([0, 0, 1, 2, 3]) } else { 0 };

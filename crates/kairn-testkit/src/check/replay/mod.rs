@@ -219,7 +219,7 @@ impl Replay {
                 }
             }
             Event::RulesActivated { .. } => {
-                self.history.first_rules_4_batch = Some(self.last_frozen.next())
+                self.history.first_rules_4_batch.get_or_insert(self.last_frozen.next());
             }
             Event::FundingCalled(call) => self.freeze_batch(*call),
             Event::FundingClosed { batch_id } => {

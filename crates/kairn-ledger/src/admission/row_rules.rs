@@ -1,0 +1,111 @@
+//! The rules that decide one row of a trade group. They change nothing.
+
+use kairn_protocol::{
+    AgreementMode, AssetId, BatchId, FIRST_RULES_VERSION, MemberId, RULES_4, Trade, TradeNumber,
+    TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+};
+
+use super::{entry_index::EntryIndex, exposure::Exposure};
+use crate::{Directory, prepare::PreparedRow};
+
+/// A row that is not rejected.
+pub(super) enum RowVerdict {
+    /// It adds a trade, under an agreement of this mode.
+    New(AgreementMode),
+    Duplicate(TradeNumber),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RowRules {
+    pub batch_id: BatchId,
+    pub active_rules: u32,
+    /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
+    pub rejects_padded_ids: bool,
+    pub submitter: MemberId,
+}
+
+impl RowRules {
+    #[inline(always)]
+    pub fn check_row(
+        &self,
+        directory: &Directory,
+        row: &PreparedRow,
+        exposure: &Exposure,
+        index: &EntryIndex,
+    ) -> Result<RowVerdict, TradeRejection> {
+        let terms = &row.terms;
+        self.check_terms(directory, terms)?;
+        let first = index.find_first_trade(row.lookup_index);
+        let own_trade = match first {
+            Some(_) if self.active_rules >= RULES_4 => {
+                index.find_member_trade(row.lookup_index, self.submitter)
+            }
+            _ => first,
+        };
+        match own_trade {
+            Some(own) if own == self.create_record(directory, row, own.number, index) => {
+                return Ok(RowVerdict::Duplicate(own.number));
+            }
+            Some(_) => return Err(TradeRejection::ConflictingTerms),
+            None => {}
+        }
+        if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
+            return Err(TradeRejection::PaddedTradeId);
+        }
+        if directory.is_suspended(self.submitter) || directory.is_suspended(terms.counterparty) {
+            return Err(TradeRejection::MemberSuspended);
+        }
+        let mode =
+            exposure.get_limit(terms.counterparty).get_mode().ok_or(TradeRejection::NoAgreement)?;
+        exposure.check_limit(terms.counterparty, terms.amount)?;
+        // This is the last rule, so a wrong guess of the counterparty's ids is a trade that it sees.
+        if first.is_some()
+            && index.find_member_trade(row.lookup_index, terms.counterparty).is_some()
+        {
+            return Err(TradeRejection::ConflictingTerms);
+        }
+        Ok(RowVerdict::New(mode))
+    }
+
+    #[inline(always)]
+    pub fn create_record(
+        &self,
+        directory: &Directory,
+        row: &PreparedRow,
+        number: TradeNumber,
+        index: &EntryIndex,
+    ) -> TradeRecord {
+        let Trade { buyer, seller, .. } = row.terms.to_trade(self.submitter, number);
+        // The hash follows the rules that were active when the trade was accepted.
+        let rules_version = match number.batch_id() {
+            batch_id if batch_id == self.batch_id => self.active_rules,
+            batch_id => directory.get_rules_version(BatchId(batch_id.0 - 1)),
+        };
+        let get_key = || index.get_trade_key(row.lookup_index);
+        let terms_hash = match rules_version {
+            RULES_4.. => row.terms_hash,
+            FIRST_RULES_VERSION => get_key().hash_terms_by_first_rules(&row.terms),
+            _ => get_key().hash_terms(&row.terms),
+        };
+        TradeRecord { number, terms_hash, buyer, seller }
+    }
+
+    #[inline]
+    fn check_terms(&self, directory: &Directory, terms: &TradeTerms) -> Result<(), TradeRejection> {
+        if terms.counterparty.to_index() >= directory.member_count() {
+            Err(TradeRejection::UnknownMember)
+        } else if terms.counterparty == self.submitter {
+            Err(TradeRejection::SelfTrade)
+        } else if terms.instrument == AssetId::CASH
+            || terms.instrument.to_index() >= directory.asset_count()
+        {
+            Err(TradeRejection::UnknownInstrument)
+        } else if !(1..=MAX_AMOUNT).contains(&terms.quantity) {
+            Err(TradeRejection::InvalidQuantity)
+        } else if !(1..=MAX_AMOUNT).contains(&terms.amount) {
+            Err(TradeRejection::InvalidAmount)
+        } else {
+            Ok(())
+        }
+    }
+}

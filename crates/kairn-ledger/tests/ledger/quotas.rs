@@ -1,0 +1,56 @@
+//! The quotas of rules 5 refuse only rows that would add a trade.
+
+use kairn_protocol::*;
+
+use crate::network::*;
+
+const PENDING_QUOTA: Outcome = Outcome::Refused(Refusal::PendingQuota);
+
+/// Returns networks in which `ALICE` has no room for a purchase from `BOB`, each with its refusal.
+/// `BOB` has submitted the unmatched trade `B`, and `ALICE` the trade `A`.
+fn create_full_networks() -> [(Network, Refusal); 3] {
+    [(4, u32::MAX >> 6, 0), (5, u32::MAX >> 6, 2), (100, 2, 0)].map(
+        |(quota, batch_limit, other_count)| {
+            let mut network = Network::with_rules(RULES_5, 4, 1);
+            network.send(ALICE, build_agreement(BOB, AgreementLimit::MatchedUnlimited));
+            network.submit_flagged_row(BOB, "B", build_sale(ALICE, BOND, 1, 1));
+            network.submit_flagged_row(ALICE, "A", build_purchase(BOB, BOND, 1, 1));
+            for seller in [CAROL, MemberId(3)].repeat(other_count) {
+                network.trade(ALICE, build_purchase(seller, BOND, 1, 1));
+            }
+            network.change_parameters(|it| {
+                (it.max_pending_trades, it.max_batch_trades) = (quota, batch_limit)
+            });
+            (network, if batch_limit == 2 { Refusal::BatchFull } else { Refusal::PendingQuota })
+        },
+    )
+}
+
+#[test]
+fn row_that_adds_no_trade_is_answered_without_room() {
+    let terms = build_purchase(BOB, BOND, 1, 1);
+    for (mut network, refusal) in create_full_networks() {
+        let mixed_group = build_group(TODAY, &[("B", terms), ("new", terms)]);
+        assert_eq!(network.send(ALICE, mixed_group), Outcome::Refused(refusal));
+        let conflict = network.submit_flagged_row(ALICE, "B", build_purchase(BOB, BOND, 1, 2));
+        assert_eq!(conflict, TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+        for trade_id in ["A", "B"] {
+            let ack = network.submit_flagged_row(ALICE, trade_id, terms);
+            assert!(matches!(ack, TradeAck::Duplicate(_)), "{trade_id}: {ack:?}");
+        }
+        network.operate(Command::SetSuspended { member: BOB, is_suspended: true });
+        let ack = network.submit_flagged_row(ALICE, "new", terms);
+        assert_eq!(ack, TradeAck::Rejected(TradeRejection::MemberSuspended));
+    }
+}
+
+#[test]
+fn trades_in_flight_count_against_max_pending_trades() {
+    let mut network = Network::with_rules(RULES_5, 7, 1);
+    network.change_parameters(|parameters| parameters.max_pending_trades = 8);
+    let outcomes = [1, 2, 3, 4, 5, 6].map(|seller| {
+        network.submit_trades(ALICE, [build_purchase(MemberId(seller), BOND, 1, 1); 2])
+    });
+    assert_eq!(outcomes.map(|it| it == PENDING_QUOTA), [false, false, false, false, true, true]);
+    assert_eq!(network.run_batch().trade_count, 8);
+}
