@@ -1,6 +1,8 @@
 """Funding a batch from its projection."""
 
 import json
+import os
+import signal
 from dataclasses import astuple
 
 import pytest
@@ -72,3 +74,39 @@ def test_projection_follows_holds_limits_and_the_funding_switch(buyer, seller, c
         "paused",
         "funding_stopped",
     ]
+
+
+@pytest.fixture
+def suspended_seller_node(cluster):
+    pid = cluster.find_node_pid(SELLER)
+    os.kill(pid, signal.SIGSTOP)
+    yield
+    os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.usefixtures("suspended_seller_node")
+def test_frozen_debit_needs_its_own_balance_and_uses_the_daily_limit_once(
+    cluster, buyer, create_trade
+):
+    # The seller does not answer its call, which keeps the funding of the batch open.
+    options = ["--funding-timeout-ms=600000", "--batch-interval-ms=600000"]
+    cluster.run_command("operator", "parameters", *options)
+    buyer.authorise("EUR", 500, idempotency_key="cap")
+    frozen_batch = buyer.submit_trade(create_trade(amount=4900)).batch_id
+    cluster.run_command("operator", "resume")
+
+    def is_batch_authorised():
+        calls = buyer.list_funding_calls()
+        return any(it.batch_id == frozen_batch and it.authorised_cash for it in calls)
+
+    assert any(is_batch_authorised() for _ in kairn.transport.iterate_attempts(60))
+    sale = create_trade(buyer=SELLER, seller=BUYER, amount=4900)
+    buyer.submit_trade(sale)
+    cash = buyer.get_projection().assets[0]
+    assert (cash.shortfall, cash.surplus, cash.unauthorised) == (3900, 0, 0)
+
+    buyer.hold_trade(sale.trade_id, sale.trade_date)
+    buyer.submit_trade(create_trade(amount=600))
+    projection = buyer.get_projection()
+    assert (projection.assets[0].shortfall, projection.assets[0].unauthorised) == (4500, 0)
+    assert kairn.Limit("standing_cap", "EUR", 500, 500, 0) in projection.limits

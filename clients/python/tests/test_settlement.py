@@ -222,3 +222,12 @@ def test_statement_cannot_hide_a_second_array_of_trades(
     path.write_text(text.replace(anchor, f'{anchor}"{key}":{{\n"trades":[\n{invented}\n]}},', 1))
     with pytest.raises(kairn.VerificationError):
         kairn.verify_statement_file(path, cluster.network, cluster.executable)
+
+
+def test_statement_of_today_is_reported_as_incomplete(cluster, buyer, build_trade, tmp_path):
+    settle_trade(buyer, build_trade())
+    path = tmp_path / "statement.json"
+    buyer.save_statement(datetime.now(UTC).date(), path)
+    assert json.loads(path.read_text())["is_complete"] is False
+    assert not kairn.verify_statement_file(path, cluster.network, cluster.executable).is_complete
+    assert "INCOMPLETE" in cluster.run_command("verify", path)

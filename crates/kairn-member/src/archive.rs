@@ -6,11 +6,13 @@
 //! statements/2027-01-08/backlog-40 the earlier opening that has that backlog instead
 //! statements/2027-01-08/000…042    the certified statement of batch 42, with its movements
 //! statements/2027-01-08/…043-…050  those of several batches that were stored together
+//! statements/2027-01-08/neighbour-39, earlier/ what the date's statement needs of other dates
 //! ```
 //!
 //! All of them can be rebuilt from the member's stream, and rewriting one changes nothing.
 
 mod backfill;
+mod other_dates;
 mod statements;
 mod writer;
 
@@ -18,7 +20,9 @@ use std::path::PathBuf;
 
 use kairn_protocol::{BatchId, Digest, TradeDate};
 
-pub(crate) use self::{backfill::Backfill, statements::StatementCache, writer::ArchiveWriter};
+pub(crate) use self::{
+    backfill::Backfill, other_dates::LinkedFile, statements::StatementCache, writer::ArchiveWriter,
+};
 use crate::{
     MemberError,
     books::{Checkpoint, DayOpening},
@@ -127,9 +131,21 @@ impl Disk {
         else {
             return Ok(Some(opening));
         };
-        let earlier =
-            self.read::<DayOpening>(&get_opening_file(source_date, Some(source_batch)))?;
+        let mut source = get_opening_file(source_date, Some(source_batch));
+        let mut earlier = self.read::<DayOpening>(&source)?;
+        if earlier.is_none() {
+            source.path = other_dates::get_link_path(date, &source.path);
+            earlier = self.read(&source)?;
+        }
         Ok(earlier.map(|earlier| DayOpening { backlog: earlier.backlog, ..opening }))
+    }
+
+    /// Returns the first batch of each series of `date`, unless format 1 stored it.
+    pub fn list_openings(&self, date: TradeDate) -> Result<Vec<BatchId>, MemberError> {
+        let directory = self.resolve(get_day_directory(date));
+        let names = self.environment.file_system.list_directory(&directory)?;
+        let ids = names.iter().filter_map(|name| name.strip_prefix("opening-")?.parse().ok());
+        Ok(ids.map(BatchId).collect())
     }
 
     /// Returns the dates that have statements, in ascending order.

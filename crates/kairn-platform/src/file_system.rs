@@ -67,6 +67,11 @@ pub trait FileSystem: Send + Sync {
         Ok(Some(contents))
     }
 
+    /// Replaces `to` with a hard link to `from`, or with a copy. The caller syncs the directory.
+    fn link_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.replace_file(to, &self.read_file(from)?.ok_or(io::ErrorKind::NotFound)?)
+    }
+
     /// Replaces `path` with `contents`, atomically and durably.
     fn replace_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         self.replace_file_with(path, &mut |file| file.write_all_at(contents, 0))

@@ -98,6 +98,13 @@ impl FileSystem for LocalFileSystem {
         add_path(fs::remove_file(path), path)
     }
 
+    fn link_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        if to.exists() {
+            self.remove_file(to)?;
+        }
+        add_path(fs::hard_link(from, to), to)
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         if path.is_dir() {
             return Ok(());

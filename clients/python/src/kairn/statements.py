@@ -53,6 +53,8 @@ class Statement:
     trades: list[FinalTrade] = field(default_factory=list)
     # False if `trades` omits those of batches that release 0.4.0 stored.
     has_all_trades: bool = False
+    # Whether the date has ended, and the statement has all its batches.
+    is_complete: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,8 @@ class VerificationReport:
     certified_bic: str | None = None
     trade_count: int = 0
     are_trades_certified: bool = False
+    # False if the date may have batches that the statement does not list.
+    is_complete: bool = False
     # None if the statement does not list the pending trades.
     pending_count: int | None = None
     # The first and the last of each omitted range of batches, which closed on other dates.

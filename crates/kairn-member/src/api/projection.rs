@@ -6,6 +6,7 @@ use axum::{Json, extract::State};
 use kairn_client::Directory;
 use kairn_protocol::{
     AssetId, BatchId, Holding, MemberId, RollReason, Side, TradeDate, TradeNumber,
+    limits::MAX_BATCHES_IN_FLIGHT,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -22,7 +23,8 @@ use crate::{Books, FundingPolicy, MemberNode};
 /// Trades of different stages do not offset each other in the worst case.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Stage {
-    Frozen,
+    /// With its index among the unsettled batches.
+    Frozen(usize),
     Collecting,
     /// Withheld, but it can join the batch without an action of the member.
     Contingent,
@@ -31,7 +33,8 @@ enum Stage {
 #[derive(Clone, Copy, Default)]
 struct Exposure {
     holding: Holding,
-    frozen_net: i128,
+    /// The net of the new trades of each unsettled batch, oldest first.
+    frozen_nets: [i128; MAX_BATCHES_IN_FLIGHT as usize],
     net: i128,
     worst_case_debit: u128,
 }
@@ -45,9 +48,24 @@ fn subtract_usage(limit: u64, used: u128) -> u64 {
 }
 
 impl Exposure {
-    fn compute_shortfall(&self) -> u128 {
-        to_debit(i128::from(self.holding.balance) + self.frozen_net + self.net)
+    /// Returns the balance that the batches need. A batch cannot pay with a later one's credit.
+    fn compute_peak_debit(&self) -> u128 {
+        let sums = self.frozen_nets.iter().chain([&self.net]).scan(0, |sum, net| {
+            *sum += net;
+            Some(*sum)
+        });
+        sums.map(to_debit).max().unwrap_or(0)
     }
+
+    fn compute_shortfall(&self) -> u128 {
+        self.compute_peak_debit().saturating_sub(self.holding.balance.into())
+    }
+}
+
+/// What decides the caps of an unsettled batch.
+struct FrozenCall {
+    authorised_cash: Option<u64>,
+    date: TradeDate,
 }
 
 #[derive(Default)]
@@ -58,7 +76,11 @@ struct Exposures {
     assets: BTreeMap<AssetId, Exposure>,
     /// The limit and the used value of each agreement that has a limit.
     agreements: BTreeMap<MemberId, (u64, u128)>,
-    daily_cash_paid: u64,
+    calls: Vec<FrozenCall>,
+    /// The date of the collecting batch.
+    date: TradeDate,
+    /// By the dates of `calls`, and by `date`.
+    daily_cash_paid: BTreeMap<TradeDate, u64>,
 }
 
 impl Exposures {
@@ -72,10 +94,15 @@ impl Exposures {
             agreements: limits
                 .filter_map(|it| Some((it.submitter, (it.limit.get_value()?, 0))))
                 .collect(),
-            daily_cash_paid: books.get_daily_cash_paid(date),
+            daily_cash_paid: (calls.iter().map(|it| it.date).chain([date]))
+                .map(|date| (date, books.get_daily_cash_paid(date)))
+                .collect(),
+            calls: (calls.iter())
+                .map(|it| FrozenCall { authorised_cash: it.authorised_cash, date: it.date })
+                .collect(),
+            date,
             ..Self::default()
         };
-        let frozen_batches = books.settled_batch().next()..batch_id;
         let mut legs = FxHashMap::<(Stage, MemberId, AssetId), i128>::default();
         for pending in books.iter_pending(TradeNumber(0)) {
             let (number, terms) = (pending.trade.number, pending.trade.terms);
@@ -92,8 +119,8 @@ impl Exposures {
                     continue;
                 }
                 Some(_) => Stage::Contingent,
-                None if frozen_batches.contains(&number.batch_id()) => Stage::Frozen,
-                None => Stage::Collecting,
+                None => (calls.iter().position(|it| it.call.batch_id == number.batch_id()))
+                    .map_or(Stage::Collecting, Stage::Frozen),
             };
             exposures.trade_count += u64::from(stage == Stage::Collecting);
             let sign = if terms.side == Side::Buy { 1 } else { -1 };
@@ -109,7 +136,7 @@ impl Exposures {
             let exposure = exposures.assets.entry(asset).or_default();
             exposure.worst_case_debit += to_debit(net);
             match stage {
-                Stage::Frozen => exposure.frozen_net += net,
+                Stage::Frozen(index) => exposure.frozen_nets[index] += net,
                 Stage::Collecting => exposure.net += net,
                 Stage::Contingent => {}
             }
@@ -120,6 +147,26 @@ impl Exposures {
             }
         }
         exposures
+    }
+
+    /// Returns the cash that the batches of `date` have debited, or will before the batch at `index`.
+    fn sum_committed_cash(&self, date: TradeDate, index: usize) -> u128 {
+        let earlier = self.calls.iter().zip(self.assets[&AssetId::CASH].frozen_nets).take(index);
+        let debits = earlier.filter(|(call, _)| call.date == date).map(|(_, net)| to_debit(net));
+        u128::from(self.daily_cash_paid[&date]) + debits.sum::<u128>()
+    }
+
+    /// Returns the cash cap of each unsettled batch and then of the collecting one, or `None` for a
+    /// batch that gets no authorisation.
+    fn list_cash_caps(&self, policy: Option<&FundingPolicy>) -> Vec<Option<u64>> {
+        let collecting = FrozenCall { authorised_cash: None, date: self.date };
+        let caps = self.calls.iter().chain([&collecting]).enumerate().map(|(index, call)| {
+            let committed_cash = self.sum_committed_cash(call.date, index);
+            let committed_cash = committed_cash.try_into().unwrap_or(u64::MAX);
+            let decide_cap = || Some(policy?.decide_funding(u128::MAX, committed_cash)?.cash_cap);
+            call.authorised_cash.or_else(decide_cap)
+        });
+        caps.collect()
     }
 
     /// `policy` is `None` while the node answers no funding call.
@@ -136,48 +183,44 @@ impl Exposures {
             });
         };
         let cash = self.assets[&AssetId::CASH];
-        let committed_cash = u128::from(self.daily_cash_paid) + to_debit(cash.frozen_net);
-        let mut cash_cap = if policy.is_some() { u64::MAX } else { 0 };
+        let committed_cash = self.sum_committed_cash(self.date, self.calls.len());
         for (kind, limit, used) in [
             (LimitKind::BatchCash, policy.and_then(|it| it.batch_cash_limit), 0),
             (LimitKind::DailyCash, policy.and_then(|it| it.daily_cash_limit), committed_cash),
         ] {
             let Some(limit) = limit else { continue };
-            cash_cap = cash_cap.min(subtract_usage(limit, used));
             add_limit(kind, names.get_asset_name(AssetId::CASH), limit, used + to_debit(cash.net));
         }
+        let cash_caps = self.list_cash_caps(policy);
         let mut assets = Vec::with_capacity(self.assets.len());
         for (&asset, exposure) in &self.assets {
             let Exposure {
                 holding: Holding { balance, standing_cap, .. },
-                frozen_net,
+                frozen_nets,
                 net,
                 worst_case_debit,
             } = *exposure;
-            let batch_cap =
-                if asset == AssetId::CASH || policy.is_none() { cash_cap } else { u64::MAX };
-            let [frozen_draw, draw] =
-                [frozen_net, net].map(|net| to_debit(net).saturating_sub(batch_cap.into()));
+            let nets = frozen_nets[..self.calls.len()].iter().chain([&net]);
+            let draws = nets.zip(&cash_caps).map(|(net, cash_cap)| match cash_cap {
+                None => to_debit(*net),
+                Some(cap) if asset == AssetId::CASH => to_debit(*net).saturating_sub((*cap).into()),
+                // An authorisation covers all the deliveries of its batch.
+                Some(_) => 0,
+            });
+            let draw: u128 = draws.sum();
             if standing_cap > 0 {
-                add_limit(
-                    LimitKind::StandingCap,
-                    names.get_asset_name(asset),
-                    standing_cap,
-                    frozen_draw + draw,
-                );
+                add_limit(LimitKind::StandingCap, names.get_asset_name(asset), standing_cap, draw);
             }
             assets.push(ProjectedAsset {
                 asset: names.get_asset_name(asset),
                 balance: U64(balance),
-                frozen_net: I128(frozen_net),
+                frozen_net: I128(frozen_nets.iter().sum()),
                 net: I128(net),
                 worst_case_debit: U128(worst_case_debit),
                 shortfall: U128(exposure.compute_shortfall()),
                 worst_case_shortfall: U128(worst_case_debit.saturating_sub(balance.into())),
-                surplus: U64(subtract_usage(balance, to_debit(frozen_net + net.min(0)))),
-                unauthorised: U128(
-                    draw.saturating_sub(subtract_usage(standing_cap, frozen_draw).into()),
-                ),
+                surplus: U64(subtract_usage(balance, exposure.compute_peak_debit())),
+                unauthorised: U128(draw.saturating_sub(standing_cap.into())),
             });
         }
         for (submitter, (limit, used)) in &self.agreements {

@@ -71,6 +71,14 @@ async fn build_response(
     parameters: StatementParameters,
 ) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
+    let today = TradeDate::from_time_ms(node.context().disk.environment.get_time_ms());
+    // A node that was cut off before midnight lacks the last batches, and cannot tell.
+    if date < today
+        && parameters.last_batch.is_none()
+        && node.read_books(|books| books.checkpoint().date).await <= date
+    {
+        state.get_current_node().await?;
+    }
     let checkpoint = node.read_books(|books| books.checkpoint().clone()).await;
     if !wait_for_archive(&node, NETWORK_TIMEOUT).await {
         return Err(ApiError::unavailable("the node has not stored all its statements yet"));
@@ -80,8 +88,9 @@ async fn build_response(
         return Err(ApiError::unavailable("the node cannot read the directory"));
     }
     let batches = parameters.first_batch.unwrap_or(0)..=parameters.last_batch.unwrap_or(u64::MAX);
-    let open =
-        move |reader| Day::open(reader, (&state.genesis, &directory), checkpoint, date, batches);
+    let open = move |reader| {
+        Day::open(reader, (&state.genesis, &directory), checkpoint, [date, today], batches)
+    };
     let (day, format) = (read_archive(&node, open).await?, parameters.format.unwrap_or_default());
     let (sender, mut receiver) = mpsc::channel(MAX_UNSENT_CHUNKS);
     tokio::task::spawn_blocking(move || {

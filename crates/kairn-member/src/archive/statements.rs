@@ -1,6 +1,6 @@
 //! The statement files. Batches that are stored together share one file, and so one sync.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
 
 use kairn_protocol::{BatchId, Position, TradeDate};
 
@@ -17,8 +17,8 @@ const MAX_FILE_BYTES: usize = 8 << 20;
 pub(crate) type StatementCache = parking_lot::Mutex<Vec<StatementRecord>>;
 
 /// A file of one batch holds its record, and any other a list of records.
-fn get_statement_file(date: TradeDate, batches: &RangeInclusive<u64>) -> ValueFile {
-    let (directory, first, last) = (get_day_directory(date), batches.start(), batches.end());
+pub(super) fn get_statement_file(directory: &Path, batches: &RangeInclusive<u64>) -> ValueFile {
+    let (first, last) = (batches.start(), batches.end());
     match first == last {
         true => ValueFile::new(directory.join(format!("{first:020}")), b"KAIRNMST"),
         false => ValueFile::new(directory.join(format!("{first:020}-{last:020}")), b"KAIRNMSL"),
@@ -40,23 +40,27 @@ impl Disk {
             file_bytes *= usize::from(is_same_file);
             is_same_file
         });
-        files.try_for_each(|records| self.write_statement_file(records))
+        files.try_for_each(|records| self.write_statement_file(records))?;
+        days.iter().for_each(|opening| self.store_other_dates(opening));
+        Ok(())
     }
 
     fn write_statement_file(&self, records: &[StatementRecord]) -> Result<(), MemberError> {
-        let (date, file_system) = (records[0].date, &self.environment.file_system);
-        file_system.create_directory(&self.resolve(get_day_directory(date)))?;
+        let (directory, file_system) =
+            (&get_day_directory(records[0].date), &self.environment.file_system);
+        file_system.create_directory(&self.resolve(directory))?;
         let batches = records[0].batch_id().0..=records[records.len() - 1].batch_id().0;
         if let [record] = records {
-            return self.write(&get_statement_file(date, &batches), record);
+            return self.write(&get_statement_file(directory, &batches), record);
         }
-        self.write(&get_statement_file(date, &batches), &records)?;
+        self.write(&get_statement_file(directory, &batches), &records)?;
         // A restart stores the batches after its checkpoint again.
         let _guard = self.statement_cache.lock();
-        for other in self.list_statement_files(date)? {
+        for other in self.list_statement_files(directory)? {
             if other != batches && batches.contains(other.start()) && batches.contains(other.end())
             {
-                file_system.remove_file(&self.resolve(get_statement_file(date, &other).path))?;
+                file_system
+                    .remove_file(&self.resolve(get_statement_file(directory, &other).path))?;
             }
         }
         Ok(())
@@ -68,7 +72,17 @@ impl Disk {
         date: TradeDate,
         batch_id: BatchId,
     ) -> Result<Option<StatementRecord>, MemberError> {
-        let mut result = self.read(&get_statement_file(date, &(batch_id.0..=batch_id.0)));
+        self.read_statement_in(&get_day_directory(date), date, batch_id)
+    }
+
+    /// `directory` is that of `date`, or has links to its files.
+    pub(super) fn read_statement_in(
+        &self,
+        directory: &Path,
+        date: TradeDate,
+        batch_id: BatchId,
+    ) -> Result<Option<StatementRecord>, MemberError> {
+        let mut result = self.read(&get_statement_file(directory, &(batch_id.0..=batch_id.0)));
         if matches!(result, Ok(Some(_))) {
             return result;
         }
@@ -79,9 +93,9 @@ impl Disk {
         if let Some(record) = find_record(&cache) {
             return Ok(Some(record));
         }
-        let files = self.list_statement_files(date)?.into_iter();
+        let files = self.list_statement_files(directory)?.into_iter();
         for batches in files.filter(|it| it.start() < it.end() && it.contains(&batch_id.0)) {
-            match self.read(&get_statement_file(date, &batches)) {
+            match self.read(&get_statement_file(directory, &batches)) {
                 Ok(records) => {
                     *cache = records.unwrap_or_default();
                     return Ok(find_record(&cache));
@@ -107,12 +121,11 @@ impl Disk {
         Ok(Some(net))
     }
 
-    fn list_statement_files(
+    pub(super) fn list_statement_files(
         &self,
-        date: TradeDate,
+        directory: &Path,
     ) -> Result<Vec<RangeInclusive<u64>>, MemberError> {
-        let names =
-            self.environment.file_system.list_directory(&self.resolve(get_day_directory(date)))?;
+        let names = self.environment.file_system.list_directory(&self.resolve(directory))?;
         let ranges = names.iter().filter_map(|name| {
             let (first, last) = name.split_once('-').unwrap_or((name, name));
             Some(first.parse().ok()?..=last.parse().ok()?)
@@ -122,7 +135,8 @@ impl Disk {
 
     /// Returns the batches of `date`, which [`Self::list_dates`] lists, in ascending order.
     pub fn list_batches(&self, date: TradeDate) -> Result<Vec<BatchId>, MemberError> {
-        let batches: BTreeSet<_> = self.list_statement_files(date)?.into_iter().flatten().collect();
+        let batches: BTreeSet<_> =
+            self.list_statement_files(&get_day_directory(date))?.into_iter().flatten().collect();
         Ok(batches.into_iter().map(BatchId).collect())
     }
 }

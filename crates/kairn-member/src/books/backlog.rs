@@ -20,7 +20,7 @@ pub(crate) struct Backlog(Arc<BTreeMap<BatchId, Arc<TradeTable>>>);
 #[derive(Clone, Debug, Default)]
 pub(super) struct BacklogNets {
     pub carried: NetTotals,
-    /// The trades that rolled for the member's own lack of cover.
+    /// The carried trades that rolled for the member's own lack of cover.
     pub uncovered: NetTotals,
     pub summary: BacklogSummary,
 }
@@ -50,9 +50,9 @@ impl Backlog {
                 summary.add_trade(table.get_number(index), 1);
                 if table.is_carried(index) {
                     carried.add_trade(table.get_terms(index));
-                }
-                if table.get_roll_reason(index).is_some_and(RollReason::is_own_shortage) {
-                    uncovered.add_trade(table.get_terms(index));
+                    if table.get_roll_reason(index).is_some_and(RollReason::is_own_shortage) {
+                        uncovered.add_trade(table.get_terms(index));
+                    }
                 }
             }
         }

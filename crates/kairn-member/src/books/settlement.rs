@@ -31,8 +31,6 @@ impl Books {
             };
             observer.on_settled(log_index, &SettledBatch { call, certified, statement, trades });
         }
-        let has_earlier_trades =
-            !verified.outcomes.earlier.is_empty() || self.frozen[0].call.carried.is_some();
         let batch = self.frozen.pop_front().expect("the batch was verified");
         let trades = Some(batch.period.trades.share_rows());
         self.backlog_nets = verified.backlog_nets;
@@ -67,10 +65,8 @@ impl Books {
         checkpoint.cursor = batch.freeze_index;
         checkpoint.settled_batch = batch.call.batch_id;
         checkpoint.settled_digest = verified.digest;
-        // A batch that froze before the previous one settled says nothing about its rolled trades.
-        if has_earlier_trades || !verified.statement.shortfalls.is_empty() {
-            checkpoint.shortfalls = verified.shortfalls;
-            checkpoint.extension.shortage_reasons = verified.shortage_reasons;
+        if let Some(shortfalls) = verified.shortfalls {
+            (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
         }
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);

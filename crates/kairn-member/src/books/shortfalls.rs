@@ -1,10 +1,23 @@
 //! What the member lacks for all its rolled trades. From rules 4 a statement gives that only for the
 //! trades that it lists, so the books compute it.
 
-use kairn_protocol::{AssetId, BatchAuthorisation, Position, RollReason, Side};
+use kairn_protocol::{
+    AssetId, BatchAuthorisation, BatchId, FundingCall, Position, RollReason, Side, TradeNumber,
+    limits::MAX_BATCHES_IN_FLIGHT,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Account, PendingTrade, add_positions};
+use super::{
+    Account, Books, FrozenBatch, Net, NetTotals, PendingTrade, TradeLocation, TradeTable,
+    add_positions, outcomes::Outcomes,
+};
+
+/// The most batches that follow a trade's own before one can carry it. A batch that is in flight with
+/// the trade's may carry the backlog, and the next one to do so freezes after that has settled.
+const MAX_UNCARRIED_BATCHES: u64 = 2 * (MAX_BATCHES_IN_FLIGHT - 1);
+
+/// The further cover that each asset needs, and why.
+pub(super) type Shortfalls = (Vec<(AssetId, u128)>, Option<ShortageReasons>);
 
 /// Why the member lacked cover in the last batch that had its rolled trades.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,7 +56,7 @@ pub(super) fn compute_shortfalls(
     authorisation: Option<&BatchAuthorisation>,
     settled: &[Position],
     uncovered: &[Position],
-) -> (Vec<(AssetId, u128)>, Option<ShortageReasons>) {
+) -> Shortfalls {
     if uncovered.is_empty() {
         return Default::default();
     }
@@ -72,4 +85,108 @@ pub(super) fn compute_shortfalls(
         securities: refine_reason(RollReason::OwnSecurities, for_securities.or(for_cash)),
     };
     (shortfalls, Some(reasons))
+}
+
+fn is_own_shortage(reason: Option<RollReason>) -> bool {
+    reason.is_some_and(RollReason::is_own_shortage)
+}
+
+/// The trades that a funding call starts or stops carrying, in ascending order.
+#[derive(Default)]
+pub(super) struct CarryChanges {
+    joined: Vec<TradeNumber>,
+    withdrawn: Vec<TradeNumber>,
+}
+
+impl CarryChanges {
+    pub fn new(call: &FundingCall) -> Self {
+        call.carried.as_ref().map_or_else(Self::default, |carried| Self {
+            joined: call.retried.iter().collect(),
+            withdrawn: carried.withdrawn.iter().collect(),
+        })
+    }
+
+    /// Returns whether the trade at `index` of `table` is carried after these changes.
+    fn is_carried(&self, table: &TradeTable, index: usize) -> bool {
+        let number = &table.get_number(index);
+        match table.is_carried(index) {
+            true => self.withdrawn.binary_search(number).is_err(),
+            false => self.joined.binary_search(number).is_ok(),
+        }
+    }
+}
+
+/// A trade keeps the reason of its last roll while it is held or suspended, but then needs no cover.
+/// So these count only the trades that a batch carries, or that are about to join one.
+impl Books {
+    /// Returns the net of the carried trades that wait for the member's cover after a batch.
+    pub(super) fn net_carried_uncovered(
+        &self,
+        changes: &CarryChanges,
+        outcomes: &Outcomes,
+    ) -> NetTotals {
+        let [mut added, mut removed] = <[Net; 2]>::default();
+        for (numbers, net) in [(&changes.joined, &mut added), (&changes.withdrawn, &mut removed)] {
+            for TradeLocation { table, index, .. } in
+                self.locate_trades(numbers.iter().copied()).flatten()
+            {
+                if is_own_shortage(table.get_roll_reason(index)) {
+                    net.add_trade(table.get_terms(index));
+                }
+            }
+        }
+        for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
+            let table = self.get_table(rows[0].0).expect("the table was located");
+            for &(_, index, outcome) in rows {
+                let is_uncovered = is_own_shortage(outcome.get_roll_reason());
+                if is_uncovered != is_own_shortage(table.get_roll_reason(index))
+                    && changes.is_carried(table, index)
+                {
+                    let net = if is_uncovered { &mut added } else { &mut removed };
+                    net.add_trade(table.get_terms(index));
+                }
+            }
+        }
+        let uncovered = self.backlog_nets.uncovered.add_totals(1, &added.compute_totals());
+        uncovered.add_totals(-1, &removed.compute_totals())
+    }
+
+    /// Returns the net of the trades that rolled for the member's cover too recently to be carried.
+    /// `account` is at the close of funding of `batch`.
+    pub(super) fn net_uncarried_uncovered(
+        &self,
+        batch: &FrozenBatch,
+        changes: &CarryChanges,
+        outcomes: &Outcomes,
+        account: &Account,
+    ) -> NetTotals {
+        let mut net = Net::default();
+        for (index, _) in outcomes.new_rolled.iter().filter(|it| it.1.is_own_shortage()) {
+            net.add_trade(batch.period.trades.get_terms(*index));
+        }
+        let batch_id = batch.call.batch_id.0;
+        let recent_batches =
+            (batch_id.saturating_sub(MAX_UNCARRIED_BATCHES)..batch_id).map(BatchId);
+        for table in recent_batches.filter_map(|it| self.checkpoint.backlog.get_table(it)) {
+            let is_withheld = |index| {
+                account.instructions.get(&table.get_number(index)).is_some_and(|it| {
+                    it.own.is_held
+                        || it.counterparty.is_held
+                        || (it.own.is_cancel_requested && it.counterparty.is_cancel_requested)
+                })
+            };
+            for index in table.iter_indexes(|state| !state.is_unmatched()) {
+                // A trade that this batch withdraws is withheld, for example by a suspension.
+                if !table.is_carried(index)
+                    && is_own_shortage(table.get_roll_reason(index))
+                    && !changes.is_carried(table, index)
+                    && !account.is_suspended
+                    && !is_withheld(index)
+                {
+                    net.add_trade(table.get_terms(index));
+                }
+            }
+        }
+        net.compute_totals()
+    }
 }

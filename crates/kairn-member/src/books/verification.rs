@@ -14,7 +14,7 @@ use super::{
     add_positions,
     backlog::BacklogNets,
     outcomes::{Outcomes, TradeOutcome},
-    shortfalls::{ShortageReasons, compute_shortfalls, get_batch_cap},
+    shortfalls::{CarryChanges, Shortfalls, compute_shortfalls, get_batch_cap},
 };
 
 /// A smaller backlog is stored with every date, so that the date's files depend on no others.
@@ -62,8 +62,8 @@ pub(super) struct VerifiedBatch {
     pub outcomes: Arc<Outcomes>,
     pub cash_paid: u64,
     pub backlog_nets: BacklogNets,
-    pub shortfalls: Vec<(AssetId, u128)>,
-    pub shortage_reasons: Option<ShortageReasons>,
+    /// `None` if those of the previous batch still apply.
+    pub shortfalls: Option<Shortfalls>,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -101,7 +101,8 @@ impl Books {
         }
         let outcomes = self.resolve_outcomes(batch, &statement)?;
         let nets = sum_transfers(&statement);
-        let (settled_nets, backlog_nets) = self.net_outcomes(batch, &outcomes);
+        let changes = CarryChanges::new(&batch.call);
+        let (settled_nets, backlog_nets) = self.net_outcomes(batch, &changes, &outcomes);
         if nets != settled_nets {
             return Err(BooksError::TransfersMismatch(batch_id));
         }
@@ -131,15 +132,17 @@ impl Books {
         if result.rules_version >= RULES_4 && statement.extension.backlog != backlog_nets.summary {
             return Err(BooksError::BacklogMismatch(batch_id));
         }
-        let (shortfalls, shortage_reasons) = if result.rules_version >= RULES_4 {
-            compute_shortfalls(
-                &account,
-                account.authorisations.get(&batch_id),
-                &nets,
-                &backlog_nets.uncovered.positions,
-            )
+        // A batch that froze before the previous one settled says nothing about its rolled trades.
+        let has_earlier_trades = !outcomes.earlier.is_empty() || batch.call.carried.is_some();
+        let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
+        let shortfalls = if result.rules_version >= RULES_4 {
+            let uncarried = self.net_uncarried_uncovered(batch, &changes, &outcomes, &account);
+            let uncovered = backlog_nets.uncovered.add_totals(1, &uncarried).positions;
+            let authorisation = account.authorisations.get(&batch_id);
+            (is_informative || uncovered.is_empty())
+                .then(|| compute_shortfalls(&account, authorisation, &nets, &uncovered))
         } else {
-            (statement.shortfalls.clone(), None)
+            is_informative.then(|| (statement.shortfalls.clone(), None))
         };
 
         let date = TradeDate::from_time_ms(result.close_time_ms);
@@ -164,7 +167,6 @@ impl Books {
             cash_paid,
             backlog_nets,
             shortfalls,
-            shortage_reasons,
             frozen_account,
             account,
             movements,
@@ -236,10 +238,11 @@ impl Books {
     fn net_outcomes(
         &self,
         batch: &FrozenBatch,
+        changes: &CarryChanges,
         outcomes: &Outcomes,
     ) -> (Vec<Position>, BacklogNets) {
-        let (mut nets, mut summary) = (<[Net; 4]>::default(), self.backlog_nets.summary);
-        let [settled, rolled, now_uncovered, no_longer_uncovered] = &mut nets;
+        let (mut nets, mut summary) = (<[Net; 2]>::default(), self.backlog_nets.summary);
+        let [settled, rolled] = &mut nets;
         for rows in outcomes.earlier.chunk_by(|left, right| left.0 == right.0) {
             let table = self.get_table(rows[0].0).expect("the table was located");
             for &(_, index, outcome) in rows {
@@ -250,25 +253,15 @@ impl Books {
                 if outcome.get_roll_reason().is_none() {
                     summary.add_trade(table.get_number(index), -1);
                 }
-                let reasons = [table.get_roll_reason(index), outcome.get_roll_reason()];
-                match reasons.map(|reason| reason.is_some_and(RollReason::is_own_shortage)) {
-                    [false, true] => now_uncovered.add_trade(terms),
-                    [true, false] => no_longer_uncovered.add_trade(terms),
-                    _ => {}
-                }
             }
         }
-        for (index, reason) in &outcomes.new_rolled {
+        for (index, _) in &outcomes.new_rolled {
             let terms = batch.period.trades.get_terms(*index);
             rolled.add_trade(terms);
             summary.add_trade(batch.period.trades.get_number(*index), 1);
-            if reason.is_own_shortage() {
-                now_uncovered.add_trade(terms);
-            }
         }
-        let [settled, rolled, now_uncovered, no_longer_uncovered] =
-            nets.map(|net| net.compute_totals());
-        let BacklogNets { carried, uncovered, .. } = &self.backlog_nets;
+        let [settled, rolled] = nets.map(|net| net.compute_totals());
+        let carried = &self.backlog_nets.carried;
         let unsettled = batch.earlier.add_totals(-1, &settled);
         let settled_nets = add_positions(
             &batch.full_call.positions,
@@ -278,7 +271,7 @@ impl Books {
         let backlog_nets = BacklogNets {
             summary,
             carried: if batch.call.carried.is_some() { unsettled } else { carried.clone() },
-            uncovered: uncovered.add_totals(1, &now_uncovered).add_totals(-1, &no_longer_uncovered),
+            uncovered: self.net_carried_uncovered(changes, outcomes),
         };
         (settled_nets, backlog_nets)
     }

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
-use kairn_protocol::{BatchId, MemberId, Statement, TradeDate, TradeNumber};
+use kairn_protocol::{BatchId, CertifiedStatement, MemberId, Statement, TradeDate, TradeNumber};
 
 use super::trades::list_final_trades;
 use crate::{
-    BookedTrade, BooksError, MemberError, api::types::TradeState, books::StatementRecord,
-    disk::Disk,
+    BookedTrade, BooksError, MemberError, api::types::TradeState, archive::LinkedFile,
+    books::StatementRecord, disk::Disk,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,11 @@ pub(crate) enum ReadError {
         "a file under statements/ is missing or incomplete; remove the checkpoint file and restart"
     )]
     MissingFile,
+    #[error(
+        "statements/ lacks batch {0}, so the statement may be incomplete; pass an earlier \
+         last_batch, or remove the checkpoint file and restart"
+    )]
+    MissingNextBatch(BatchId),
     #[error(transparent)]
     Disk(#[from] MemberError),
     #[error("the stored statements are inconsistent: {0}")]
@@ -33,11 +38,45 @@ pub(crate) struct ArchiveReader {
     unlisted_dates: Vec<TradeDate>,
     /// By first batch: the last batch and the date of each series of the dates that are listed.
     series: BTreeMap<u64, (u64, TradeDate)>,
+    /// See [`Self::add_linked_files`].
+    linked_files: Vec<LinkedFile>,
 }
 
 impl ArchiveReader {
     pub fn new(disk: Arc<Disk>, member: MemberId) -> Result<Self, ReadError> {
-        Ok(Self { unlisted_dates: disk.list_dates()?, disk, member, series: BTreeMap::new() })
+        Ok(Self {
+            unlisted_dates: disk.list_dates()?,
+            disk,
+            member,
+            series: BTreeMap::new(),
+            linked_files: Vec::new(),
+        })
+    }
+
+    /// Lets the reader find the batches of removed dates that the statement of `date` needs.
+    pub(super) fn add_linked_files(&mut self, date: TradeDate) -> Result<(), ReadError> {
+        self.linked_files.extend(self.disk.list_linked_files(date)?);
+        Ok(())
+    }
+
+    fn find_linked_file(&self, batch_id: BatchId) -> Option<&LinkedFile> {
+        self.linked_files.iter().find(|file| file.batches.contains(&batch_id.0))
+    }
+
+    pub(super) fn has_batch(&mut self, batch_id: BatchId) -> Result<bool, ReadError> {
+        Ok(self.find_date(batch_id)?.is_some() || self.find_linked_file(batch_id).is_some())
+    }
+
+    /// Returns the statement of `batch_id`, which precedes or follows a batch of `date`.
+    pub(super) fn read_neighbour(
+        &mut self,
+        date: TradeDate,
+        batch_id: BatchId,
+    ) -> Result<Option<CertifiedStatement>, ReadError> {
+        match self.disk.read_neighbour(date, batch_id)? {
+            None => Ok(self.read_batch(batch_id)?.map(|(record, _)| record.certified)),
+            copy => Ok(copy),
+        }
     }
 
     /// Returns the series of consecutive batches of `date`. It has several only if a clock was wrong.
@@ -68,8 +107,14 @@ impl ArchiveReader {
         &mut self,
         batch_id: BatchId,
     ) -> Result<Option<(StatementRecord, Statement)>, ReadError> {
-        let Some(date) = self.find_date(batch_id)? else { return Ok(None) };
-        let record = self.disk.read_statement(date, batch_id)?.ok_or(ReadError::MissingFile)?;
+        let record = if let Some(date) = self.find_date(batch_id)? {
+            self.disk.read_statement(date, batch_id)?
+        } else if let Some(file) = self.find_linked_file(batch_id) {
+            self.disk.read_linked_statement(file, batch_id)?
+        } else {
+            return Ok(None);
+        };
+        let record = record.ok_or(ReadError::MissingFile)?;
         let statement = record.certified.open_statement(self.member).map_err(BooksError::from)?;
         Ok(Some((record, statement)))
     }

@@ -5,21 +5,21 @@ use std::{cell::OnceCell, collections::BTreeMap, io, ops::RangeInclusive};
 use bytes::Bytes;
 use kairn_client::Directory;
 use kairn_protocol::{
-    AssetId, BatchId, Certificate, CertifiedStatement, Genesis, NetworkId, RollReason, Statement,
-    TradeDate, TradeNumber,
+    AssetId, BatchId, Certificate, CertifiedStatement, Digest, Genesis, NetworkId, RollReason,
+    Statement, TradeDate, TradeNumber,
 };
 
 use super::{
     ArchiveReader, ReadError,
     balances::{BalanceReplay, describe_gap, describe_movements},
     directory::ProofDirectory,
-    proof::{ProofBatch, ProofGap, ProofHeader, encode_trades},
+    proof::{ProofBatch, ProofGap, ProofHeader, encode_trades, is_whole_date},
     trades::{TradeReplay, collect_rolled},
 };
 use crate::{
     Checkpoint,
     api::types::{FinalTradeLine, MovementView},
-    books::{Amounts, Backlog, StatementRecord},
+    books::{Amounts, Backlog, StatementRecord, chain_movements},
 };
 
 pub(crate) struct Day {
@@ -30,6 +30,8 @@ pub(crate) struct Day {
     pub(super) batches: RangeInclusive<u64>,
     /// Whether the last series has no later batch, so that the pending trades are listed.
     pub(super) is_series_end: bool,
+    /// The [`ProofBatch::Next`] of a statement that has every batch of a date that has ended.
+    pub(super) end_proof: Option<ProofBatch>,
     pub(super) header: ProofHeader,
     pub(super) balances: BalanceReplay,
     /// There are several only if the schedule or the clocks left the date and returned to it.
@@ -83,7 +85,16 @@ impl Series {
             pending.extend(collect_rolled(&statement));
             balances.apply_batch(&record.movements, &statement)?;
         }
-        let opening_pending = pending.into_iter().collect();
+        let opening_pending: Vec<_> = pending.into_iter().collect();
+        // Once the response has started, a missing file could only cut it short.
+        for trades in
+            opening_pending.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id())
+        {
+            reader
+                .has_batch(trades[0].0.batch_id())?
+                .then_some(())
+                .ok_or(ReadError::MissingFile)?;
+        }
         Ok((Self { batches, gap: None, opening_pending, run_ends, backlogs }, balances.closing))
     }
 
@@ -93,9 +104,18 @@ impl Series {
         reader: &mut ArchiveReader,
         genesis: &Genesis,
         checkpoint: &Checkpoint,
+        (date, opening): (TradeDate, &Amounts),
     ) -> Result<(Vec<Certificate>, Option<CertifiedStatement>), ReadError> {
         let first_batch = *self.batches.start();
-        let previous = reader.read_batch(BatchId(first_batch - 1))?.map(|it| it.0.certified);
+        let previous = reader.read_neighbour(date, BatchId(first_batch - 1))?;
+        if previous.is_none() {
+            // Only a series that starts from an empty account verifies without its preceding batch.
+            let (record, statement) = read_stored_batch(reader, first_batch)?;
+            let digest = chain_movements(Digest::ZERO, &record.movements);
+            if !opening.is_empty() || digest != statement.movements_digest {
+                return Err(ReadError::MissingFile);
+            }
+        }
         let first_proven = BatchId(first_batch - u64::from(previous.is_some()));
         Ok((checkpoint.signers.truncate(genesis, first_proven).changes, previous))
     }
@@ -124,33 +144,32 @@ impl Series {
 
 impl Day {
     /// Opens the part of `date` that is in `requested`. The archive holds the batch of `checkpoint`,
-    /// and `directory` is at least as new.
+    /// and `directory` is at least as new. `today` is the date of the node's own clock.
     pub fn open(
         mut reader: ArchiveReader,
         (genesis, directory): (&Genesis, &Directory),
         checkpoint: Checkpoint,
-        date: TradeDate,
+        [date, today]: [TradeDate; 2],
         requested: RangeInclusive<u64>,
     ) -> Result<Self, ReadError> {
-        let has_date = reader.disk.list_dates()?.contains(&date);
+        let runs = list_runs(&mut reader, &checkpoint, date, &requested)?;
         let (mut all_series, mut start) = (Vec::<Series>::new(), None);
         let (mut balances, mut context) = (BalanceReplay::new(Amounts::default()), None);
         let mut is_series_end = false;
-        for run in if has_date { reader.list_series(date)? } else { Vec::new() } {
+        for run in &runs {
             let last_settled = checkpoint.settled_batch.0.min(*run.end());
             let batches = *run.start().max(requested.start())..=last_settled.min(*requested.end());
             if batches.is_empty() {
                 continue;
             }
             is_series_end = *batches.end() == last_settled;
-            let (mut series, opening) =
-                Series::open(&mut reader, &checkpoint, date, &run, batches)?;
+            let (mut series, opening) = Series::open(&mut reader, &checkpoint, date, run, batches)?;
             let (signer_changes, previous) =
-                series.read_start(&mut reader, genesis, &checkpoint)?;
+                series.read_start(&mut reader, genesis, &checkpoint, (date, &opening))?;
             if let Some(earlier) = all_series.last() {
-                let (first, _) = read_stored_batch(&mut reader, earlier.batches.end() + 1)?;
-                let (first, previous) =
-                    (first.certified.certificate, previous.ok_or(ReadError::MissingFile)?);
+                let first = reader.read_neighbour(date, BatchId(earlier.batches.end() + 1))?;
+                let (first, previous) = first.zip(previous).ok_or(ReadError::MissingFile)?;
+                let first = first.certificate;
                 let balance_changes = balances.skip_gap(opening.clone());
                 let proof = Box::new(ProofGap { first, signer_changes, previous, opening });
                 series.gap = Some(Gap { proof: ProofBatch::Gap(proof), balance_changes });
@@ -165,6 +184,16 @@ impl Day {
             all_series.push(series);
         }
         let (signer_changes, previous) = start.ok_or(ReadError::NoBatches(date))?;
+        // A later batch alone does not end a date: the replicas' clocks may be wrong, and return to it.
+        let (first_batch, last_batch) = (*runs[0].start(), *runs[runs.len() - 1].end());
+        let is_complete = date < checkpoint.date.min(today)
+            && requested.contains(&first_batch)
+            && requested.contains(&last_batch);
+        let next = is_complete.then(|| reader.read_neighbour(date, BatchId(last_batch + 1)));
+        let next = next.transpose()?.flatten().map(|it| it.certificate);
+        let end_proof = next
+            .filter(|next| is_whole_date(date, previous.as_ref(), next))
+            .map(|next| ProofBatch::Next(Box::new(next)));
         let header = ProofHeader {
             member: checkpoint.member,
             signer_changes,
@@ -177,6 +206,7 @@ impl Day {
             network_id: checkpoint.signers.network_id,
             date,
             is_series_end,
+            end_proof,
             batches: *all_series[0].batches.start()
                 ..=*all_series[all_series.len() - 1].batches.end(),
             header,
@@ -219,6 +249,7 @@ impl Day {
                     let write_line = |line| write(line).map_err(ReadError::Output);
                     replay.apply_batch(header, statement, (trades, *has_all_trades), write_line)?
                 }
+                (ProofBatch::Next(_), _) => {}
                 _ => replay.skip_gap(),
             }
             Ok(())
@@ -226,7 +257,7 @@ impl Day {
         Ok(replay)
     }
 
-    /// `visit` gets the statement of each item but a gap.
+    /// `visit` gets the statement of each earlier or listed batch.
     pub(super) fn for_each_proof_batch(
         &mut self,
         mut visit: impl FnMut(&ProofHeader, &ProofBatch, Option<&Statement>) -> Result<(), ReadError>,
@@ -256,8 +287,34 @@ impl Day {
                 visit(&self.header, &batch, Some(&statement))?;
             }
         }
-        Ok(())
+        self.end_proof.iter().try_for_each(|batch| visit(&self.header, batch, None))
     }
+}
+
+/// Returns the runs of consecutive batches of `date`. It fails if a file of `requested` is missing at
+/// either end of a run, which the names of the other files do not show.
+fn list_runs(
+    reader: &mut ArchiveReader,
+    checkpoint: &Checkpoint,
+    date: TradeDate,
+    requested: &RangeInclusive<u64>,
+) -> Result<Vec<RangeInclusive<u64>>, ReadError> {
+    if !reader.disk.list_dates()?.contains(&date) {
+        return Ok(Vec::new());
+    }
+    reader.add_linked_files(date)?;
+    let runs = reader.list_series(date)?;
+    let is_needed = |it: &BatchId| *it <= checkpoint.settled_batch && requested.contains(&it.0);
+    let mut first_batches = reader.disk.list_openings(date)?.into_iter().filter(is_needed);
+    if first_batches.any(|batch_id| !runs.iter().any(|run| run.contains(&batch_id.0))) {
+        return Err(ReadError::MissingFile);
+    }
+    for next_batch in runs.iter().map(|run| BatchId(run.end() + 1)).filter(is_needed) {
+        if reader.read_neighbour(date, next_batch)?.is_none() {
+            return Err(ReadError::MissingNextBatch(next_batch));
+        }
+    }
+    Ok(runs)
 }
 
 fn read_stored_batch(

@@ -80,6 +80,13 @@ impl Day {
                     ..Row::default()
                 })
             };
+        if self.end_proof.is_none() {
+            write_row(Row {
+                record: "incomplete".into(),
+                batch_id: *self.batches.end(),
+                ..Row::default()
+            })?;
+        }
         iter_balance_rows("opening", *self.batches.start(), |it| it.opening.0)
             .try_for_each(&mut write_row)?;
         self.for_each_movement(|movement| {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use kairn_protocol::{
-    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeNumber, decode_next,
-    encode_into,
+    Certificate, CertifiedStatement, DecodeError, MemberId, RollReason, TradeDate, TradeNumber,
+    decode_next, encode_into,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,8 @@ pub(super) enum ProofBatch {
         has_all_trades: bool,
     },
     Gap(Box<ProofGap>),
+    /// The certificate of the batch after a complete statement, which closed on a later date.
+    Next(Box<Certificate>),
 }
 
 /// Skips batches that closed on other dates.
@@ -69,4 +71,15 @@ pub(super) fn encode_trades(trades: impl Iterator<Item = BookedTrade>) -> Bytes 
 pub(super) fn decode_trade(bytes: &mut &[u8]) -> Result<BookedTrade, DecodeError> {
     let (number, trade_date, trade_id, terms) = decode_next(bytes)?;
     Ok(BookedTrade { number, trade_date, trade_id, terms, is_own_submission: false })
+}
+
+/// Returns whether the batches between `previous` and `next` are a whole series of `date`, after which
+/// the date ended.
+pub(super) fn is_whole_date(
+    date: TradeDate,
+    previous: Option<&CertifiedStatement>,
+    next: &Certificate,
+) -> bool {
+    let get_date = |it: &Certificate| TradeDate::from_time_ms(it.result.close_time_ms);
+    previous.is_none_or(|it| get_date(&it.certificate) != date) && get_date(next) > date
 }

@@ -18,6 +18,8 @@ pub struct VerificationReport {
     pub last_batch: u64,
     /// The settlement digest of `last_batch`.
     pub settlement_digest: Digest,
+    /// Whether the batch before the statement is of another date, and the one after it of a later date.
+    pub is_complete: bool,
     /// The first and the last of each omitted run of batches. Only those two are proven to be of other dates.
     pub gaps: Vec<[u64; 2]>,
     /// The member's BIC. It is `None` before rules 4, whose certificates cover no BIC or ISIN.
@@ -49,6 +51,12 @@ impl fmt::Display for VerificationReport {
              assets.",
             self.certified_balance_count
         )?;
+        if !self.is_complete {
+            writeln!(
+                formatter,
+                "THE STATEMENT IS INCOMPLETE: {date} may have batches that it does not list."
+            )?;
+        }
         if self.are_trades_certified {
             writeln!(
                 formatter,
@@ -103,7 +111,7 @@ impl fmt::Display for VerificationReport {
         write!(
             formatter,
             "- Which trades from before batch {first_batch} are still pending; from rules 4, their count is.\n\
-             - That no asset without a transfer, and no batch of the date, is left out.\n\
+             - That no asset without a transfer is left out, and that no clock correction gave the date further batches.\n\
              - That no later restore of the network abandoned these batches."
         )
     }

@@ -10,7 +10,7 @@ use super::{
     NameSource, VerificationReport,
     balances::{BalanceReplay, describe_gap, describe_movements},
     document::{Document, SectionDigest},
-    proof::{ProofBatch, ProofGap, ProofHeader},
+    proof::{ProofBatch, ProofGap, ProofHeader, is_whole_date},
     trades::TradeReplay,
 };
 use crate::{
@@ -68,6 +68,8 @@ pub(super) struct Verifier<'a> {
     start: Option<(BatchId, TradeDate)>,
     /// Whether a listed batch follows the header or the last gap.
     is_series_started: bool,
+    /// Whether a batch of a later date has ended the proof.
+    is_complete: bool,
     /// The first and the last batch of each gap.
     gaps: Vec<[u64; 2]>,
     /// That of the last batch, whose directory has the names of all earlier ones.
@@ -93,6 +95,7 @@ impl<'a> Verifier<'a> {
             last_link: None,
             start: None,
             is_series_started: false,
+            is_complete: false,
             gaps: Vec::new(),
             context: None,
             backlog: BacklogSummary::default(),
@@ -143,13 +146,23 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
+    fn end_date(&mut self, next: &Certificate) -> Result<(), VerificationError> {
+        let start = self.start.filter(|_| self.is_series_started);
+        let (_, date) = start.ok_or(VerificationError::Mismatch("batch ids"))?;
+        self.signers.verify_link(next, self.last_link)?;
+        self.is_complete = is_whole_date(date, self.header.previous.as_ref(), next);
+        require(self.is_complete, "dates")
+    }
+
     pub fn apply_batch(&mut self, batch: ProofBatch) -> Result<(), VerificationError> {
+        require(!self.is_complete, "batch ids")?;
         let (certified, movements, trades, has_all_trades) = match batch {
             ProofBatch::Earlier { certified, trades, pending } => {
                 let statement = certified.map(|it| self.open_earlier(&it)).transpose()?;
                 return Ok(self.trades.add_earlier_batch(statement.as_ref(), &trades, &pending)?);
             }
             ProofBatch::Gap(gap) => return self.skip_gap(*gap),
+            ProofBatch::Next(next) => return self.end_date(&next),
             ProofBatch::Listed { certified, movements, trades, has_all_trades } => {
                 (certified, movements, trades, has_all_trades)
             }
@@ -202,6 +215,8 @@ impl<'a> Verifier<'a> {
             "batch ids",
         )?;
         require(daily.date == date.to_string(), "dates")?;
+        require(daily.is_complete == self.is_complete, "batch ids")?;
+        require(!self.is_complete || document.pending.is_some(), "pending trades")?;
         let has_all_trades = !self.trades.has_unlisted_trades;
         require(
             document.trades == self.trade_lines && daily.has_all_trades == has_all_trades,
@@ -229,6 +244,7 @@ impl<'a> Verifier<'a> {
             first_batch: first_batch.0,
             last_batch: last_batch.0,
             settlement_digest,
+            is_complete: self.is_complete,
             gaps: self.gaps,
             certified_bic: self.context.map(|_| daily.bic.clone()),
             history_epoch: self.context.map(|context| U64(context.epoch.0)),

@@ -4,4 +4,5 @@ mod agreement;
 mod mutations;
 mod network;
 mod rules_4;
+mod shortfalls;
 mod tampering;

@@ -16,6 +16,10 @@ pub struct DailyStatement {
     pub date: String,
     pub first_batch: u64,
     pub last_batch: u64,
+    /// Whether the date has ended, and the statement has all its batches. Otherwise a later
+    /// request can give more.
+    #[serde(default)]
+    pub is_complete: bool,
     pub balances: Vec<BalanceLine>,
     pub counterparties: Vec<CounterpartyLine>,
     pub movements: Vec<MovementView>,

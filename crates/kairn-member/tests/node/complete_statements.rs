@@ -1,0 +1,113 @@
+//! A statement is complete, or says that it is not, or is refused.
+
+use std::{fs, path::PathBuf};
+
+use kairn_member::{VerificationError::Mismatch, api::types::*, verify_daily_statement};
+use kairn_platform::Environment;
+use kairn_protocol::{Command, DAY_MS, TradeDate};
+
+use crate::process_fixture::*;
+
+/// Two past dates. The trade `held` is accepted on the first, and settles on the second.
+struct TwoDates {
+    fixture: ProcessFixture,
+    buyer: MemberProcess,
+    dates: [String; 2],
+}
+
+impl TwoDates {
+    async fn start() -> Self {
+        let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+        let fixture = ProcessFixture::start(today.to_time_ms() - 3 * DAY_MS / 2).await;
+        let dates = [2, 1].map(|day_count| TradeDate(today.0 - day_count).to_string());
+        let (buyer, seller) = fixture.start_members().await;
+        let (api, operator) = (&buyer.api, fixture.connect("operator"));
+        operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        let trades = [fixture.create_trade("first", 10), fixture.create_trade("held", 20)];
+        seller.api.submit_trades(&trades).await.unwrap();
+        let (trade_id, trade_date) = ("held".to_owned(), Some(dates[0].clone()));
+        let hold =
+            CommandRequest::Hold { trade_id: trade_id.clone(), trade_date: trade_date.clone() };
+        api.execute_command(&hold, "hold").await.unwrap();
+        operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+        wait_for_state(api, "first", TradeState::Settled).await;
+
+        fixture.clock_offset_ms.store(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+        wait_until(async || api.get_statement(&dates[1]).await.ok()).await;
+        let release = CommandRequest::Release { trade_id, trade_date };
+        api.execute_command(&release, "release").await.unwrap();
+        wait_for_state(api, "held", TradeState::Settled).await;
+        Self { fixture, buyer, dates }
+    }
+
+    fn get_directory(&self, index: usize) -> PathBuf {
+        self.buyer.config.data_directory.join("statements").join(&self.dates[index])
+    }
+
+    /// Returns the statement of the date at `index`, which must verify.
+    async fn get_statement(&self, index: usize) -> DailyStatement {
+        let statement = self.buyer.api.get_statement(&self.dates[index]).await.unwrap();
+        let report = verify_daily_statement(&statement, &self.fixture.network.genesis).unwrap();
+        assert_eq!(report.is_complete, statement.is_complete);
+        assert_eq!(report.to_string().contains("INCOMPLETE"), !statement.is_complete);
+        statement
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_whole_date_with_a_later_batch_is_complete() {
+    let network = TwoDates::start().await;
+    let (api, genesis) = (&network.buyer.api, &network.fixture.network.genesis);
+    let [first, second] = [network.get_statement(0).await, network.get_statement(1).await];
+    assert_eq!([first.is_complete, second.is_complete], [true, false]);
+    for (date, statement) in network.dates.iter().zip([&first, &second]) {
+        let text = api.get_statement_csv(date, None, None).await.unwrap();
+        assert_eq!(text.contains("\nincomplete,"), !statement.is_complete);
+        let forged = DailyStatement { is_complete: !statement.is_complete, ..statement.clone() };
+        assert_eq!(verify_daily_statement(&forged, genesis), Err(Mismatch("batch ids")));
+    }
+    for (first_batch, last_batch) in
+        [(Some(first.last_batch), None), (None, Some(first.last_batch - 1))]
+    {
+        let mut part = api.get_statement_range(&first.date, first_batch, last_batch).await.unwrap();
+        assert!(!verify_daily_statement(&part, genesis).unwrap().is_complete);
+        part.proof_batches.extend(first.proof_batches.last().cloned());
+        part.is_complete = true;
+        assert!(verify_daily_statement(&part, genesis).is_err());
+    }
+
+    network.fixture.replica_shutdown.cancel();
+    let is_unreachable = |status: NodeStatus| status.network_state == NetworkState::Unreachable;
+    wait_until(async || is_unreachable(api.get_status().await.ok()?).then_some(())).await;
+    assert_eq!(get_error_code(api.get_statement(&second.date).await), "unavailable");
+    assert_eq!(network.get_statement(0).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn date_without_its_last_file_is_refused() {
+    let network = TwoDates::start().await;
+    network.get_statement(0).await;
+    let paths = fs::read_dir(network.get_directory(0)).unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.filter(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"0"));
+    fs::remove_file(files.max().unwrap()).unwrap();
+    assert_eq!(
+        get_error_code(network.buyer.api.get_statement(&network.dates[0]).await),
+        "internal"
+    );
+    network.get_statement(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statement_needs_no_directory_of_another_date() {
+    let network = TwoDates::start().await;
+    network.get_statement(1).await;
+    fs::remove_dir_all(network.get_directory(0)).unwrap();
+    assert_eq!(network.get_statement(1).await.trades[0].trade.trade_id, "held");
+
+    // An earlier release did not store these files.
+    fs::remove_dir_all(network.get_directory(1).join("earlier")).unwrap();
+    assert_eq!(
+        get_error_code(network.buyer.api.get_statement(&network.dates[1]).await),
+        "internal"
+    );
+}
