@@ -72,7 +72,5 @@ the last one. Leaving them in place would have served an abandoned history after
 
 ## Limits
 
-- A replica does not check its own chunks against the chain. Only `audit`, `backup` and a peer that copies them find a foreign one.
-- A rebuild copies the whole local history again, although the quarantine still has it.
 - The guard against removing a needed copy is in the command line, not in the ledger, which does not know what is on a disk.
 - A restore by 0.4.0 began no epoch. A replica that has been away since before one must start with an empty directory.

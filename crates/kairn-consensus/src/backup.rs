@@ -27,6 +27,11 @@ impl LogRecord {
         let Entry { header, payload } = Entry::decode_record(&self.0)?;
         Ok((header.log_id.index, (header.kind == EntryKind::Payload).then_some(payload)))
     }
+
+    /// Returns the history epoch of the leader that appended the entry.
+    pub fn decode_epoch(&self) -> Result<HistoryEpochId, DecodeError> {
+        Ok(HistoryEpochId(compute_epoch(Entry::decode_record(&self.0)?.header.log_id.ballot.term)))
+    }
 }
 
 impl Consensus {
@@ -89,4 +94,33 @@ pub fn restore_log(
 pub fn allow_lost_majority(file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
     file_system.create_directory(directory)?;
     file_system.replace_file(&directory.join(PERMISSION_FILE_NAME), &[])
+}
+
+/// Returns whether the stopped replica's log is intact but starts after the genesis, so that a start
+/// without a snapshot would abandon it. A permission to lose a majority accepts that.
+pub fn is_snapshot_needed(
+    environment: &Environment,
+    config: &ConsensusConfig,
+) -> Result<bool, StorageError> {
+    let opened = Disk::inspect(environment, config)?;
+    Ok(opened
+        .is_some_and(|(disk, view)| view.get_purged().is_some() && !disk.is_lost_majority_allowed))
+}
+
+/// Returns whether the stopped replica can start with its log from a snapshot at `point`.
+pub fn is_snapshot_of_log(
+    environment: &Environment,
+    config: &ConsensusConfig,
+    point: &ApplyPoint,
+) -> Result<bool, StorageError> {
+    let Some((_, view)) = Disk::inspect(environment, config)? else { return Ok(false) };
+    let (log_id, get_epoch) = (point.log_id, |log_id: LogId| compute_epoch(log_id.ballot.term));
+    Ok(match view.get_last() {
+        // Only a restore abandons committed entries, and it begins a new epoch.
+        Some(last) if last.index < log_id.index => get_epoch(last) == get_epoch(log_id),
+        _ => {
+            view.get_purged() == Some(log_id)
+                || view.get_range().contains(&log_id.index) && view.contains(log_id)
+        }
+    })
 }

@@ -51,7 +51,9 @@ mod wire;
 #[cfg(test)]
 mod tests;
 
-pub use backup::{LogRecord, allow_lost_majority, restore_log};
+pub use backup::{
+    LogRecord, allow_lost_majority, is_snapshot_needed, is_snapshot_of_log, restore_log,
+};
 pub use codec::PayloadCodec;
 pub use config::{ConsensusConfig, ConsensusTuning};
 pub use entry::MAX_PAYLOAD_BYTES;

@@ -82,7 +82,12 @@ pub struct HistoryCopies {
 
 impl HistoryCopies {
     /// Returns `None` if none of the replicas has settled a batch.
+    ///
+    /// While any replica has caught up, the others do not count: they may have missed a restore.
     pub fn from_statuses(statuses: &[&StorageStatus]) -> Option<Self> {
+        let has_current_replica = statuses.iter().any(|status| status.is_caught_up);
+        let is_counted = |status: &&StorageStatus| status.is_caught_up || !has_current_replica;
+        let statuses = &Vec::from_iter(statuses.iter().copied().filter(is_counted));
         let last_batch = statuses.iter().map(|status| status.history.last_batch).max()?;
         let mut ranges = partition_batches(statuses, last_batch);
         let count = |batches: &Range<u64>| count_copies(statuses, BatchId(batches.start));
@@ -111,15 +116,18 @@ mod tests {
     fn finds_the_batches_with_the_fewest_copies() {
         let (complete, one_behind) = (create_status(10, &[], true), create_status(9, &[], true));
         let (empty, replaying) = (create_status(0, &[], false), create_status(6, &[], false));
+        let abandoned = create_status(20, &[], false);
         let backfilling = create_status(10, &[(1, 6)], true);
         let damaged = create_status(10, &[(2, 3), (5, 8)], true);
         for (statuses, expected) in [
             (vec![&empty], None),
             (vec![&complete, &one_behind], Some([2, 10, 1, 10])),
             (vec![&complete, &empty], Some([1, 10, 1, 10])),
-            (vec![&complete, &replaying], Some([1, 4, 7, 10])),
+            (vec![&complete, &replaying], Some([1, 10, 1, 10])),
+            (vec![&complete, &abandoned], Some([1, 10, 1, 10])),
+            (vec![&abandoned, &replaying], Some([1, 14, 7, 20])),
             (vec![&complete, &backfilling, &damaged], Some([1, 2, 2, 5])),
-            (vec![&replaying, &damaged], Some([0, 1, 7, 7])),
+            (vec![&replaying, &damaged], Some([0, 4, 2, 7])),
         ] {
             let actual = HistoryCopies::from_statuses(&statuses)
                 .map(|it| [it.min_copy_count, it.batch_count, it.first_batch.0, it.last_batch.0]);

@@ -32,7 +32,7 @@ use crate::{
     readiness,
     relay::{self, ManifestCodec, Relay},
     service::{SettlementService, guard_routes},
-    snapshot::{self, Snapshots},
+    snapshot::{self, SnapshotReplacement, Snapshots},
 };
 
 /// Everything that a replica runs on. Tests and the simulation pass in-memory parts.
@@ -116,15 +116,38 @@ pub(crate) async fn run_replica_with_console(
     backup::check_restore_finished(&environment, &config)?;
     maintenance::check_directory_owner(&environment, &config, network_id)?;
 
+    let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
+    let genesis_voters: BTreeSet<_> =
+        network.genesis.replicas.iter().map(|replica| replica.id).collect();
+    let mut consensus_config =
+        ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
+    consensus_config.tuning = config.consensus.clone();
+
     let mut quarantine = Quarantine::new(&environment, &config);
-    let (store, state) =
+    let (store, mut state) =
         snapshot::restore_state(&environment, &config, &network.genesis, &mut quarantine)?;
     if state.index == 0 {
-        // Opening the history at the genesis removes every chunk, and the log may not cover them.
+        let replacement = SnapshotReplacement {
+            environment: &environment,
+            tuning: &config.tuning,
+            genesis: &network.genesis,
+            consensus_config: &consensus_config,
+            peers: &peers,
+            store: &store,
+        };
+        let Some(fetched) = shutdown.run_until_cancelled(replacement.fetch_state()).await else {
+            return Ok(());
+        };
+        state = fetched?.unwrap_or(state);
+    }
+    if state.index == 0 {
+        // After a lost majority, a replay from the genesis would overwrite the last copies.
         quarantine.move_files("history", None)?;
     }
     let history_options = HistoryOptions {
         archive_directory: config.archive_directory.clone(),
+        archive_owner: format!("replica {id} of network {network_id}"),
+        quarantine_directories: quarantine.list_history_directories()?,
         ..HistoryOptions::default()
     };
     let history_directory = config.data_directory.join("history");
@@ -136,12 +159,7 @@ pub(crate) async fn run_replica_with_console(
         state.index,
     )?;
 
-    let peers = Arc::new(PeerTable::new(id, &network, &config.lost_replicas, connector.clone()));
     peers.update_directory(state.admission.directory());
-    let genesis_voters: BTreeSet<_> =
-        network.genesis.replicas.iter().map(|replica| replica.id).collect();
-    let mut consensus_config =
-        ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
     let (broadcast, relay) = (Arc::new(BroadcastStore::new(core_count)), Relay::default());
     relay.update_directory(state.admission.directory());
     let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };
@@ -155,7 +173,6 @@ pub(crate) async fn run_replica_with_console(
         );
     }
     consensus_config.sole_voter_delay = peer::SOLE_VOTER_DELAY;
-    consensus_config.tuning = config.consensus.clone();
     consensus_config.seed_replicas = peers.list_peers().into_iter().collect();
     let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;
     if let Some(restored) = &restored {
@@ -239,6 +256,7 @@ pub(crate) async fn run_replica_with_console(
     spawn_background("snapshot", snapshot::build_snapshots(node.clone()).boxed());
     spawn_background("backfill", durability::backfill_history(node.clone()).boxed());
     spawn_background("archive", durability::maintain_archive(node.clone()).boxed());
+    spawn_background("directories", durability::monitor_directories(node.clone()).boxed());
     spawn_background("scrub-history", durability::scrub_history(node.clone()).boxed());
     spawn_background("scrub-snapshot", durability::scrub_snapshots(node.clone()).boxed());
     if node.environment.threading == Threading::Threads {

@@ -20,6 +20,9 @@ pub enum StorageError {
     /// This node does not hold the requested data. Another node may.
     #[error("{0} is not stored on this node")]
     Missing(String),
+    /// The directory may be an unmounted volume, or another node's archive.
+    #[error("{} is not this replica's archive: {reason}", path.display())]
+    UnknownArchive { path: PathBuf, reason: String },
     /// The call violated a precondition, and changed nothing.
     #[error("invalid storage request: {0}")]
     InvalidArgument(String),
@@ -34,6 +37,10 @@ impl StorageError {
         matches!(self, Self::Missing(_))
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io(error) if [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded].contains(&error.kind()))
+    }
+
     pub(crate) fn corrupt(path: &Path, reason: impl Display) -> Self {
         Self::Corrupt { path: path.to_owned(), reason: reason.to_string() }
     }
@@ -45,7 +52,9 @@ impl From<StorageError> for io::Error {
             StorageError::Io(error) => return error,
             StorageError::Corrupt { .. } => io::ErrorKind::InvalidData,
             StorageError::UnsupportedVersion { .. } => io::ErrorKind::Unsupported,
-            StorageError::Missing(_) => io::ErrorKind::NotFound,
+            StorageError::Missing(_) | StorageError::UnknownArchive { .. } => {
+                io::ErrorKind::NotFound
+            }
             StorageError::InvalidArgument(_) => io::ErrorKind::InvalidInput,
         };
         Self::new(kind, error)

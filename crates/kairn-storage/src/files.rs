@@ -38,6 +38,10 @@ impl ImmutableFile {
         }
     }
 
+    pub(crate) fn map_file(self, map: impl FnOnce(Arc<dyn File>) -> Arc<dyn File>) -> Self {
+        Self { file: map(self.file), ..self }
+    }
+
     /// Returns up to `max_bytes` from `offset`, and nothing at or beyond the end.
     pub(crate) fn read_bytes(&self, offset: u64, max_bytes: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; self.length.saturating_sub(offset).min(max_bytes as u64) as usize];
@@ -199,9 +203,14 @@ impl Drop for TemporaryFile {
 
 /// Creates `directory`, removes the temporary files of a crashed process, and makes that process's
 /// renames durable.
-pub(crate) fn prepare_directory(environment: &Environment, directory: &Path) -> Result<()> {
+pub fn prepare_directory(environment: &Environment, directory: &Path) -> Result<()> {
+    environment.file_system.create_directory(directory)?;
+    remove_temporary_files(environment, directory)
+}
+
+/// Like [`prepare_directory`], but it fails if `directory` does not exist.
+pub(crate) fn remove_temporary_files(environment: &Environment, directory: &Path) -> Result<()> {
     let file_system = &environment.file_system;
-    file_system.create_directory(directory)?;
     for name in file_system.list_directory(directory)? {
         if name.ends_with(TEMPORARY_SUFFIX) {
             match file_system.remove_file(&directory.join(name)) {

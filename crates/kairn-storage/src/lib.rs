@@ -20,9 +20,11 @@ mod trade_rows;
 mod widths;
 
 pub use error::{Result, StorageError};
+pub use files::prepare_directory;
 pub use format::{Format, read_value, write_value};
 pub use history::{
-    Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage, VerifiedImport,
+    Candidate, Chunk, ChunkImport, History, HistoryHandle, HistoryOptions, HistoryPage, Tier,
+    Verdict, VerifiedImport,
 };
 pub use log::{EntryLocator, Log, LogOptions, compute_unpadded_length};
 pub use snapshot::{Download, FileInfo, FileWriter, Manifest, Snapshot, SnapshotStore, StoredFile};

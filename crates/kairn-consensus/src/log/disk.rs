@@ -47,8 +47,9 @@ pub(crate) struct Disk {
 impl Disk {
     /// Opens the log of a state machine that stands at `restored`.
     ///
-    /// A log that is corrupt, or starts after `restored`, is abandoned whole and counts as a lost
-    /// disk. Its files stay until the next such event, for an operator to salvage.
+    /// Damage to entries that `restored` covers only purges them. Any other log that is corrupt, or
+    /// starts after `restored`, is abandoned whole and counts as a lost disk. Its files stay until the
+    /// next such event, for an operator to salvage.
     pub fn open(
         environment: &Environment,
         config: &ConsensusConfig,
@@ -76,10 +77,23 @@ impl Disk {
         Self::load(environment, config, metadata, restored)
     }
 
+    /// Opens the log as if a snapshot stood at its start. Returns `None` if it is absent or corrupt.
+    pub fn inspect(
+        environment: &Environment,
+        config: &ConsensusConfig,
+    ) -> Result<Option<(Self, LogView)>, StorageError> {
+        let path = config.directory.join(METADATA_FILE_NAME);
+        let result = read_value(environment, &path, METADATA_FORMAT).and_then(|metadata| {
+            let load = |it: Metadata| Self::load(environment, config, it, it.purged);
+            metadata.map(load).transpose()
+        });
+        result.or_else(|error| if error.is_corrupt() { Ok(None) } else { Err(error) })
+    }
+
     fn load(
         environment: &Environment,
         config: &ConsensusConfig,
-        metadata: Metadata,
+        mut metadata: Metadata,
         restored: Option<LogId>,
     ) -> Result<(Self, LogView), StorageError> {
         let path = get_log_path(&config.directory, metadata.generation);
@@ -87,11 +101,28 @@ impl Disk {
         let segment_bytes = config.tuning.log_segment_bytes;
         let options = LogOptions { segment_bytes, ..LogOptions::default() };
         // Opening syncs the log. openraft assumes that what it recovers is durable.
-        let log = Log::open(environment, &path, options)?;
-        let first_index = get_next_index(metadata.purged);
-        if first_index > get_next_index(restored) || log.get_range().start > first_index {
+        let log = Log::open_from(environment, &path, options, get_next_index(restored))?;
+        if get_next_index(metadata.purged).max(log.get_range().start) > get_next_index(restored) {
             return Err(create_error("the log starts after the restored snapshot".to_owned()));
         }
+        // Opening has dropped a damaged prefix, and only the snapshot can name the last purged entry.
+        if let Some(restored) = restored
+            && log.get_range().start > get_next_index(metadata.purged)
+        {
+            if has_conflict(&log, restored)? {
+                return Err(create_error(format!(
+                    "the log conflicts with the snapshot at {restored:?}"
+                )));
+            }
+            metadata.purged = Some(restored);
+            write_value(
+                environment,
+                &config.directory.join(METADATA_FILE_NAME),
+                METADATA_FORMAT,
+                &metadata,
+            )?;
+        }
+        let first_index = get_next_index(metadata.purged);
         if log.get_range().end == 0 && metadata.purged.is_none() && !metadata.has_lost_disk {
             return Err(create_error("the log has no entries".to_owned()));
         }
@@ -147,6 +178,15 @@ impl Disk {
         self.update_metadata(|metadata| metadata.purged = Some(log_id))?;
         self.log.purge_prefix(log_id.index + 1)
     }
+}
+
+/// Returns whether `log` has another entry than `log_id` at that index.
+fn has_conflict(log: &Log, log_id: LogId) -> Result<bool, StorageError> {
+    if !log.get_range().contains(&log_id.index) {
+        return Ok(false);
+    }
+    let records = log.read(log_id.index..log_id.index + 1, 0)?;
+    Ok(!Entry::decode_record(&records[0]).is_ok_and(|entry| entry.header.log_id == log_id))
 }
 
 fn get_log_path(directory: &Path, generation: u64) -> PathBuf {

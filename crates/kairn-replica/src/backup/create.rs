@@ -80,18 +80,27 @@ pub async fn create_backup(
     mut on_progress: impl FnMut(BatchId, BatchId),
 ) -> anyhow::Result<(BackupSummary, u64)> {
     let backup = BackupDirectory::create(environment, directory, genesis.compute_network_id())?;
-    let previous = backup.read_manifest()?;
+    let (previous, last_protected_batch) = match backup.read_manifest() {
+        Ok(Some(manifest)) => {
+            let settled_batch = manifest.summary.settled_batch;
+            (Some(manifest), settled_batch)
+        }
+        Ok(None) => (None, BatchId(0)),
+        // Only the chunks still show which history the directory holds.
+        Err(error) if error.is_corrupt() => (None, BatchId(u64::MAX)),
+        Err(error) => return Err(error.into()),
+    };
     let mut source = ReplicaSource { channel, snapshot_index: 0, received_bytes: Cell::new(0) };
     let start_time_ms = environment.get_time_ms();
     let offer: BackupOffer = source.call(BackupRequest::Begin).await?;
     source.snapshot_index = offer.snapshot.as_ref().map_or(0, |snapshot| snapshot.index);
     if let Some(previous) = &previous {
-        // An older snapshot would remove the history chunks that the previous backup needs.
         let (old, new) = (previous.offer.get_log_range(), offer.get_log_range());
         ensure!(new.start >= old.start && new.end >= old.end, describe_fork(&previous.summary));
     }
     // The log goes first, because the replica purges it soonest.
     let log_pages = source.copy_log(&offer, &backup).await?;
+    let previous_epoch = previous.as_ref().and_then(|manifest| backup.read_last_epoch(manifest));
     let previous = previous.as_ref().map(|manifest| &manifest.summary);
     let plan = CopyPlan {
         genesis,
@@ -100,6 +109,8 @@ pub async fn create_backup(
         log_pages: &log_pages,
         start_time_ms,
         previous,
+        previous_epoch,
+        last_protected_batch,
     };
     let copy = plan.copy_and_verify(&source, directory, &mut on_progress).await?;
     backup.write_manifest(&BackupManifest { offer, log_pages, summary: copy.summary.clone() })?;

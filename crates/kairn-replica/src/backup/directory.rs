@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use kairn_consensus::LogRecord;
 use kairn_platform::Environment;
-use kairn_protocol::{Digest, NetworkId};
+use kairn_protocol::{Digest, HistoryEpochId, NetworkId};
 use kairn_storage::{Format, StorageError, read_value, write_value};
 use serde::{Deserialize, Serialize};
 
 use super::{BackupOffer, BackupSummary};
 
+const NETWORK_FILE_NAME: &str = "network";
 const NETWORK_FORMAT: Format = Format { magic: *b"KAIRNBNW", version: 1 };
 const MANIFEST_FORMAT: Format = Format { magic: *b"KAIRNBAK", version: 1 };
 const LOG_PAGE_FORMAT: Format = Format { magic: *b"KAIRNBLG", version: 1 };
@@ -26,12 +27,21 @@ pub(super) struct BackupManifest {
 pub(super) struct BackupDirectory {
     pub environment: Environment,
     pub path: PathBuf,
+    network_id: NetworkId,
     _lock: Box<dyn Send + Sync>,
 }
 
-/// Returns whether `path` holds nothing but what a new file system has.
-pub(super) fn is_directory_empty(environment: &Environment, path: &Path) -> std::io::Result<bool> {
-    Ok(environment.file_system.list_directory(path)?.iter().all(|name| name == "lost+found"))
+/// Returns whether `path` holds nothing but what a new file system has, and what an interrupted
+/// write of the file `first_name` leaves.
+pub(super) fn is_directory_empty(
+    environment: &Environment,
+    path: &Path,
+    first_name: &str,
+) -> std::io::Result<bool> {
+    let names = environment.file_system.list_directory(path)?;
+    Ok(names
+        .iter()
+        .all(|name| name == "lost+found" || name.strip_suffix(".tmp") == Some(first_name)))
 }
 
 impl BackupDirectory {
@@ -42,10 +52,16 @@ impl BackupDirectory {
         network_id: NetworkId,
     ) -> anyhow::Result<Self> {
         environment.file_system.create_directory(path)?;
-        if is_directory_empty(environment, path)? {
-            write_value(environment, &path.join("network"), NETWORK_FORMAT, &network_id)?;
+        let directory = Self::lock(environment, path, network_id)?;
+        if is_directory_empty(environment, path, NETWORK_FILE_NAME)? {
+            directory.write_network_file()?;
         }
-        let directory = Self::open(environment, path, network_id)?;
+        // With a manifest, the copy must continue that backup, and then replaces a damaged file.
+        let is_repairable = !directory.read_network_file().is_ok_and(|owner| owner.is_some())
+            && directory.read_manifest().is_ok_and(|manifest| manifest.is_some());
+        if !is_repairable {
+            directory.check_network()?;
+        }
         environment.file_system.create_directory(&path.join("log"))?;
         Ok(directory)
     }
@@ -56,16 +72,38 @@ impl BackupDirectory {
         path: &Path,
         network_id: NetworkId,
     ) -> anyhow::Result<Self> {
+        let directory = Self::lock(environment, path, network_id)?;
+        directory.check_network().map(|()| directory)
+    }
+
+    fn lock(environment: &Environment, path: &Path, network_id: NetworkId) -> anyhow::Result<Self> {
         let _lock = environment.file_system.lock_directory(path)?;
-        let owner = read_value::<NetworkId>(environment, &path.join("network"), NETWORK_FORMAT);
-        let message = || format!("{} is not a backup directory", path.display());
-        let owner = owner.with_context(message)?.with_context(message)?;
+        Ok(Self { environment: environment.clone(), path: path.to_owned(), network_id, _lock })
+    }
+
+    fn read_network_file(&self) -> Result<Option<NetworkId>, StorageError> {
+        read_value(&self.environment, &self.path.join(NETWORK_FILE_NAME), NETWORK_FORMAT)
+    }
+
+    fn write_network_file(&self) -> Result<(), StorageError> {
+        let path = self.path.join(NETWORK_FILE_NAME);
+        write_value(&self.environment, &path, NETWORK_FORMAT, &self.network_id)
+    }
+
+    fn check_network(&self) -> anyhow::Result<()> {
+        let (path, network_id) = (self.path.display(), self.network_id);
+        let message = || format!("{path} is not a backup directory");
+        let owner = self.read_network_file().with_context(message)?.with_context(message)?;
         ensure!(
             owner == network_id,
-            "{} is a backup of network {owner}, expected {network_id}",
-            path.display()
+            "{path} is a backup of network {owner}, expected {network_id}"
         );
-        Ok(Self { environment: environment.clone(), path: path.to_owned(), _lock })
+        Ok(())
+    }
+
+    /// Returns the history epoch of the last entry, unless there is none or its page is damaged.
+    pub fn read_last_epoch(&self, manifest: &BackupManifest) -> Option<HistoryEpochId> {
+        self.read_log_page(*manifest.log_pages.last()?).ok()?.last()?.decode_epoch().ok()
     }
 
     pub fn read_manifest(&self) -> Result<Option<BackupManifest>, StorageError> {
@@ -79,6 +117,7 @@ impl BackupDirectory {
 
     /// Completes the backup, and removes the log pages that it does not name.
     pub fn write_manifest(&self, manifest: &BackupManifest) -> Result<(), StorageError> {
+        self.write_network_file()?;
         write_value(&self.environment, &self.path.join("manifest"), MANIFEST_FORMAT, manifest)?;
         let (file_system, directory) = (&self.environment.file_system, self.path.join("log"));
         for name in file_system.list_directory(&directory)? {

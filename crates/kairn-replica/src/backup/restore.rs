@@ -17,9 +17,25 @@ use super::{
 };
 use crate::{ReplicaConfig, ReplicaError, peer::FILE_READ_BYTES, snapshot::describe_snapshot};
 
+const MARKER_NAME: &str = "restore-in-progress";
+
 /// Exists from before the first write of a restore until after its last.
 fn get_restore_marker(config: &ReplicaConfig) -> PathBuf {
-    config.data_directory.join("restore-in-progress")
+    config.data_directory.join(MARKER_NAME)
+}
+
+/// Replaces the restore marker, and exists until a replica starts on the restored data.
+fn get_unused_marker(config: &ReplicaConfig) -> PathBuf {
+    config.data_directory.join("restore-finished")
+}
+
+/// Returns whether the data directory holds nothing but the whole or a part of a backup.
+fn is_replaceable(environment: &Environment, config: &ReplicaConfig) -> std::io::Result<bool> {
+    let has_file = |path: PathBuf| environment.file_system.read_file(&path).map(|it| it.is_some());
+    // A replica of release 0.5.0 keeps the marker, but writes `owner`.
+    Ok(is_directory_empty(environment, &config.data_directory, MARKER_NAME)?
+        || has_file(get_restore_marker(config))?
+        || has_file(get_unused_marker(config))? && !has_file(config.data_directory.join("owner"))?)
 }
 
 /// Keeps a replica from starting on a part of a backup.
@@ -28,7 +44,10 @@ pub(crate) fn check_restore_finished(
     config: &ReplicaConfig,
 ) -> Result<(), ReplicaError> {
     match environment.file_system.read_file(&get_restore_marker(config))? {
-        None => Ok(()),
+        None => match environment.file_system.remove_file(&get_unused_marker(config)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result?),
+        },
         Some(_) => Err(ReplicaError::Config(format!(
             "the restore into {} has not finished; run `kairn restore` again",
             config.data_directory.display()
@@ -54,15 +73,17 @@ impl FileSource for BackupDirectory {
 }
 
 /// Copies the backup in `directory` into the data directory of `config`, and verifies the copy. The
-/// data directory must be absent, empty, or left by an interrupted restore.
+/// data directory must be absent, empty, or left by a restore and unused since.
 ///
 /// The replica then counts as one that lost its disk: it catches up with a cluster that still runs,
-/// and a majority of such replicas starts only after [`super::allow_lost_majority`].
+/// and a majority of such replicas starts only with `is_lost_majority_allowed`, or after
+/// [`super::allow_lost_majority`].
 pub async fn restore_backup(
     environment: &Environment,
     genesis: &Genesis,
     directory: &Path,
     config: &ReplicaConfig,
+    is_lost_majority_allowed: bool,
     mut on_progress: impl FnMut(BatchId, BatchId),
 ) -> anyhow::Result<BackupSummary> {
     let backup = BackupDirectory::open(environment, directory, genesis.compute_network_id())?;
@@ -72,7 +93,7 @@ pub async fn restore_backup(
     let _lock = file_system.lock_directory(target).context("stop the replica before a restore")?;
     let marker = get_restore_marker(config);
     ensure!(
-        is_directory_empty(environment, target)? || file_system.read_file(&marker)?.is_some(),
+        is_replaceable(environment, config)?,
         "{} is not empty, and may hold later trades than the backup; move it away first",
         target.display()
     );
@@ -95,7 +116,10 @@ pub async fn restore_backup(
     let log_id = restore_log(environment, &consensus_config, snapshot_point.as_ref(), pages)?;
     let end = CommitPoint { log_id, last_settled: copy.summary.settled_batch };
     write_commit_point(environment, config, end)?;
-    file_system.remove_file(&marker)?;
+    if is_lost_majority_allowed {
+        kairn_consensus::allow_lost_majority(&**file_system, &consensus_config.directory)?;
+    }
+    file_system.rename_file(&marker, &get_unused_marker(config))?;
     file_system.sync_directory(target)?;
     Ok(copy.summary)
 }

@@ -5,8 +5,10 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_ledger::{SignatureCheck, prepare_entries};
-use kairn_protocol::{BatchId, CertificateChain, Digest, EventBuffer, Genesis};
-use kairn_storage::{History, HistoryOptions, Snapshot, SnapshotStore};
+use kairn_protocol::{
+    BatchId, CertificateChain, Digest, EventBuffer, Genesis, HistoryEpochId, LogIndex,
+};
+use kairn_storage::{Chunk, ChunkImport, Snapshot, SnapshotStore, StorageError, prepare_directory};
 
 use super::{
     BackupOffer, BackupSummary,
@@ -34,6 +36,10 @@ pub(super) struct CopyPlan<'a> {
     pub start_time_ms: u64,
     /// An earlier backup, whose last certificate the copy must include.
     pub previous: Option<&'a BackupSummary>,
+    /// The history epoch of the last entry of `previous`, if it is known.
+    pub previous_epoch: Option<HistoryEpochId>,
+    /// An earlier backup may need the intact chunks up to this batch, so they are never replaced.
+    pub last_protected_batch: BatchId,
 }
 
 pub(super) struct VerifiedCopy {
@@ -52,7 +58,16 @@ impl<'a> CopyPlan<'a> {
     ) -> Self {
         let BackupManifest { offer, log_pages, summary } = manifest;
         let (start_time_ms, previous) = (summary.start_time_ms, Some(summary));
-        Self { genesis, backup, offer, log_pages, start_time_ms, previous }
+        Self {
+            genesis,
+            backup,
+            offer,
+            log_pages,
+            start_time_ms,
+            previous,
+            previous_epoch: None,
+            last_protected_batch: BatchId(u64::MAX),
+        }
     }
 
     /// Fills `directory` from `source`, reading only what is absent or damaged there. It checks
@@ -76,12 +91,25 @@ impl<'a> CopyPlan<'a> {
         if let Some(snapshot) = &snapshot {
             verify_snapshot(snapshot, &state, self.genesis.compute_network_id())?;
         }
-        self.copy_history(source, &directory.join("history"), &state, on_progress).await?;
+        let snapshot_end = (state.admission.chain().clone(), state.index);
+        // The replay finds most forks, so it precedes any change of the history.
+        self.check_previous(snapshot_end.0.batch_id, snapshot_end.0.digest)?;
         self.replay_log(&mut state)?;
         let chain = state.admission.chain();
         if let Some(previous) = self.previous {
-            ensure!(chain.batch_id >= previous.settled_batch, describe_fork(previous));
+            let epochs = state.admission.history_epochs();
+            let is_abandoned = |epoch_id| {
+                epochs.iter().any(|it| it.id > epoch_id && it.first_index <= previous.last_index)
+            };
+            ensure!(
+                chain.batch_id >= previous.settled_batch
+                    && !self.previous_epoch.is_some_and(is_abandoned),
+                describe_fork(previous)
+            );
         }
+        let history_directory = directory.join("history");
+        self.copy_history(source, &history_directory, &snapshot_end, on_progress).await?;
+        self.verify_certificates(&history_directory, &snapshot_end.0)?;
         let summary = BackupSummary {
             start_time_ms: self.start_time_ms,
             last_index: self.offer.last_index,
@@ -92,42 +120,77 @@ impl<'a> CopyPlan<'a> {
         Ok(VerifiedCopy { store, snapshot, summary })
     }
 
+    /// Follows the digests back from `snapshot_end`, a chain and its log index, so that each chunk is
+    /// checked before it is written.
     async fn copy_history(
         &self,
         source: &impl FileSource,
         directory: &Path,
-        state: &LedgerState,
+        snapshot_end: &(CertificateChain, LogIndex),
         on_progress: &mut impl FnMut(BatchId, BatchId),
     ) -> anyhow::Result<()> {
-        let (environment, last_batch) =
-            (&self.backup.environment, state.admission.chain().batch_id);
-        let options = HistoryOptions::default();
-        let history = History::open(environment, directory, options, last_batch, state.index)?;
-        let handle = history.get_handle();
-        let (mut chain, mut index) = (CertificateChain::new(self.genesis), 0);
-        for batch_id in (1..=last_batch.0).map(BatchId) {
-            on_progress(batch_id, last_batch);
-            let mut append_chunk = async || {
-                match handle.verify_chunk(batch_id) {
-                    Err(error) if error.is_missing() => {
-                        let read_chunk = |offset| source.read_chunk(batch_id, offset);
-                        let import = download_chunk(&handle, batch_id, read_chunk).await?;
-                        handle.finish_imports(vec![import])?;
-                    }
-                    result => result?,
-                }
-                let chunk = handle.open_chunk(batch_id)?;
-                ensure!(chunk.get_after_index() == index, "it does not follow log index {index}");
-                (chain, index) =
-                    (chain.verify_next(&chunk.read_certificate()?)?, chunk.get_through_index());
-                Ok(())
-            };
-            append_chunk().await.with_context(|| format!("the history of batch {batch_id}"))?;
-            self.check_previous(&chain)?;
+        let (environment, last_batch) = (&self.backup.environment, snapshot_end.0.batch_id);
+        prepare_directory(environment, directory)?;
+        let mut expected_end = (snapshot_end.0.digest, snapshot_end.1);
+        for batch_id in (1..=last_batch.0).rev().map(BatchId) {
+            on_progress(BatchId(last_batch.0 + 1 - batch_id.0), last_batch);
+            self.check_previous(batch_id, expected_end.0)?;
+            let copy = self.copy_chunk(source, directory, batch_id, expected_end).await;
+            expected_end = copy.with_context(|| format!("the history of batch {batch_id}"))?;
+        }
+        ensure!(expected_end == (Digest::ZERO, 0), "the history does not start at the genesis");
+        Ok(())
+    }
+
+    /// Returns the end of the previous chunk: its settlement digest and its log index.
+    async fn copy_chunk(
+        &self,
+        source: &impl FileSource,
+        directory: &Path,
+        batch_id: BatchId,
+        expected_end: (Digest, LogIndex),
+    ) -> anyhow::Result<(Digest, LogIndex)> {
+        let environment = &self.backup.environment;
+        let find_start = |chunk: &Chunk| {
+            let result = chunk.read_certificate()?.result;
+            let is_expected = (result.compute_digest(), chunk.get_through_index()) == expected_end;
+            Ok(is_expected.then_some((result.previous_digest, chunk.get_after_index())))
+        };
+        let stored = Chunk::open(environment, directory, batch_id);
+        match stored.and_then(|chunk| chunk.verify().and_then(|()| find_start(&chunk))) {
+            Ok(Some(start)) => return Ok(start),
+            Ok(None) => ensure!(
+                batch_id > self.last_protected_batch,
+                "{} has another history; after a restore, back up into a new directory",
+                directory.display()
+            ),
+            Err(error @ StorageError::UnsupportedVersion { .. }) => return Err(error.into()),
+            Err(_) => {}
+        }
+        let import = ChunkImport::create(environment, directory, batch_id)?;
+        let import = download_chunk(import, |offset| source.read_chunk(batch_id, offset)).await?;
+        let start =
+            find_start(import.get_chunk())?.context("the next batch does not continue it")?;
+        import.publish()?;
+        Ok(start)
+    }
+
+    /// Checks the signatures from the genesis to `expected_chain`.
+    fn verify_certificates(
+        &self,
+        directory: &Path,
+        expected_chain: &CertificateChain,
+    ) -> anyhow::Result<()> {
+        let mut chain = CertificateChain::new(self.genesis);
+        for batch_id in (1..=expected_chain.batch_id.0).map(BatchId) {
+            let chunk = Chunk::open(&self.backup.environment, directory, batch_id)?;
+            let next = chain.verify_next(&chunk.read_certificate()?);
+            chain = next.with_context(|| format!("the history of batch {batch_id}"))?;
         }
         ensure!(
-            chain == *state.admission.chain() && index == state.index,
-            "the snapshot of batch {last_batch} does not continue the history in {}",
+            chain == *expected_chain,
+            "the snapshot of batch {} does not continue the history in {}",
+            chain.batch_id,
             directory.display()
         );
         Ok(())
@@ -156,16 +219,16 @@ impl<'a> CopyPlan<'a> {
                 trade_index.drop_dates_before(admission.index_floor());
                 events.clear();
                 settlement.apply(output.admitted, &mut events, &mut |_| {})?;
-                self.check_previous(admission.chain())?;
+                self.check_previous(admission.chain().batch_id, admission.chain().digest)?;
             }
         }
         ensure!(indexes.is_empty(), "log entries {indexes:?} are absent");
         Ok(())
     }
 
-    fn check_previous(&self, chain: &CertificateChain) -> anyhow::Result<()> {
-        if let Some(previous) = self.previous.filter(|it| it.settled_batch == chain.batch_id) {
-            ensure!(previous.settled_digest == chain.digest, describe_fork(previous));
+    fn check_previous(&self, batch_id: BatchId, digest: Digest) -> anyhow::Result<()> {
+        if let Some(previous) = self.previous.filter(|it| it.settled_batch == batch_id) {
+            ensure!(previous.settled_digest == digest, describe_fork(previous));
         }
         Ok(())
     }

@@ -9,14 +9,14 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kairn_protocol::{BatchId, ReplicaId};
-use kairn_storage::{HistoryHandle, StorageError, VerifiedImport};
+use kairn_storage::{ChunkImport, HistoryHandle, StorageError, Tier, VerifiedImport};
 use tonic::Status;
 
 use super::{
     get_missing_batches,
     peers::{Source, list_sources},
     record_outcome,
-    validation::{WrongChunk, is_own_chunk_valid, validate_copies},
+    validation::{WrongChunk, validate_copies, verify_stored_chunks},
 };
 use crate::{
     ReplicaError,
@@ -34,8 +34,7 @@ pub(crate) async fn backfill_history(node: Arc<Node>) -> Result<(), ReplicaError
     let mut delay = ROUND_INTERVAL;
     loop {
         tokio::time::sleep(delay).await;
-        let restored = node.history.restore_retained_chunks(|it| is_own_chunk_valid(&node, it));
-        let mut error = restored.err().map(anyhow::Error::from);
+        let mut error = verify_stored_chunks(&node, Tier::Local).err().map(anyhow::Error::from);
         let has_polled = node.durability.has_polled_peers.load(Ordering::Acquire);
         for source in list_sources(&node).into_iter().filter(|it| has_polled && it.is_caught_up) {
             error = copy_missing_chunks(&node, source).await.err().or(error);
@@ -54,8 +53,8 @@ async fn copy_missing_chunks(node: &Node, mut source: Source) -> anyhow::Result<
     // After a group with an invalid chunk, its batches from this one on are copied singly.
     let mut first_single_batch = if source.is_upgraded { u64::MAX } else { 0 };
     loop {
-        // An import can return earlier chunks to the archive, so this is read each time.
-        let missing = get_missing_batches(&node.history.get_inventory());
+        let mut missing = get_missing_batches(&node.history.get_inventory());
+        node.history.collect_unverified_batches().into_iter().for_each(|it| missing.remove(it));
         let Some(Range { start, end }) = missing.intersection(&source.batches).last() else {
             return outcome;
         };
@@ -151,7 +150,7 @@ pub(super) async fn download_peer_chunk(
     let read_chunk = |offset| async move {
         Ok(node.peers.call(peer, &PeerRequest::ReadChunk { batch_id, offset }).await?)
     };
-    let import = download_chunk(&node.history, batch_id, read_chunk).await;
+    let import = download_chunk(node.history.begin_import(batch_id)?, read_chunk).await;
     if import.as_ref().is_err_and(is_corrupt) {
         // The peer's own scrub finds the damage too, but later.
         let _ = node.peers.call::<()>(peer, &PeerRequest::ReportCorruptChunk(batch_id)).await;
@@ -159,13 +158,11 @@ pub(super) async fn download_peer_chunk(
     import
 }
 
-/// Copies the chunk of `batch_id`. `read_chunk` takes an offset, and returns no bytes at the end.
+/// Copies one chunk. `read_chunk` takes an offset, and returns no bytes at the end.
 pub(crate) async fn download_chunk<F: Future<Output = anyhow::Result<Bytes>>>(
-    history: &HistoryHandle,
-    batch_id: BatchId,
+    mut import: ChunkImport,
     read_chunk: impl Fn(u64) -> F,
 ) -> anyhow::Result<VerifiedImport> {
-    let mut import = history.begin_import(batch_id)?;
     let mut offset = 0;
     loop {
         let bytes = read_chunk(offset).await?;

@@ -17,7 +17,7 @@ use rangemap::RangeSet;
 
 use self::peers::PeerStorage;
 pub(crate) use self::{
-    archive::maintain_archive,
+    archive::{maintain_archive, monitor_directories},
     backfill::{backfill_history, download_chunk, read_small_chunks},
     peers::poll_peer_storage,
     scrub::{scrub_history, scrub_snapshots},
@@ -37,6 +37,7 @@ pub(crate) struct Durability {
     pub replayed_batch: AtomicU64,
     /// Until then, the first peer that answers would seem to have the only copies.
     has_polled_peers: AtomicBool,
+    directory_error: Mutex<Option<String>>,
     archive_error: Mutex<Option<String>>,
     snapshot_error: Mutex<Option<String>>,
     /// Why the last round of the backfill left chunks that a peer has.
@@ -64,11 +65,12 @@ fn record_outcome(last_error: &Mutex<Option<String>>, operation: &str, error: Op
 pub(crate) fn get_storage_status(node: &Node) -> StorageStatus {
     // Read first: an inventory from before a snapshot's installation lists nothing as missing.
     let is_caught_up = *node.is_serving.borrow();
+    let directory_error = node.durability.directory_error.lock().clone();
     StorageStatus {
         history: node.history.get_inventory(),
         is_caught_up,
         is_disk_low: node.is_disk_low.load(Ordering::Relaxed),
-        archive_error: node.durability.archive_error.lock().clone(),
+        archive_error: directory_error.or_else(|| node.durability.archive_error.lock().clone()),
         snapshot_error: node.durability.snapshot_error.lock().clone(),
         written_bytes: node.environment.measure_written_bytes(),
     }
@@ -90,6 +92,10 @@ pub(crate) fn find_pending_repair(node: &Node) -> Option<String> {
     let replayed_batch = node.durability.replayed_batch.load(Ordering::Relaxed);
     if inventory.last_batch.0 < replayed_batch {
         return Some(format!("writing the history through batch {replayed_batch}"));
+    }
+    let unverified_count = count_batches(&node.history.collect_unverified_batches());
+    if unverified_count > 0 {
+        return Some(format!("verifying the stored history of {unverified_count} batches"));
     }
     let missing = get_missing_batches(&inventory);
     let batch_count =

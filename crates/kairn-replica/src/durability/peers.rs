@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use std::{
 use futures::future::join_all;
 use kairn_protocol::{BatchId, ReplicaId, StorageStatus};
 use parking_lot::Mutex;
-use tonic::Code;
+use tonic::{Code, Status};
 
 use super::{BatchSet, get_missing_batches};
 use crate::{ReplicaError, node::Node, peer::PeerRequest};
@@ -35,6 +36,8 @@ struct PeerRecord {
     outcome: PollOutcome,
     last_batch: BatchId,
     missing_batches: BatchSet,
+    /// The missing batches for which the peer has a file that it has yet to verify.
+    unverified_batches: BatchSet,
 }
 
 /// A peer, and the batches whose chunks it can supply.
@@ -85,7 +88,7 @@ pub(super) fn list_sources(node: &Node) -> Vec<Source> {
     peers.into_iter().filter_map(|id| node.durability.peers.get_source(id)).collect()
 }
 
-/// Returns those of `batches` that every peer has reported as missing. A voter that has never
+/// Returns those of `batches` for which every peer has reported that it has no file. A voter that has never
 /// answered may have any batch, unless the operator has declared it lost.
 pub(super) fn select_lost_batches(node: &Node, mut batches: BatchSet) -> BatchSet {
     for peer in node.peers.list_peers() {
@@ -94,7 +97,10 @@ pub(super) fn select_lost_batches(node: &Node, mut batches: BatchSet) -> BatchSe
         }
         let is_voter = node.consensus.watch_status().borrow().voters.contains(&peer);
         match node.durability.peers.0.lock().get(&peer) {
-            Some(record) => batches = &batches & &record.missing_batches,
+            Some(record) => {
+                batches = &batches & &record.missing_batches;
+                record.unverified_batches.iter().for_each(|it| batches.remove(it.clone()));
+            }
             None if is_voter => batches.clear(),
             None => {}
         }
@@ -110,16 +116,34 @@ pub(crate) async fn poll_peer_storage(node: Arc<Node>) -> Result<(), ReplicaErro
     }
 }
 
+async fn fetch_storage(
+    node: &Node,
+    peer: ReplicaId,
+) -> Result<(StorageStatus, Vec<Range<u64>>), Status> {
+    let status: StorageStatus = node.peers.call(peer, &PeerRequest::Storage).await?;
+    if status.history.missing_batches.is_empty() {
+        return Ok((status, Vec::new()));
+    }
+    match node.peers.call(peer, &PeerRequest::UnverifiedStorage).await {
+        // Release 0.5.0 verifies no file.
+        Err(error) if error.code() == Code::InvalidArgument => Ok((status, Vec::new())),
+        result => result,
+    }
+}
+
 async fn poll_peer(node: &Node, peer: ReplicaId) {
-    let call = node.peers.call::<StorageStatus>(peer, &PeerRequest::Storage);
-    let answer = tokio::time::timeout(POLL_TIMEOUT, call).await;
+    let answer = tokio::time::timeout(POLL_TIMEOUT, fetch_storage(node, peer)).await;
     let mut records = node.durability.peers.0.lock();
     match answer {
-        Ok(Ok(status)) => {
+        Ok(Ok((status, unverified))) => {
+            let unverified_batches = unverified.into_iter().filter(|it| !it.is_empty()).collect();
             let (last_batch, missing_batches) =
                 (status.history.last_batch, get_missing_batches(&status.history));
             let outcome = PollOutcome::Status(status);
-            records.insert(peer, PeerRecord { outcome, last_batch, missing_batches });
+            records.insert(
+                peer,
+                PeerRecord { outcome, last_batch, missing_batches, unverified_batches },
+            );
         }
         Ok(Err(status)) if status.code() == Code::InvalidArgument => {
             let health = node.peers.list_health().into_iter().find(|it| it.status.replica == peer);

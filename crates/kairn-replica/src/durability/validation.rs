@@ -4,14 +4,16 @@
 //! every event, so a copied chunk must also equal a second peer's, unless no other peer that answers
 //! has that batch.
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use kairn_protocol::{
-    BatchId, Digest, Event, HistoryEpochId, ReplicaId, StreamId, decode_events, is_in_history,
+    BatchId, Digest, Event, HistoryEpoch, HistoryEpochId, ReplicaId, StreamId, decode_events,
+    is_in_history,
 };
-use kairn_storage::{Chunk, HistoryHandle};
+use kairn_storage::{Candidate, Chunk, HistoryHandle, StorageError, Tier, Verdict};
 
 use super::{
     backfill::{MAX_GROUP_CHUNKS, download_peer_chunk, is_invalid, is_missing_on_peer},
+    find_lost_batches,
     peers::Source,
 };
 use crate::{node::Node, peer::PeerRequest};
@@ -20,6 +22,8 @@ use crate::{node::Node, peer::PeerRequest};
 pub(super) enum WrongChunk {
     #[error("the certificate of batch {0} is not the one that the next batch continues")]
     OutsideChain(BatchId),
+    #[error("batch {0} follows a restore, and cannot be checked without the next batch")]
+    Unlinked(BatchId),
     #[error(
         "replica {replica} has other events for batch {batch_id}; \
          audit both history directories, and remove the chunk that fails"
@@ -54,19 +58,78 @@ fn check_certificate(
     Ok(result.previous_digest)
 }
 
-/// Returns whether `chunk`, which this replica wrote before it restarted, was not abandoned since.
-///
-/// Its certificate does not show that: a batch whose `CloseFunding` survives a restore settles with
-/// the same one, but with other events before its `Settle`.
-pub(super) fn is_own_chunk_valid(node: &Node, chunk: &Chunk) -> bool {
-    let digest = find_settlement_digest(node, chunk.get_batch_id());
-    let Ok(epoch) = check_certificate(node, chunk, digest).and_then(|_| read_last_epoch(chunk))
-    else {
-        return false;
+/// Returns whether no peer has the chunk of `batch_id`, which this replica lacks too. Without a
+/// majority, it cannot tell.
+fn is_lost(node: &Node, batch_id: BatchId) -> bool {
+    let is_caught_up = *node.is_serving.borrow();
+    is_caught_up && find_lost_batches(node).contains(&batch_id.0)
+}
+
+/// Verifies the files in `tier` that have no record, once the replica has caught up. Until then its
+/// own chain may be one that a restore has abandoned.
+pub(super) fn verify_stored_chunks(node: &Node, tier: Tier) -> Result<(), StorageError> {
+    if !*node.is_serving.borrow() {
+        return Ok(());
+    }
+    node.history.verify_candidates(tier, |candidate| check_candidate(node, candidate))
+}
+
+/// Returns whether `candidate`, which was found on this replica's disks, is this network's history.
+fn check_candidate(node: &Node, candidate: Candidate) -> Verdict {
+    let (Candidate { chunk, has_changed }, batch_id) = (&candidate, candidate.chunk.get_batch_id());
+    let check = || {
+        let digest = find_settlement_digest(node, batch_id);
+        check_certificate(node, chunk, digest)?;
+        // After an installation, the history is reset before the epochs are replaced.
+        if node.admission_progress.borrow().pipeline.last_settled < batch_id
+            || digest.is_none() && !is_lost(node, batch_id.next())
+        {
+            return Ok(false);
+        }
+        // A certificate does not cover every event, so a doubtful file is used only as the last copy.
+        let is_doubtful = *has_changed || !is_in_current_epochs(node, chunk)?;
+        anyhow::Ok(!is_doubtful || digest.is_some() && is_lost(node, batch_id))
     };
-    let admission = node.admission.lock();
-    admission.chain().batch_id >= chunk.get_batch_id()
-        && is_in_history(admission.history_epochs(), epoch, chunk.get_through_index())
+    match check() {
+        Ok(true) => Verdict::Valid,
+        Err(error) if is_invalid(&error) => Verdict::Invalid,
+        Ok(false) | Err(_) => Verdict::Undecided,
+    }
+}
+
+fn list_epochs(node: &Node) -> Vec<HistoryEpoch> {
+    node.admission.lock().history_epochs().to_vec()
+}
+
+/// Returns false if `chunk` may end after a restore abandoned its history epoch.
+///
+/// The chain does not show that: a batch whose `CloseFunding` survives a restore settles with the
+/// same certificate, but with other events before its `Settle`.
+fn is_in_current_epochs(node: &Node, chunk: &Chunk) -> anyhow::Result<bool> {
+    let (epochs, context) = (list_epochs(node), chunk.read_certificate()?.result.context);
+    let (after_index, through_index) = (chunk.get_after_index(), chunk.get_through_index());
+    let is_within_one_epoch = epochs
+        .iter()
+        .skip(1)
+        .all(|it| !(after_index + 1..=through_index).contains(&it.first_index));
+    Ok(match context {
+        None if is_within_one_epoch => true,
+        Some(context) if is_in_history(&epochs, context.epoch, through_index) => true,
+        _ => is_in_history(&epochs, read_last_epoch(chunk)?, through_index),
+    })
+}
+
+/// Checks a copy whose next chunk this replica lacks, so that the chain does not reach it.
+fn check_unlinked_copy(node: &Node, chunk: &Chunk) -> anyhow::Result<()> {
+    let batch_id = chunk.get_batch_id();
+    let precedes_every_restore =
+        is_in_history(&list_epochs(node), HistoryEpochId::default(), chunk.get_through_index());
+    ensure!(
+        precedes_every_restore
+            || is_lost(node, batch_id.next()) && is_in_current_epochs(node, chunk)?,
+        WrongChunk::Unlinked(batch_id)
+    );
+    Ok(())
 }
 
 /// Returns the last history epoch that `chunk` names. A certificate before rules 4 names none.
@@ -87,6 +150,9 @@ pub(super) async fn validate_copies(
     mut chunks: Vec<&Chunk>,
 ) -> anyhow::Result<()> {
     let mut digest = find_settlement_digest(node, chunks[0].get_batch_id());
+    if digest.is_none() {
+        check_unlinked_copy(node, chunks[0])?;
+    }
     for chunk in &chunks {
         digest = Some(check_certificate(node, chunk, digest)?);
     }
@@ -96,19 +162,28 @@ pub(super) async fn validate_copies(
         (shared, chunks) =
             chunks.iter().partition(|it| peer.batches.contains(&it.get_batch_id().0));
         let mut digests = fetch_file_digests(node, peer, &shared).await.into_iter();
+        let mut has_failed = false;
         for chunk in shared {
             if digests.next().flatten() == Some(chunk.hash_file()?) {
                 continue;
             }
             let (batch_id, replica) = (chunk.get_batch_id(), peer.replica);
+            if has_failed {
+                objections.push((batch_id, anyhow!("replica {replica} does not answer")));
+                chunks.push(chunk);
+                continue;
+            }
             match has_equal_events(node, replica, chunk).await {
                 Ok(true) => continue,
                 Ok(false) => {
                     objections.push((batch_id, WrongChunk::Disputed { batch_id, replica }.into()))
                 }
                 Err(error) if is_invalid(&error) || is_missing_on_peer(&error) => {}
+                // Another peer may confirm the chunk.
                 Err(error) => {
-                    return Err(error).with_context(|| format!("comparing with replica {replica}"));
+                    let error = error.context(format!("comparing with replica {replica}"));
+                    objections.push((batch_id, error));
+                    has_failed = true;
                 }
             }
             chunks.push(chunk);

@@ -57,6 +57,10 @@ pub(crate) enum PeerRequest {
     CommitPoint,
     /// Answered with the digest of the batch's certified result, if the peer's history has it.
     SettledDigest(BatchId),
+    /// Answered with the `Manifest` of the peer's snapshot, if it has one.
+    SnapshotManifest,
+    /// Answered with a `StorageStatus`, and the ranges of its missing batches that await verification.
+    UnverifiedStorage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

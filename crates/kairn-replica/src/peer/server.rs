@@ -7,6 +7,7 @@ use kairn_api::Caller;
 use kairn_consensus::Peers;
 use kairn_gateway::{decode_bundle, link::proto::Bundle};
 use kairn_protocol::{ReplicaId, decode, encode};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
@@ -24,10 +25,15 @@ use crate::{
     service::{find_report, to_invalid_argument, to_unavailable},
 };
 
-pub(crate) struct PeerService(Arc<Node>);
+/// A read of the archive can take until its timeout, and the stages need the same threads.
+const MAX_HISTORY_READS: usize = 4;
+
+/// The semaphore limits the reads of history.
+pub(crate) struct PeerService(Arc<Node>, Arc<Semaphore>);
 
 pub(crate) fn create_server(node: Arc<Node>) -> PeerServer<PeerService> {
-    PeerServer::new(PeerService(node)).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    let service = PeerService(node, Arc::new(Semaphore::new(MAX_HISTORY_READS)));
+    PeerServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES)
 }
 
 impl PeerService {
@@ -62,6 +68,18 @@ impl PeerService {
         Ok(Response::new(Encoded::default()))
     }
 
+    async fn read_history<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        let permit = self.1.clone().acquire_owned().await;
+        let read_with_permit = move |node: &Node| {
+            let _permit = permit;
+            read(node)
+        };
+        self.0.run_blocking(read_with_permit).await
+    }
+
     async fn answer(&self, request: PeerRequest) -> Result<Vec<u8>, Status> {
         let node = &self.0;
         let file_bytes = match request {
@@ -84,12 +102,15 @@ impl PeerService {
                 })
                 .await
             }
+            PeerRequest::SnapshotManifest => {
+                return Ok(encode(&node.snapshots.store.get_latest().map(|it| it.to_manifest())));
+            }
             PeerRequest::CommitPoint => {
                 let point = node.run_blocking(crate::backup::read_commit_point).await;
                 return Ok(encode(&point.map_err(to_unavailable)?));
             }
             PeerRequest::SettledDigest(batch_id) => {
-                let report = node.run_blocking(move |node| find_report(node, batch_id)).await?;
+                let report = self.read_history(move |node| find_report(node, batch_id)).await?;
                 return Ok(encode(&report.map(|it| it.certificate.result.compute_digest())));
             }
             PeerRequest::ReportCorruptFile { digest } => {
@@ -102,21 +123,27 @@ impl PeerService {
             }
             PeerRequest::Retired => return Err(to_invalid_argument("the request is retired")),
             PeerRequest::Storage => return Ok(encode(&durability::get_storage_status(node))),
+            PeerRequest::UnverifiedStorage => {
+                let list_unverified = || node.history.collect_unverified_batches();
+                // A batch that changes between the reads is in one of the two results.
+                let (before, status) = (list_unverified(), durability::get_storage_status(node));
+                return Ok(encode(&(status, Vec::from_iter(&before | &list_unverified()))));
+            }
             PeerRequest::ReadSmallChunks(batches) => {
                 let read = move |node: &Node| durability::read_small_chunks(&node.history, batches);
-                return Ok(encode(&node.run_blocking(read).await));
+                return Ok(encode(&self.read_history(read).await));
             }
             PeerRequest::HashChunks(batch_ids) => {
                 let hash = move |node: &Node| durability::hash_chunks(&node.history, &batch_ids);
-                return Ok(encode(&node.run_blocking(hash).await));
+                return Ok(encode(&self.read_history(hash).await));
             }
             PeerRequest::ReportCorruptChunk(batch_id) => {
                 // A failure makes the chunk missing, which starts its repair.
-                let _ = node.run_blocking(move |node| node.history.verify_chunk(batch_id)).await;
+                let _ = self.read_history(move |node| node.history.verify_chunk(batch_id)).await;
                 return Ok(encode(&()));
             }
             PeerRequest::ReadChunk { batch_id, offset } => {
-                node.run_blocking(move |node| {
+                self.read_history(move |node| {
                     node.history.read_chunk_bytes(batch_id, offset, FILE_READ_BYTES)
                 })
                 .await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
-use kairn_protocol::LogIndex;
+use kairn_protocol::{HistoryEpochId, LogIndex};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -30,6 +30,8 @@ pub(super) struct AdmissionStage {
     backlog: Arc<Semaphore>,
     /// The term of the last applied entry, unless a snapshot covers it.
     applied_term: Option<u64>,
+    /// The history epoch of the leader that committed the first entry after the snapshot.
+    commit_epoch: Option<HistoryEpochId>,
 }
 
 impl AdmissionStage {
@@ -41,7 +43,7 @@ impl AdmissionStage {
     ) -> Self {
         publish_progress(&node, &node.admission.lock(), index);
         let backlog = Arc::new(Semaphore::new(BACKLOG_TRADES_PER_CORE * node.core_count.min(8)));
-        Self { node, trade_index, settlement, backlog, applied_term: None }
+        Self { node, trade_index, settlement, backlog, applied_term: None, commit_epoch: None }
     }
 
     pub async fn run(mut self, mut input: mpsc::Receiver<Prepared>) -> Result<(), ReplicaError> {
@@ -64,6 +66,7 @@ impl AdmissionStage {
                         &snapshot,
                         sender,
                         self.applied_term,
+                        self.commit_epoch,
                     )
                     .await;
                     let result = state.as_ref().map(drop).map_err(|error| format!("{error:#}"));
@@ -94,6 +97,7 @@ impl AdmissionStage {
         let last_index = node.admission_progress.borrow().index;
         assert_eq!(index.saturating_sub(1), last_index, "Admission applies each entry once");
         self.applied_term = Some(point.get_term());
+        self.commit_epoch.get_or_insert_with(|| node.consensus.get_vote_epoch());
         let Some((entry, lookup)) = entry else {
             node.peers.set_voters(point.get_voters());
             node.admission_progress.send_modify(|progress| progress.index = index);
@@ -163,7 +167,7 @@ impl AdmissionStage {
         // The other stage ends only when the whole replica does.
         let _ = replaced.await;
         *self.node.trade_index.write() = trade_index.get_reader();
-        (self.trade_index, self.applied_term) = (trade_index, None);
+        (self.trade_index, self.applied_term, self.commit_epoch) = (trade_index, None, None);
         let mut current = self.node.admission.lock();
         *current = admission;
         publish_directory(&self.node, &current);

@@ -4,6 +4,7 @@
 //! the same digest. A published snapshot is therefore correct even if this replica later is not.
 
 mod build;
+mod replace;
 mod restore;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -21,6 +22,7 @@ use tokio::{
 
 pub(crate) use self::{
     build::build_snapshots,
+    replace::SnapshotReplacement,
     restore::{
         LedgerState, copy_snapshot, download_snapshot, load_state, mark_snapshot_corrupt,
         restore_state, verify_snapshot,
@@ -47,8 +49,8 @@ fn compute_snapshot_digest(index: LogIndex, state_digest: Digest) -> Digest {
     Digest::hash_value("kairn snapshot", &(index, state_digest))
 }
 
-fn decode_metadata(snapshot: &Snapshot) -> Result<Metadata, ReplicaError> {
-    decode(&snapshot.metadata).map_err(|error| {
+fn decode_metadata(metadata: &[u8]) -> Result<Metadata, ReplicaError> {
+    decode(metadata).map_err(|error| {
         ReplicaError::Config(format!("this version cannot read the snapshot: {error}"))
     })
 }
@@ -66,7 +68,7 @@ fn select_stored_format(node: &Node, batch_id: BatchId) {
 /// Returns what consensus needs to offer `snapshot` to other replicas.
 pub(crate) fn describe_snapshot(snapshot: &Snapshot) -> Result<SnapshotPoint, ReplicaError> {
     Ok(SnapshotPoint {
-        point: decode_metadata(snapshot)?.point,
+        point: decode_metadata(&snapshot.metadata)?.point,
         descriptor: encode(&snapshot.to_manifest()).into(),
     })
 }

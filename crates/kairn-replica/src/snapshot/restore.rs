@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use kairn_consensus::{FatalError, SnapshotPoint};
 use kairn_coordinator::rejoin::compute_epoch;
@@ -19,7 +19,10 @@ use parking_lot::Mutex;
 
 use super::{compute_snapshot_digest, decode_metadata};
 use crate::{
-    ReplicaConfig, ReplicaError, Tuning, node::Node, peer::PeerRequest, quarantine::Quarantine,
+    ReplicaConfig, ReplicaError, Tuning,
+    node::Node,
+    peer::{PeerRequest, PeerTable},
+    quarantine::Quarantine,
 };
 
 /// Both stages and the trade-id index, after the entry at `index`.
@@ -132,25 +135,13 @@ pub(crate) async fn download_snapshot(
     offer: &SnapshotPoint,
     sender: ReplicaId,
     applied_term: Option<u64>,
+    commit_epoch: Option<HistoryEpochId>,
 ) -> anyhow::Result<LedgerState> {
     let (store, index) = (&node.snapshots.store, offer.point.get_index());
-    let last_file = Mutex::new(None);
-    let read_file = |digest, offset| {
-        *last_file.lock() = Some(digest);
-        let request = PeerRequest::ReadSnapshotFile { index, digest, offset };
-        async move { Ok(node.peers.call(sender, &request).await?) }
-    };
-    let copy = copy_snapshot(store, decode(&offer.descriptor)?, read_file).await;
-    let is_corrupt =
-        |error: &anyhow::Error| error.downcast_ref().is_some_and(StorageError::is_corrupt);
-    if copy.as_ref().is_err_and(is_corrupt)
-        && let Some(digest) = last_file.into_inner()
-    {
-        node.peers.call::<()>(sender, &PeerRequest::ReportCorruptFile { digest }).await?;
-    }
-    let snapshot = copy?;
+    let snapshot =
+        copy_peer_snapshot(store, &node.peers, sender, decode(&offer.descriptor)?).await?;
     ensure!(
-        decode_metadata(&snapshot)?.point == offer.point && snapshot.index == index,
+        decode_metadata(&snapshot.metadata)?.point == offer.point && snapshot.index == index,
         "the manifest is not that of index {index}"
     );
     let state = load_snapshot(&node.environment, &node.config.tuning, store, &snapshot)?;
@@ -160,8 +151,10 @@ pub(crate) async fn download_snapshot(
     let own_epoch = node.pipeline.borrow().history_epoch;
     let own_epoch = own_epoch.max(HistoryEpochId(applied_term.map_or(0, compute_epoch)));
     let own_index = node.admission_progress.borrow().index;
+    // It also commits the previous leader's last entries, whose term is of the previous epoch.
+    let mut own_epochs = commit_epoch.filter(|it| *it > own_epoch).into_iter().chain([own_epoch]);
     ensure!(
-        is_in_history(state.admission.history_epochs(), own_epoch, own_index),
+        own_epochs.any(|epoch| is_in_history(state.admission.history_epochs(), epoch, own_index)),
         FatalError::AbandonedHistory { index: own_index }
     );
     // The node gets this index only after `note_restored` has selected the stored format.
@@ -170,6 +163,37 @@ pub(crate) async fn download_snapshot(
     }
     node.snapshots.publish(snapshot, state.admission.chain().batch_id)?;
     Ok(state)
+}
+
+/// Copies the files of `manifest` from `sender`, and reports one that arrives damaged to it.
+pub(super) async fn copy_peer_snapshot(
+    store: &SnapshotStore,
+    peers: &PeerTable,
+    sender: ReplicaId,
+    manifest: Manifest,
+) -> anyhow::Result<Snapshot> {
+    let (index, last_file) = (manifest.index, Mutex::new(None));
+    let read_file = |digest, offset| {
+        *last_file.lock() = Some(digest);
+        let request = PeerRequest::ReadSnapshotFile { index, digest, offset };
+        async move { Ok(peers.call(sender, &request).await?) }
+    };
+    let copy = copy_snapshot(store, manifest, read_file).await;
+    if let Some(error) = copy.as_ref().err().and_then(|it| it.downcast_ref::<StorageError>())
+        && error.is_disk_full()
+    {
+        // The copy has changed no file that is in use, so it is repeated once there is space.
+        store.remove_unused_files()?;
+        bail!("the disk is full: {error}");
+    }
+    let is_corrupt =
+        |error: &anyhow::Error| error.downcast_ref().is_some_and(StorageError::is_corrupt);
+    if copy.as_ref().is_err_and(is_corrupt)
+        && let Some(digest) = last_file.into_inner()
+    {
+        peers.call::<()>(sender, &PeerRequest::ReportCorruptFile { digest }).await?;
+    }
+    copy
 }
 
 /// Brings the files of `manifest` into `store`. `read_file` takes a digest and an offset, and is
@@ -200,7 +224,8 @@ pub(crate) fn verify_snapshot(
     network_id: NetworkId,
 ) -> anyhow::Result<()> {
     let digest = compute_snapshot_digest(snapshot.index, snapshot.state.get_info().digest);
-    let (chain, attestations) = (state.admission.chain(), decode_metadata(snapshot)?.attestations);
+    let (chain, attestations) =
+        (state.admission.chain(), decode_metadata(&snapshot.metadata)?.attestations);
     ensure!(
         chain.network_id == network_id
             && is_attested_by_majority(&digest, &attestations, &chain.signers),

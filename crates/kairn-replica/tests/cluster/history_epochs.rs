@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kairn_platform::FileSystem;
 use kairn_protocol::*;
 use kairn_replica::{Faults, backup::allow_lost_majority, testing::get_replica_host};
 
@@ -153,4 +154,51 @@ async fn replica_that_was_cut_off_just_before_the_epoch_began_installs_a_snapsho
     fixture.cluster.network.reset_connections(&get_replica_host(follower));
     fixture.cluster.network.heal();
     fixture.wait_for_batch(follower, batch_id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_was_cut_off_within_the_previous_leaders_tail_installs_a_snapshot() {
+    let (mut fixture, [survivor, .., follower]) = (Fixture::start().await, REPLICAS);
+    fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    sleep_ms(2_000).await;
+    let path = std::path::Path::new("/data/commit-point");
+    let commit_point = fixture.cluster.get_machine(survivor).disk.read_file(path).unwrap().unwrap();
+    let first_index = fixture.get_status(survivor).await.unwrap().applied_index;
+    // The tail needs several appends, and a power loss hides that it was committed.
+    for group in 0..40 {
+        let ids = (0..2_000).map(|index| Digest::hash_value("id", &(group, index)).to_string());
+        let ids: Vec<_> = ids.map(|id| id[..52].to_owned()).collect();
+        fixture.members[0].execute(&build_purchases(&ids)).await.unwrap();
+    }
+    sleep_ms(500).await;
+    let last_index = fixture.get_status(survivor).await.unwrap().applied_index;
+    fixture.cluster.kill_replica(survivor);
+    fixture.cluster.get_machine(survivor).disk.replace_file(path, &commit_point).unwrap();
+    list_others(survivor).for_each(|id| fixture.cluster.replace_disk(id, None));
+    for id in REPLICAS {
+        let machine = fixture.cluster.get_machine(id);
+        machine.config.consensus.max_retained_log_bytes = 0;
+        let (disk, config) = (machine.disk.clone(), machine.config.clone());
+        allow_lost_majority(&fixture.cluster.create_environment(&disk), &config).unwrap();
+    }
+    fixture.cluster.start_all();
+    fixture.operator = create_client(&mut fixture.cluster, "operator");
+    fixture.wait_for_status(follower, |status| status.is_serving).await;
+
+    fixture.cluster.replace_disk(follower, None);
+    let links =
+        Vec::from_iter(list_others(follower).map(|id| [id, follower].map(get_replica_host)));
+    fixture.cluster.network.set_bandwidth(Some(4 << 20));
+    fixture.cluster.start_replica(follower);
+    while fixture.get_status(follower).await.is_none_or(|it| it.applied_index <= first_index + 1) {
+        sleep_ms(1).await;
+    }
+    links.iter().for_each(|[from, to]| fixture.cluster.network.set_link_blocked(from, to, true));
+    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    fixture.wait_for_batch(survivor, BatchId(12)).await;
+    let applied_index = fixture.get_status(follower).await.unwrap().applied_index;
+    assert!(applied_index < last_index, "{applied_index} is not in {first_index}..{last_index}");
+    fixture.cluster.network.reset_connections(&get_replica_host(follower));
+    fixture.cluster.network.heal();
+    fixture.wait_for_batch(follower, BatchId(12)).await;
 }

@@ -89,7 +89,7 @@ async fn failed_sync_stops_the_replica() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_disk_during_a_snapshot_download_stops_the_replica() {
+async fn full_disk_during_a_snapshot_download_only_delays_the_replica() {
     let mut fixture = Fixture::start().await;
     let (first, replica) = (fixture.purchase("first").await, fixture.find_follower().await);
     fixture.wait_for_batch(replica, BatchId(10)).await;
@@ -103,8 +103,7 @@ async fn full_disk_during_a_snapshot_download_stops_the_replica() {
     sleep_ms(100).await;
     disk.set_capacity(u64::MAX);
     let error = fixture.cluster.take_failure(replica).await;
-    assert!(matches!(error, Some(ReplicaError::Storage(_))), "{error:?}");
-    fixture.cluster.start_replica(replica);
+    assert!(error.is_none(), "{error:?}");
     check_rebuilt(&mut fixture, replica, first).await;
 }
 

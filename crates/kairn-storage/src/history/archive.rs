@@ -1,45 +1,146 @@
-//! Moves chunks to the archive, and decides which of an archive's chunks are this node's history.
+//! Lists the archive, and moves chunks there.
 //!
-//! An archive can be newer than the data directory. After a lost disk its later chunks are right.
-//! After a restore, or in another network, they record other trades under the same batch ids. They
-//! therefore wait in a subdirectory until a peer's chunk equals one of them. That chunk holds a
-//! certificate, which chains to all earlier ones, so the earlier chunks need not be fetched.
+//! One thread calls the methods that list or change the archive. It holds no lock during its calls
+//! to the archive, so it is the only one that a hung mount blocks. All others use the
+//! [`super::call_pool`].
 
-use std::{io, path::Path};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use kairn_protocol::BatchId;
+use rangemap::RangeSet;
 
 use super::{
-    catalog::{Catalog, build_missing_error},
-    chunk::{Chunk, ChunkHeader, get_chunk_path},
+    archive_owner::Archive,
+    call_pool::has_io_kind,
+    catalog::{Catalog, Location, build_missing_error, to_range},
+    check::list_directory,
+    chunk::{Chunk, get_chunk_path},
 };
 use crate::{
-    Result,
-    files::{ImmutableFile, TemporaryFile},
+    Result, StorageError,
+    files::{TemporaryFile, remove_temporary_files},
 };
 
-const UNVERIFIED_DIRECTORY_NAME: &str = "unverified";
+/// An archive gains three million files a year.
+const FIRST_LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Maps an absent or damaged file to `None`.
-fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.is_missing() || error.is_corrupt() => Ok(None),
-        result => result.map(Some),
+#[derive(Default)]
+struct Listing {
+    archive_id: Option<u64>,
+    archived: RangeSet<u64>,
+    unverified: Option<RangeSet<u64>>,
+}
+
+impl Archive {
+    fn list_chunks(&self, is_first_listing: bool) -> Result<Listing> {
+        let archive_id = self.read_owner_file()?.get_archive_id();
+        let list_chunks = |directory: &Path| list_directory(&self.environment, directory, "chunk");
+        let (archived, mut unverified) = (list_chunks(&self.directory)?, None);
+        if is_first_listing {
+            unverified = Some(list_chunks(&self.get_unverified_directory())?);
+            if archive_id.is_some() {
+                // An archive that is not writable is still read.
+                let _ = remove_temporary_files(&self.environment, &self.directory);
+            }
+        }
+        Ok(Listing { archive_id, archived, unverified })
     }
 }
 
 impl Catalog {
+    /// Fails only if the configuration is invalid: a node starts without an unavailable archive.
+    pub(super) fn attach_archive(&self) -> Result<()> {
+        let Some(archive) = self.archive.clone() else { return Ok(()) };
+        if let Err(error @ StorageError::InvalidArgument(_)) = self.check_archive() {
+            return Err(error);
+        }
+        let pool = Arc::clone(&archive.pool);
+        let listing =
+            pool.run_with_timeout(FIRST_LISTING_TIMEOUT, move || archive.list_chunks(true));
+        // The next listing reports the error.
+        self.contents.lock().is_archive_listing_due = self.apply_listing(listing).is_err();
+        Ok(())
+    }
+
+    pub(super) fn check_archive(&self) -> Result<()> {
+        let Some(archive) = self.archive.clone() else { return Ok(()) };
+        let result = Arc::clone(&archive.pool).run(move || archive.claim_directory());
+        let mut contents = self.contents.lock();
+        let archive_id = result.as_ref().ok().copied();
+        if std::mem::replace(&mut contents.checked_archive_id, archive_id) != archive_id {
+            contents.is_archive_listing_due = true;
+        }
+        if result.as_ref().is_err_and(|error| has_io_kind(error, io::ErrorKind::TimedOut)) {
+            contents.replace_listing(Location::Archive, RangeSet::new());
+            contents.replace_listing(Location::Unverified, RangeSet::new());
+            contents.is_archive_listing_due = true;
+        }
+        result.map(drop)
+    }
+
+    pub(super) fn list_archive(&self) -> Result<()> {
+        let Some(archive) = &self.archive else { return Ok(()) };
+        let is_first_listing = std::mem::take(&mut self.contents.lock().is_archive_listing_due);
+        self.apply_listing(archive.list_chunks(is_first_listing))
+    }
+
+    /// An archive that cannot be listed counts as empty.
+    fn apply_listing(&self, listing: Result<Listing>) -> Result<()> {
+        let listing = listing.and_then(|it| self.record_archive_id(&it).map(|()| it));
+        let (listing, result) = match listing {
+            Ok(listing) => (listing, Ok(())),
+            Err(error) => (Listing::default(), Err(error)),
+        };
+        let mut contents = self.contents.lock();
+        contents.listed_archive_id = listing.archive_id;
+        contents.replace_listing(Location::Archive, listing.archived);
+        if let Some(unverified) = listing.unverified {
+            contents.replace_listing(Location::Unverified, unverified);
+        }
+        result
+    }
+
+    /// The records do not describe the files of another archive than the last one.
+    fn record_archive_id(&self, listing: &Listing) -> Result<()> {
+        let (Some(archive), Some(archive_id)) = (&self.archive, listing.archive_id) else {
+            return Ok(());
+        };
+        let last_id = archive.read_last_id()?;
+        if last_id == Some(archive_id) {
+            return Ok(());
+        }
+        if last_id.is_some() {
+            let _maintenance = self.maintenance.lock();
+            let mut contents = self.contents.lock();
+            let mut batches = &listing.archived & &contents.recorded_batches;
+            contents.get_listing(Location::Local).iter().for_each(|it| batches.remove(it.clone()));
+            batches.iter().for_each(|batches| contents.remove_records(batches.clone()));
+            drop(contents);
+            self.records.erase(&batches)?;
+        }
+        archive.write_last_id(archive_id)
+    }
+
+    /// Fails unless the directory is still the archive that was listed.
+    pub(super) fn check_archive_id(&self, archive: &Archive) -> Result<()> {
+        let archive_id = archive.read_owner_file()?.get_archive_id();
+        let archive_id = archive_id.ok_or_else(|| archive.build_unmarked_error())?;
+        if self.contents.lock().listed_archive_id != Some(archive_id) {
+            let reason = "it has changed since it was listed".to_owned();
+            return Err(StorageError::UnknownArchive { path: archive.directory.clone(), reason });
+        }
+        Ok(())
+    }
+
     pub(super) fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
-        let Some(archive_directory) = &self.archive_directory else { return Ok(0) };
-        // This reports an unwritable archive even while no chunk is due.
-        self.environment.file_system.create_directory(archive_directory)?;
-        TemporaryFile::create(&self.environment, archive_directory)?;
+        let Some(archive) = &self.archive else { return Ok(0) };
+        let mut batches = self.contents.lock().get_listing(Location::Local).clone();
+        batches.remove(through_batch.0.saturating_add(1)..u64::MAX);
         let mut moved_count = 0;
-        let batch_ids = Chunk::list(&self.environment, &self.directory)?;
-        for batch_id in batch_ids.into_iter().filter(|batch_id| *batch_id <= through_batch) {
-            match self.move_chunk(batch_id, archive_directory) {
+        for batch_id in batches.into_iter().flatten().map(BatchId) {
+            match self.move_chunk(batch_id, archive) {
                 Ok(()) => moved_count += 1,
-                // A damaged chunk is archived after its repair.
+                // A damaged or unverified chunk is archived after its repair.
                 Err(error) if error.is_missing() => {}
                 Err(error) => return Err(error),
             }
@@ -47,21 +148,77 @@ impl Catalog {
         Ok(moved_count)
     }
 
-    fn move_chunk(&self, batch_id: BatchId, archive_directory: &Path) -> Result<()> {
-        let _maintenance = self.maintenance.lock();
-        let file_system = &self.environment.file_system;
-        let chunk = self.load_chunk(batch_id)?;
+    fn move_chunk(&self, batch_id: BatchId, archive: &Archive) -> Result<()> {
+        let (environment, chunk) = (&self.environment, self.load_chunk(batch_id)?);
         let local_path = get_chunk_path(&self.directory, batch_id);
         if chunk.file.path != local_path {
             return Err(build_missing_error(batch_id));
         }
         self.record_damage(batch_id, chunk.verify())?;
-        let mut copy = TemporaryFile::create(&self.environment, archive_directory)?;
+        self.check_archive_id(archive)?;
+        let mut copy = TemporaryFile::create(environment, &archive.directory)?;
         chunk.file.scan(|bytes| copy.append(bytes))?;
-        let path = get_chunk_path(archive_directory, batch_id);
-        self.preserve_file(&path, "replaced")?;
+        let path = get_chunk_path(&archive.directory, batch_id);
+        let existing = Chunk::open(environment, &archive.directory, batch_id);
+        if !existing.is_ok_and(|existing| existing.to_record() == chunk.to_record()) {
+            self.preserve_file(&path, "replaced")?;
+        }
         copy.publish(path)?.evict_from_page_cache();
-        Ok(file_system.remove_file(&local_path)?)
+        // The volume may have been unmounted during the copy.
+        self.check_archive_id(archive)?;
+        let _maintenance = self.maintenance.lock();
+        self.contents.lock().get_listing(Location::Archive).insert(to_range(batch_id));
+        if self.read_record(batch_id) != Some(chunk.to_record()) {
+            return Err(build_missing_error(batch_id));
+        }
+        environment.file_system.remove_file(&local_path)?;
+        self.contents.lock().get_listing(Location::Local).remove(to_range(batch_id));
+        Ok(())
+    }
+
+    /// Moves the archived chunks that a later history has superseded to `unverified`.
+    pub(super) fn withdraw_superseded_chunks(&self) -> Result<()> {
+        let Some(archive) = &self.archive else { return Ok(()) };
+        let mut contents = self.contents.lock();
+        let (mut batches, last_batch) =
+            (contents.get_listing(Location::Local).clone(), contents.last_batch);
+        batches.insert(last_batch.0 + 1..u64::MAX);
+        let batches = &batches & &*contents.get_listing(Location::Archive);
+        drop(contents);
+        for batch_id in batches.into_iter().flatten().map(BatchId) {
+            let is_superseded = batch_id > last_batch
+                || self.read_record(batch_id).is_some_and(|record| {
+                    let chunk = Chunk::open(&self.environment, &archive.directory, batch_id);
+                    chunk.is_ok_and(|chunk| chunk.to_record() != record)
+                });
+            if is_superseded {
+                self.withdraw_chunk(archive, batch_id)?;
+                self.contents.lock().get_listing(Location::Unverified).insert(to_range(batch_id));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn withdraw_chunk(&self, archive: &Archive, batch_id: BatchId) -> Result<()> {
+        self.check_archive_id(archive)?;
+        self.rename_chunk(batch_id, &archive.directory, &archive.get_unverified_directory())?;
+        self.contents.lock().get_listing(Location::Archive).remove(to_range(batch_id));
+        Ok(())
+    }
+
+    /// Durably moves a chunk to `target`, and preserves a file that it would overwrite.
+    pub(super) fn rename_chunk(
+        &self,
+        batch_id: BatchId,
+        source: &Path,
+        target: &Path,
+    ) -> Result<()> {
+        let (file_system, path) = (&self.environment.file_system, get_chunk_path(target, batch_id));
+        file_system.create_directory(target)?;
+        self.preserve_file(&path, "replaced")?;
+        file_system.rename_file(&get_chunk_path(source, batch_id), &path)?;
+        file_system.sync_directory(target)?;
+        Ok(file_system.sync_directory(source)?)
     }
 
     /// Renames `path`, if it exists, to a unique name that ends in `suffix`.
@@ -72,56 +229,5 @@ impl Catalog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
-    }
-
-    fn rename_chunks(&self, batch_ids: &[BatchId], source: &Path, target: &Path) -> Result<()> {
-        let file_system = &self.environment.file_system;
-        if batch_ids.is_empty() {
-            return Ok(());
-        }
-        file_system.create_directory(target)?;
-        for batch_id in batch_ids {
-            let path = get_chunk_path(target, *batch_id);
-            self.preserve_file(&path, "replaced")?;
-            file_system.rename_file(&get_chunk_path(source, *batch_id), &path)?;
-        }
-        file_system.sync_directory(target)?;
-        Ok(file_system.sync_directory(source)?)
-    }
-
-    /// Makes the archive's chunks after `last_batch` unverified.
-    pub(super) fn withdraw_archived_chunks(&self, last_batch: BatchId) -> Result<()> {
-        let Some(archive) = &self.archive_directory else { return Ok(()) };
-        let mut batch_ids = Chunk::list(&self.environment, archive)?;
-        batch_ids.retain(|batch_id| *batch_id > last_batch);
-        self.rename_chunks(&batch_ids, archive, &archive.join(UNVERIFIED_DIRECTORY_NAME))
-    }
-
-    /// If an unverified chunk has the events of `imported`, returns the missing chunks that lead up
-    /// to it to the archive.
-    pub(super) fn readmit_archived_chunks(&self, imported: &Chunk) -> Result<()> {
-        let Some(archive) = &self.archive_directory else { return Ok(()) };
-        let (directory, mut next) = (archive.join(UNVERIFIED_DIRECTORY_NAME), imported.header);
-        let is_equal = Chunk::open(&self.environment, &directory, next.batch_id)
-            .and_then(|chunk| Ok(chunk.hash_events()? == imported.hash_events()?));
-        if ignore_damage(is_equal)? != Some(true) {
-            return Ok(());
-        }
-        let mut batch_ids = Vec::new();
-        for batch_id in (1..next.batch_id.0).rev().map(BatchId) {
-            let header =
-                ImmutableFile::open(&self.environment, get_chunk_path(&directory, batch_id))
-                    .and_then(|file| ChunkHeader::read(&file, batch_id));
-            let is_continued = |header: &ChunkHeader| {
-                header.through_index == next.after_index && !self.is_present(batch_id)
-            };
-            let Some(header) = ignore_damage(header)?.filter(is_continued) else { break };
-            batch_ids.push(batch_id);
-            next = header;
-        }
-        self.rename_chunks(&batch_ids, &directory, archive)?;
-        batch_ids.into_iter().for_each(|batch_id| self.mark_present(batch_id));
-        let duplicate = get_chunk_path(&directory, imported.header.batch_id);
-        Ok(self.environment.file_system.remove_file(&duplicate)?)
     }
 }

@@ -1,35 +1,87 @@
 //! The sealed chunks on disk: which are present, and where they are.
 //!
-//! Memory holds only the ranges of present batch ids and a few open chunks. A cursor's chunk is
-//! found by a binary search over the files' headers.
+//! A chunk is *present* if it has a [record](super::records), and a file in the history directory or
+//! the archive. Each file is compared with the record when it is opened. Memory holds only ranges
+//! of batch ids and a few open chunks.
 
-use std::{collections::VecDeque, ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use kairn_platform::Environment;
 use kairn_protocol::{BatchId, HistoryInventory, LogIndex};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::chunk::{Chunk, ChunkHeader, get_chunk_path};
+use super::{
+    HistoryOptions,
+    archive_owner::Archive,
+    call_pool::has_io_kind,
+    check::list_directory,
+    chunk::{Chunk, ChunkHeader, get_chunk_path},
+    records::{ChunkRecord, RecordFile},
+};
 use crate::{
     Result, StorageError,
-    files::{ImmutableFile, TemporaryFile, prepare_directory},
+    files::{ImmutableFile, prepare_directory},
 };
 
 const MAX_OPEN_CHUNKS: usize = 8;
+const RETAINED_EXTENSION: &str = "retained";
+
+/// One of the two volumes that hold history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    Local,
+    /// Only one thread may pass this. It blocks for as long as the archive's mount does.
+    Archive,
+}
+
+/// Where a chunk's file is. Only `Local` and `Archive` are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Location {
+    Local,
+    /// The chunks after the snapshot from which the history was opened. The log's replay normally
+    /// writes them again. If a later snapshot is installed instead, they may be the last copies.
+    Retained,
+    /// An index into [`HistoryOptions::quarantine_directories`].
+    Quarantine(usize),
+    Archive,
+    Unverified,
+}
+
+impl Tier {
+    pub(super) fn get_served_location(self) -> Location {
+        if self == Self::Local { Location::Local } else { Location::Archive }
+    }
+}
+
+impl Location {
+    pub(super) fn get_tier(self) -> Tier {
+        if matches!(self, Self::Archive | Self::Unverified) { Tier::Archive } else { Tier::Local }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Contents {
     /// The newest batch whose chunk is, or should be, on disk.
-    last_batch: BatchId,
-    /// This set and the next two are disjoint.
-    pub present_batches: RangeSet<u64>,
-    /// Chunks that were present, and that a listing then lacked.
-    pub unlisted_batches: RangeSet<u64>,
-    /// Chunks that were present until a read of them failed.
+    pub last_batch: BatchId,
+    /// The batches that have a file in each location.
+    pub listings: BTreeMap<Location, RangeSet<u64>>,
+    /// None of them exceeds `last_batch`.
+    pub recorded_batches: RangeSet<u64>,
+    /// Chunks of which a read has failed.
     pub unreadable_batches: RangeSet<u64>,
-    /// Chunks that [`super::retained`] keeps. None of them is present.
-    pub retained_batches: RangeSet<u64>,
+    /// Missing batches whose candidates got [`super::Verdict::Undecided`].
+    pub undecided_batches: RangeSet<u64>,
+    /// The archive's id at its last check and its last listing, if they found one.
+    pub checked_archive_id: Option<u64>,
+    pub listed_archive_id: Option<u64>,
+    pub is_archive_listing_due: bool,
     /// The most recently opened chunk is first.
     open_chunks: VecDeque<Arc<Chunk>>,
 }
@@ -39,16 +91,52 @@ impl Contents {
         1..self.last_batch.0 + 1
     }
 
-    pub(super) fn collect_missing_batches(&self) -> RangeSet<u64> {
-        self.present_batches.gaps(&self.get_batch_range()).collect()
+    pub(super) fn get_listing(&mut self, location: Location) -> &mut RangeSet<u64> {
+        self.listings.entry(location).or_default()
     }
 
-    /// Removes `batches` from the three disjoint sets, and closes their files.
-    pub(super) fn remove_batches(&mut self, batches: Range<u64>) {
+    fn has_file(&self, location: Location, batch_id: BatchId) -> bool {
+        self.listings.get(&location).is_some_and(|batches| batches.contains(&batch_id.0))
+    }
+
+    fn is_present(&self, batch_id: BatchId) -> bool {
+        self.recorded_batches.contains(&batch_id.0)
+            && !self.unreadable_batches.contains(&batch_id.0)
+            && [Location::Local, Location::Archive].iter().any(|it| self.has_file(*it, batch_id))
+    }
+
+    pub(super) fn collect_missing_batches(&self) -> RangeSet<u64> {
+        let listings = [Location::Local, Location::Archive].map(|it| self.listings.get(&it));
+        let listed: RangeSet<_> =
+            listings.iter().flatten().flat_map(|it| it.iter().cloned()).collect();
+        let mut present = &listed & &self.recorded_batches;
+        self.unreadable_batches.iter().for_each(|batches| present.remove(batches.clone()));
+        present.gaps(&self.get_batch_range()).collect()
+    }
+
+    fn close_chunks(&mut self, batches: &Range<u64>) {
         self.open_chunks.retain(|chunk| !batches.contains(&chunk.header.batch_id.0));
-        self.present_batches.remove(batches.clone());
-        self.unlisted_batches.remove(batches.clone());
-        self.unreadable_batches.remove(batches);
+    }
+
+    /// Makes the files of `batches` candidates again.
+    pub(super) fn remove_records(&mut self, batches: Range<u64>) {
+        self.close_chunks(&batches);
+        self.recorded_batches.remove(batches);
+    }
+
+    pub(super) fn replace_listing(&mut self, location: Location, batches: RangeSet<u64>) {
+        let present: RangeSet<_> =
+            self.collect_missing_batches().gaps(&self.get_batch_range()).collect();
+        self.listings.insert(location, batches);
+        for batches in &present & &self.collect_missing_batches() {
+            self.close_chunks(&batches);
+            let (first_batch, last_batch) = (batches.start, batches.end - 1);
+            tracing::warn!(
+                first_batch,
+                last_batch,
+                "history chunks are absent, and must be copied from a peer"
+            );
+        }
     }
 }
 
@@ -59,54 +147,95 @@ pub(super) fn to_range(batch_id: BatchId) -> Range<u64> {
 pub(super) struct Catalog {
     pub environment: Environment,
     pub directory: PathBuf,
-    pub archive_directory: Option<PathBuf>,
-    /// Held while a sealed chunk's file is replaced, moved or removed.
+    quarantine_directories: Vec<PathBuf>,
+    pub archive: Option<Arc<Archive>>,
+    pub records: RecordFile,
+    /// Held while a sealed chunk's local file or its record is replaced or removed. Never held
+    /// during a call to the archive.
     pub maintenance: Mutex<()>,
     /// Never held during I/O.
     pub contents: Mutex<Contents>,
 }
 
 impl Catalog {
+    /// The catalog is empty until [`Self::reset`] and [`Self::attach_archive`].
     pub(super) fn open(
         environment: &Environment,
-        directory: PathBuf,
-        archive_directory: Option<PathBuf>,
+        directory: &Path,
+        options: &HistoryOptions,
+        last_batch: BatchId,
     ) -> Result<Self> {
-        prepare_directory(environment, &directory)?;
-        if let Some(archive_directory) = &archive_directory {
-            prepare_directory(environment, archive_directory)?;
-            // Archiving a directory into itself, under any alias, would remove the only copy.
-            let mut probe = TemporaryFile::create(environment, &directory)?;
-            let name = probe.flush()?.path.file_name().expect("a temporary file has a name");
-            if environment.file_system.read_file(&archive_directory.join(name))?.is_some() {
-                let reason = "archive_directory is the history directory itself".to_owned();
-                return Err(StorageError::InvalidArgument(reason));
-            }
-        }
-        let (maintenance, contents) = Default::default();
-        let environment = environment.clone();
-        Ok(Self { environment, directory, archive_directory, maintenance, contents })
+        prepare_directory(environment, directory)?;
+        Ok(Self {
+            environment: environment.clone(),
+            directory: directory.to_owned(),
+            quarantine_directories: options.quarantine_directories.clone(),
+            archive: Archive::new(environment, directory, options, last_batch),
+            records: RecordFile::open(environment, directory)?,
+            maintenance: Mutex::default(),
+            contents: Mutex::default(),
+        })
     }
 
-    /// Retains the chunks after `last_batch`, or withdraws them from the archive, and lists the
-    /// others again.
+    /// Retains the local chunks after `last_batch`, and lists the others again.
     pub(super) fn reset(&self, last_batch: BatchId) -> Result<()> {
-        let _maintenance = self.maintenance.lock();
-        self.withdraw_archived_chunks(last_batch)?;
-        let mut contents = Contents { last_batch, ..Contents::default() };
-        for directory in std::iter::once(&self.directory).chain(&self.archive_directory) {
-            for batch_id in Chunk::list(&self.environment, directory)? {
-                if batch_id <= last_batch {
-                    contents.present_batches.insert(to_range(batch_id));
-                } else if *directory == self.directory {
-                    self.retain_chunk(batch_id)?;
-                }
+        let (_maintenance, environment) = (self.maintenance.lock(), &self.environment);
+        let recorded_batches = self.records.truncate_after(last_batch)?;
+        let mut local = RangeSet::new();
+        for batch_id in Chunk::list(environment, &self.directory)? {
+            if batch_id <= last_batch {
+                local.insert(to_range(batch_id));
+            } else {
+                let [from, to] =
+                    [Location::Local, Location::Retained].map(|it| self.get_path(it, batch_id));
+                environment.file_system.rename_file(&from, &to)?;
             }
         }
-        self.environment.file_system.sync_directory(&self.directory)?;
-        self.list_retained_chunks(&mut contents)?;
-        *self.contents.lock() = contents;
+        environment.file_system.sync_directory(&self.directory)?;
+        let mut retained = list_directory(environment, &self.directory, RETAINED_EXTENSION)?;
+        for batch_id in (&(&retained & &local) & &recorded_batches).into_iter().flatten() {
+            retained.remove(batch_id..batch_id + 1);
+            self.remove_retained_file(BatchId(batch_id));
+        }
+        let mut listings = vec![(Location::Local, local), (Location::Retained, retained)];
+        for (index, directory) in self.quarantine_directories.iter().enumerate() {
+            let batches = list_directory(environment, directory, "chunk").unwrap_or_default();
+            listings.push((Location::Quarantine(index), batches));
+        }
+        let mut contents = self.contents.lock();
+        (contents.last_batch, contents.recorded_batches) = (last_batch, recorded_batches);
+        contents.listings.extend(listings);
+        contents.unreadable_batches.clear();
+        contents.undecided_batches.clear();
+        contents.open_chunks.clear();
         Ok(())
+    }
+
+    pub(super) fn get_path(&self, location: Location, batch_id: BatchId) -> PathBuf {
+        let get_archive = || self.archive.as_ref().expect("only an archive has these locations");
+        let get_path = |directory: &Path| get_chunk_path(directory, batch_id);
+        match location {
+            Location::Local => get_path(&self.directory),
+            Location::Retained => get_path(&self.directory).with_extension(RETAINED_EXTENSION),
+            Location::Quarantine(index) => get_path(&self.quarantine_directories[index]),
+            Location::Archive => get_path(&get_archive().directory),
+            Location::Unverified => get_path(&get_archive().get_unverified_directory()),
+        }
+    }
+
+    /// Removes a retained file that the local chunk replaces, unless it records another history.
+    fn remove_retained_file(&self, batch_id: BatchId) {
+        let load_chunk = |location| Chunk::load(self.open_file_in(location, batch_id)?, batch_id);
+        let path = self.get_path(Location::Retained, batch_id);
+        // After a failure, the next start repeats this.
+        let _ = match [Location::Retained, Location::Local].map(load_chunk) {
+            [Ok(retained), Ok(local)] if !retained.is_same_batch(&local) => {
+                tracing::warn!(%batch_id, "keeping the chunk of an abandoned batch as *.rejected");
+                self.preserve_file(&path, "rejected")
+            }
+            [_, Err(_)] => Ok(()),
+            _ => self.environment.file_system.remove_file(&path),
+        };
     }
 
     pub(super) fn get_last_batch(&self) -> BatchId {
@@ -114,18 +243,22 @@ impl Catalog {
     }
 
     pub(super) fn is_present(&self, batch_id: BatchId) -> bool {
-        self.contents.lock().present_batches.contains(&batch_id.0)
+        self.contents.lock().is_present(batch_id)
     }
 
-    pub(super) fn mark_present(&self, batch_id: BatchId) {
-        let mut contents = self.contents.lock();
+    /// The caller has written the chunk's record, and its file in `location`.
+    pub(super) fn mark_present(&self, location: Location, batch_id: BatchId) {
+        let (mut contents, batches) = (self.contents.lock(), to_range(batch_id));
         let last_batch = contents.last_batch;
         assert!(batch_id <= last_batch.next(), "chunk {batch_id} follows chunk {last_batch}");
         contents.last_batch = last_batch.max(batch_id);
-        contents.remove_batches(to_range(batch_id));
-        contents.present_batches.insert(to_range(batch_id));
-        if contents.retained_batches.contains(&batch_id.0) {
-            contents.retained_batches.remove(to_range(batch_id));
+        contents.close_chunks(&batches);
+        contents.unreadable_batches.remove(batches.clone());
+        contents.undecided_batches.remove(batches.clone());
+        contents.recorded_batches.insert(batches.clone());
+        contents.get_listing(location).insert(batches.clone());
+        if contents.has_file(Location::Retained, batch_id) {
+            contents.get_listing(Location::Retained).remove(batches);
             drop(contents);
             self.remove_retained_file(batch_id);
         }
@@ -135,12 +268,14 @@ impl Catalog {
     /// unreadable. [`Self::check_files`] reverses that if the failure was transient.
     pub(super) fn record_damage<T>(&self, batch_id: BatchId, result: Result<T>) -> Result<T> {
         result.map_err(|error| {
-            if matches!(error, StorageError::UnsupportedVersion { .. }) {
+            if matches!(error, StorageError::UnsupportedVersion { .. })
+                || has_io_kind(&error, io::ErrorKind::ResourceBusy)
+            {
                 return error;
             }
             let mut contents = self.contents.lock();
-            if contents.present_batches.contains(&batch_id.0) {
-                contents.remove_batches(to_range(batch_id));
+            if contents.is_present(batch_id) {
+                contents.close_chunks(&to_range(batch_id));
                 contents.unreadable_batches.insert(to_range(batch_id));
                 drop(contents);
                 tracing::warn!(%error, %batch_id, "a history chunk must be copied from a peer");
@@ -155,14 +290,42 @@ impl Catalog {
         HistoryInventory { last_batch: contents.last_batch, missing_batches }
     }
 
+    pub(super) fn open_file_in(
+        &self,
+        location: Location,
+        batch_id: BatchId,
+    ) -> Result<ImmutableFile> {
+        let (environment, path) = (self.environment.clone(), self.get_path(location, batch_id));
+        let open = move || ImmutableFile::open(&environment, path);
+        let Some(archive) = self.archive.as_ref().filter(|_| location.get_tier() == Tier::Archive)
+        else {
+            return open();
+        };
+        let pool = Arc::clone(&archive.pool);
+        archive.pool.run(move || Ok(open()?.map_file(|file| pool.wrap_file(file))))
+    }
+
     /// A chunk reaches the archive before it leaves `directory`, so this order misses none.
-    pub(super) fn open_file(&self, batch_id: BatchId) -> Result<ImmutableFile> {
-        let open_in =
-            |directory| ImmutableFile::open(&self.environment, get_chunk_path(directory, batch_id));
-        match (open_in(&self.directory), &self.archive_directory) {
-            (Err(error), Some(archive)) if error.is_missing() => open_in(archive),
-            (result, _) => result,
+    fn open_file(&self, batch_id: BatchId) -> Result<ImmutableFile> {
+        let result = self.open_file_in(Location::Local, batch_id);
+        if result.as_ref().is_err_and(StorageError::is_missing)
+            && self.contents.lock().has_file(Location::Archive, batch_id)
+        {
+            return self.open_file_in(Location::Archive, batch_id);
         }
+        result
+    }
+
+    /// A record that is found damaged is removed.
+    pub(super) fn read_record(&self, batch_id: BatchId) -> Option<ChunkRecord> {
+        if !self.contents.lock().recorded_batches.contains(&batch_id.0) {
+            return None;
+        }
+        let record = self.records.read(batch_id);
+        if record.is_none() {
+            self.contents.lock().remove_records(to_range(batch_id));
+        }
+        record
     }
 
     /// Opens the file without using or changing the list of open chunks.
@@ -171,7 +334,14 @@ impl Catalog {
             return Err(build_missing_error(batch_id));
         }
         let chunk = self.open_file(batch_id).and_then(|file| Chunk::load(file, batch_id));
-        self.record_damage(batch_id, chunk)
+        let chunk = self.record_damage(batch_id, chunk)?;
+        if self.read_record(batch_id) != Some(chunk.to_record()) {
+            self.contents.lock().remove_records(to_range(batch_id));
+            let path = chunk.file.path.display();
+            tracing::warn!(%batch_id, %path, "a history chunk has changed, and is verified again");
+            return Err(build_missing_error(batch_id));
+        }
+        Ok(chunk)
     }
 
     fn find_open_chunk(&self, is_match: impl Fn(&ChunkHeader) -> bool) -> Option<Arc<Chunk>> {
@@ -189,7 +359,7 @@ impl Catalog {
         Ok(chunk)
     }
 
-    /// Returns the chunk in which a read after `after_index` starts.
+    /// Returns the chunk in which a read after `after_index` starts. It opens no other chunk.
     pub(super) fn find_chunk(&self, after_index: LogIndex) -> Result<Arc<Chunk>> {
         if let Some(chunk) = self.find_open_chunk(|header| header.contains_cursor(after_index)) {
             return Ok(chunk);
@@ -197,12 +367,16 @@ impl Catalog {
         let mut batches = self.contents.lock().get_batch_range();
         while !batches.is_empty() {
             let middle = batches.start.midpoint(batches.end);
-            match self.read_first_header(middle..batches.end)? {
-                Some(header) if header.contains_cursor(after_index) => {
-                    return self.open_chunk(header.batch_id);
+            match self.read_first_record(middle..batches.end) {
+                Some(record) if record.through_index <= after_index => {
+                    batches.start = record.batch_id.0 + 1;
                 }
-                Some(header) if header.after_index <= after_index => {
-                    batches.start = header.batch_id.0 + 1;
+                Some(record) if record.after_index <= after_index => {
+                    let chunk = self.open_chunk(record.batch_id)?;
+                    if chunk.header.contains_cursor(after_index) {
+                        return Ok(chunk);
+                    }
+                    break;
                 }
                 _ => batches.end = middle,
             }
@@ -210,20 +384,25 @@ impl Catalog {
         Err(StorageError::Missing(format!("the history after log index {after_index}")))
     }
 
-    /// Returns the header of the first present chunk in `batches`.
-    pub(super) fn read_first_header(&self, batches: Range<u64>) -> Result<Option<ChunkHeader>> {
+    fn read_first_record(&self, batches: Range<u64>) -> Option<ChunkRecord> {
         loop {
-            let present =
-                self.contents.lock().present_batches.overlapping(&batches).next().cloned();
-            let Some(present) = present else { return Ok(None) };
-            let batch_id = BatchId(present.start.max(batches.start));
-            let header =
-                self.open_file(batch_id).and_then(|file| ChunkHeader::read(&file, batch_id));
-            match self.record_damage(batch_id, header) {
-                Err(error) if error.is_missing() => {}
-                result => return result.map(Some),
+            let recorded =
+                self.contents.lock().recorded_batches.overlapping(&batches).next()?.start;
+            if let Some(record) = self.read_record(BatchId(recorded.max(batches.start))) {
+                return Some(record);
             }
         }
+    }
+
+    /// Returns whether `chunk` continues its neighbours, which are in `others` or in the catalog.
+    pub(super) fn is_continuous(&self, chunk: &Chunk, others: &[ChunkRecord]) -> bool {
+        let ChunkHeader { batch_id, after_index, through_index, .. } = chunk.header;
+        let find_record = |id| {
+            let record = others.iter().copied().find(|other| other.batch_id == id);
+            record.or_else(|| self.read_record(id))
+        };
+        find_record(BatchId(batch_id.0 - 1)).is_none_or(|it| it.through_index == after_index)
+            && find_record(batch_id.next()).is_none_or(|it| it.after_index == through_index)
     }
 }
 

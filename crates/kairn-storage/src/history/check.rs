@@ -1,71 +1,84 @@
 //! Compares the catalog with the directories, which can change without any read noticing.
 
-use std::io;
+use std::{io, path::Path};
 
+use kairn_platform::Environment;
 use kairn_protocol::BatchId;
 use rangemap::RangeSet;
 
 use super::{
-    catalog::{Catalog, to_range},
-    chunk::Chunk,
+    call_pool::has_io_kind,
+    catalog::{Catalog, Location, Tier, to_range},
+    chunk::{Chunk, list_batches},
 };
-use crate::{Result, StorageError};
+use crate::Result;
+
+/// Returns the batches that have a file with `extension`. An absent `directory` has none.
+pub(super) fn list_directory(
+    environment: &Environment,
+    directory: &Path,
+    extension: &str,
+) -> Result<RangeSet<u64>> {
+    match list_batches(environment, directory, extension) {
+        Err(error) if has_io_kind(&error, io::ErrorKind::NotFound) => Ok(RangeSet::new()),
+        batch_ids => {
+            Ok(batch_ids?.into_iter().filter(|it| it.0 < u64::MAX).map(to_range).collect())
+        }
+    }
+}
 
 impl Catalog {
-    /// A directory that cannot be listed counts as empty, and its error is returned at the end.
-    ///
-    /// A file that was never present in this process is ignored: it may be of another history.
-    pub(super) fn check_files(&self) -> Result<()> {
-        let _maintenance = self.maintenance.lock();
-        // The writer can publish a chunk during the listing, so this is read first.
-        let last_batch = self.get_last_batch();
-        let (mut listed, mut result) = (RangeSet::new(), Ok(()));
-        for directory in std::iter::once(&self.directory).chain(&self.archive_directory) {
-            match Chunk::list(&self.environment, directory) {
-                Ok(ids) => {
-                    listed.extend(ids.into_iter().filter(|id| *id <= last_batch).map(to_range))
-                }
-                Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => result = Err(error),
-            }
+    /// A directory that cannot be listed counts as empty, and its error is returned.
+    pub(super) fn check_files(&self, tier: Tier) -> Result<()> {
+        match tier {
+            Tier::Local => self.list_local_chunks()?,
+            Tier::Archive => self.list_archive()?,
         }
-        let mut contents = self.contents.lock();
-        let absent: RangeSet<_> = listed.gaps(&(0..last_batch.0 + 1)).collect();
-        let unlisted = &contents.present_batches & &absent;
-        for batches in unlisted.iter() {
-            contents.remove_batches(batches.clone());
-            contents.unlisted_batches.insert(batches.clone());
+        let (mut contents, location) = (self.contents.lock(), tier.get_served_location());
+        let listed = contents.get_listing(location).clone();
+        let mut unreadable = &contents.unreadable_batches & &listed;
+        if tier == Tier::Archive {
+            let local = contents.get_listing(Location::Local);
+            local.iter().for_each(|batches| unreadable.remove(batches.clone()));
         }
-        for batches in &contents.unlisted_batches & &listed {
-            contents.remove_batches(batches.clone());
-            contents.present_batches.insert(batches);
-        }
-        let unreadable = &contents.unreadable_batches & &listed;
         drop(contents);
-        for batches in unlisted {
-            let (first_batch, last_batch) = (batches.start, batches.end - 1);
-            tracing::warn!(
-                first_batch,
-                last_batch,
-                "history chunks are absent, and must be copied from a peer"
-            );
-        }
         for batch_id in unreadable.into_iter().flatten().map(BatchId) {
-            if let Err(error) = self.recheck_chunk(batch_id) {
+            if let Err(error) = self.recheck_chunk(location, batch_id) {
                 tracing::debug!(%batch_id, %error, "the history chunk is still unreadable");
             }
         }
-        result
+        Ok(())
     }
 
-    /// Makes an intact chunk present again. Renames a corrupt one, so that it does not count as a
+    fn list_local_chunks(&self) -> Result<()> {
+        let _maintenance = self.maintenance.lock();
+        // The writer can publish a chunk during the listing, so this is read first.
+        let end_batch = self.get_last_batch().0 + 1;
+        let result = list_directory(&self.environment, &self.directory, "chunk");
+        let mut batches = result.as_ref().cloned().unwrap_or_default();
+        let mut contents = self.contents.lock();
+        batches.remove(end_batch..u64::MAX);
+        if end_batch <= contents.last_batch.0 {
+            batches.insert(end_batch..contents.last_batch.0 + 1);
+        }
+        contents.replace_listing(Location::Local, batches);
+        result.map(drop)
+    }
+
+    /// Makes an intact chunk readable again. Renames a corrupt one, so that it does not count as a
     /// copy after a restart.
-    fn recheck_chunk(&self, batch_id: BatchId) -> Result<()> {
-        let file = self.open_file(batch_id)?;
+    fn recheck_chunk(&self, location: Location, batch_id: BatchId) -> Result<()> {
+        let _maintenance = (location == Location::Local).then(|| self.maintenance.lock());
+        let file = self.open_file_in(location, batch_id)?;
         let path = file.path.clone();
         match Chunk::load(file, batch_id).and_then(|chunk| chunk.verify()) {
-            Err(error) if error.is_corrupt() => Ok(self.preserve_file(&path, "corrupt")?),
-            result => result.map(|()| self.mark_present(batch_id)),
+            Err(error) if error.is_corrupt() => {
+                self.preserve_file(&path, "corrupt")?;
+                self.contents.lock().get_listing(location).remove(to_range(batch_id));
+            }
+            result => result?,
         }
+        self.contents.lock().unreadable_batches.remove(to_range(batch_id));
+        Ok(())
     }
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) use self::writer::ChunkWriter;
-use super::{page::HistoryPage, table::TableReader};
+use super::{page::HistoryPage, records::ChunkRecord, table::TableReader};
 use crate::{Format, Result, StorageError, files::ImmutableFile};
 
 const FORMAT: Format = Format { magic: *b"KAIRNHIS", version: 1 };
@@ -53,7 +53,7 @@ pub(super) struct ChunkHeader {
 }
 
 impl ChunkHeader {
-    pub(super) fn read(file: &ImmutableFile, batch_id: BatchId) -> Result<Self> {
+    fn read(file: &ImmutableFile, batch_id: BatchId) -> Result<Self> {
         let [stored_id, after_index, through_index, index_offset] = file.read_header(FORMAT)?;
         if stored_id != batch_id.0 {
             let reason = format!("expected batch {batch_id}, found batch {stored_id}");
@@ -65,6 +65,11 @@ impl ChunkHeader {
     fn encode(&self) -> Vec<u8> {
         let Self { batch_id, after_index, through_index, index_offset } = *self;
         FORMAT.encode_header([batch_id.0, after_index, through_index, index_offset])
+    }
+
+    fn to_record(self, fingerprint: u64) -> ChunkRecord {
+        let Self { batch_id, after_index, through_index, .. } = self;
+        ChunkRecord { batch_id, after_index, through_index, fingerprint }
     }
 
     /// Returns whether a read after `after_index` starts in this chunk.
@@ -139,6 +144,8 @@ pub struct Chunk {
     pub(super) header: ChunkHeader,
     /// Until the chunk is sealed, its writer adds blocks after `header.through_index`.
     blocks: Arc<RwLock<BlockIndex>>,
+    /// Valid once the chunk is sealed.
+    fingerprint: u64,
 }
 
 impl Chunk {
@@ -161,7 +168,11 @@ impl Chunk {
         let header = ChunkHeader::read(&file, batch_id)?;
         let index = file.read_bytes(header.index_offset, usize::MAX)?;
         let blocks = Arc::new(RwLock::new(BlockIndex::decode(&file.path, &index)?));
-        Ok(Self { file, header, blocks })
+        Ok(Self { file, header, blocks, fingerprint: xxh3_64(&index) })
+    }
+
+    pub(super) fn to_record(&self) -> ChunkRecord {
+        self.header.to_record(self.fingerprint)
     }
 
     pub fn get_batch_id(&self) -> BatchId {
@@ -224,6 +235,15 @@ impl Chunk {
             .ok_or_else(|| self.file.build_corruption_error("it does not end with a certificate"))
     }
 
+    /// Returns whether `other` has the same log indexes and the same settlement result.
+    pub fn is_same_batch(&self, other: &Self) -> bool {
+        let read_result = |chunk: &Self| Some(chunk.read_certificate().ok()?.result);
+        let get_indexes = |chunk: &Self| (chunk.header.after_index, chunk.header.through_index);
+        self.to_record() == other.to_record()
+            || get_indexes(self) == get_indexes(other)
+                && read_result(self).is_some_and(|result| Some(result) == read_result(other))
+    }
+
     /// Returns the length of the file.
     pub fn get_length(&self) -> u64 {
         self.file.length
@@ -235,7 +255,7 @@ impl Chunk {
     }
 
     /// Reads and checks every block.
-    pub(super) fn verify(&self) -> Result<()> {
+    pub fn verify(&self) -> Result<()> {
         let blocks = self.blocks.read().list_blocks();
         blocks.iter().try_for_each(|block| self.read_compressed(block).map(drop))
     }

@@ -4,8 +4,10 @@ use std::sync::{Arc, atomic::Ordering};
 
 use kairn_protocol::{BatchId, HistoryInventory, LogIndex, StreamId};
 
-use super::{Chunk, ChunkImport, HistoryPage, Shared, VerifiedImport};
-use crate::{Result, files::TemporaryFile};
+use rangemap::RangeSet;
+
+use super::{Candidate, Chunk, ChunkImport, HistoryPage, Shared, Tier, Verdict, VerifiedImport};
+use crate::Result;
 
 /// Everything that other threads do with a [`super::History`].
 #[derive(Clone)]
@@ -101,18 +103,30 @@ impl HistoryHandle {
 
     /// Makes every chunk that is sealed so far durable.
     pub fn sync(&self) -> Result<()> {
-        self.0.write_through_batch(self.get_sealed_batch())
+        self.0.write_through_batch(self.get_sealed_batch())?;
+        self.0.failure.run(|| self.0.catalog.records.sync())
     }
 
-    /// Returns which chunks are durable, and not known to be damaged. It does not block.
+    /// Returns which chunks are durable, verified, and not known to be damaged. It does not block.
     pub fn get_inventory(&self) -> HistoryInventory {
         self.0.catalog.get_inventory()
     }
 
-    /// Lists the history and archive directories. A chunk whose file is absent becomes missing, and
-    /// present again once the file is back.
-    pub fn check_files(&self) -> Result<()> {
-        self.0.catalog.check_files()
+    /// Lists the directory of `tier`. A chunk whose file is absent becomes missing, and present again
+    /// once the file is back.
+    pub fn check_files(&self, tier: Tier) -> Result<()> {
+        self.0.catalog.check_files(tier)
+    }
+
+    /// Tests that the archive is this node's, and is writable. If it does not answer within
+    /// [`super::HistoryOptions::archive_timeout`], its chunks become missing.
+    pub fn check_archive(&self) -> Result<()> {
+        self.0.catalog.check_archive()
+    }
+
+    /// Returns whether [`Self::check_archive`] has seen a change since the archive's last listing.
+    pub fn is_archive_listing_due(&self) -> bool {
+        self.0.catalog.contents.lock().is_archive_listing_due
     }
 
     /// Returns whether the chunk is on disk, and not known to be corrupt. It does not block.
@@ -146,23 +160,31 @@ impl HistoryHandle {
 
     /// Starts to copy a missing chunk from a peer.
     pub fn begin_import(&self, batch_id: BatchId) -> Result<ChunkImport> {
-        let file = TemporaryFile::create(&self.0.catalog.environment, &self.0.catalog.directory)?;
-        Ok(ChunkImport { history: Arc::clone(&self.0), batch_id, file })
+        ChunkImport::create(&self.0.catalog.environment, &self.0.catalog.directory, batch_id)
     }
 
-    /// Makes each missing chunk present that was retained at [`super::History::open`], is intact,
-    /// and satisfies `is_valid`. The newest is first.
-    pub fn restore_retained_chunks(&self, is_valid: impl Fn(&Chunk) -> bool) -> Result<()> {
-        self.0.catalog.restore_retained_chunks(is_valid)
+    /// Passes the files in `tier` that may be a missing batch's chunk to `get_verdict`, newest first.
+    /// A valid one becomes present. An invalid one is renamed or ignored, and never removed.
+    pub fn verify_candidates(
+        &self,
+        tier: Tier,
+        get_verdict: impl Fn(Candidate) -> Verdict,
+    ) -> Result<()> {
+        self.0.catalog.verify_candidates(tier, get_verdict)
+    }
+
+    /// Returns the missing batches that await a verdict in [`Self::verify_candidates`], and so need
+    /// no copy yet. It does not block.
+    pub fn collect_unverified_batches(&self) -> RangeSet<u64> {
+        let contents = self.0.catalog.contents.lock();
+        let mut batches = contents.collect_candidate_batches();
+        contents.undecided_batches.iter().for_each(|it| batches.remove(it.clone()));
+        batches
     }
 
     /// Publishes the chunks durably, with one directory sync. If the log indexes of one do not
     /// continue those of its neighbours, none is published.
     pub fn finish_imports(&self, imports: Vec<VerifiedImport>) -> Result<()> {
-        assert!(
-            imports.iter().all(|it| Arc::ptr_eq(&it.import.history, &self.0)),
-            "an import belongs to another history"
-        );
         self.0.catalog.import_chunks(imports)
     }
 
@@ -171,5 +193,11 @@ impl HistoryHandle {
     /// because a restart writes later chunks again.
     pub fn archive_chunks(&self, through_batch: BatchId) -> Result<usize> {
         self.0.catalog.archive_chunks(through_batch)
+    }
+
+    /// Moves the archived chunks that follow the last batch, or differ from a local chunk, to the
+    /// archive's subdirectory `unverified`. They remain candidates.
+    pub fn withdraw_superseded_chunks(&self) -> Result<()> {
+        self.0.catalog.withdraw_superseded_chunks()
     }
 }

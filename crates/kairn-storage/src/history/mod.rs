@@ -9,6 +9,9 @@
 //! Only sealed chunks are durable. After a restart the log's replay appends the rest again.
 
 mod archive;
+mod archive_owner;
+mod call_pool;
+mod candidates;
 mod catalog;
 mod check;
 mod chunk;
@@ -16,7 +19,7 @@ mod group;
 mod handle;
 mod import;
 mod page;
-mod retained;
+mod records;
 mod span;
 mod table;
 
@@ -28,9 +31,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
-use catalog::Catalog;
+pub use candidates::{Candidate, Verdict};
+pub use catalog::Tier;
+use catalog::{Catalog, Location};
 pub use chunk::Chunk;
 use chunk::ChunkWriter;
 pub use handle::HistoryHandle;
@@ -61,11 +67,24 @@ pub struct HistoryOptions {
     pub cache_bytes: usize,
     /// Where [`HistoryHandle::archive_chunks`] moves chunks. No two nodes may share one.
     pub archive_directory: Option<PathBuf>,
+    /// The name of this node, with which it marks the archive as its own.
+    pub archive_owner: String,
+    /// After one call to the archive has taken this long, its chunks count as missing.
+    pub archive_timeout: Duration,
+    /// Earlier history directories on the same volume, from which valid chunks are moved back.
+    pub quarantine_directories: Vec<PathBuf>,
 }
 
 impl Default for HistoryOptions {
     fn default() -> Self {
-        Self { spill_bytes: 8 << 20, cache_bytes: 64 << 20, archive_directory: None }
+        Self {
+            spill_bytes: 8 << 20,
+            cache_bytes: 64 << 20,
+            archive_directory: None,
+            archive_owner: String::new(),
+            archive_timeout: Duration::from_secs(10),
+            quarantine_directories: Vec::new(),
+        }
     }
 }
 
@@ -202,8 +221,9 @@ impl Shared {
             output.retain_in_page_cache(reader.file.clone());
             return Ok(Some(Arc::new(reader)));
         };
-        let file = chunk.publish(directory, batch_id)?;
-        self.catalog.mark_present(batch_id);
+        let (file, record) = chunk.publish(directory, batch_id)?;
+        self.catalog.records.write(record)?;
+        self.catalog.mark_present(Location::Local, batch_id);
         output.retain_in_page_cache(file);
         Ok(None)
     }
@@ -235,8 +255,7 @@ impl History {
         batch_id: BatchId,
         log_index: LogIndex,
     ) -> Result<Self> {
-        let archive_directory = options.archive_directory.clone();
-        let catalog = Catalog::open(environment, directory.to_owned(), archive_directory)?;
+        let catalog = Catalog::open(environment, directory, &options, batch_id)?;
         let (failure, is_format_2_enabled, output, tail) = Default::default();
         let shared =
             Arc::new(Shared { options, catalog, failure, is_format_2_enabled, output, tail });
@@ -244,6 +263,7 @@ impl History {
             BackgroundWorker::spawn(environment, "history", &shared, Shared::write_next_spans);
         let mut history = Self { shared, worker };
         history.reset(batch_id, log_index)?;
+        history.shared.catalog.attach_archive()?;
         Ok(history)
     }
 

@@ -130,7 +130,17 @@ impl Log {
     /// Opens or creates the log in `directory`, removes a torn tail, and makes the rest durable.
     /// A new log has the range `0..0`.
     pub fn open(environment: &Environment, directory: &Path, options: LogOptions) -> Result<Self> {
-        let state = recovery::recover_state(environment, directory)?;
+        Self::open_from(environment, directory, options, 0)
+    }
+
+    /// Like [`Self::open`], but damage below `first_needed_index` only purges the records through it.
+    pub fn open_from(
+        environment: &Environment,
+        directory: &Path,
+        options: LogOptions,
+        first_needed_index: u64,
+    ) -> Result<Self> {
+        let state = recovery::recover_state(environment, directory, first_needed_index)?;
         let next_index = state.get_range().end;
         let shared = Shared {
             environment: environment.clone(),

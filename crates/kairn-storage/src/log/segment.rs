@@ -24,6 +24,8 @@ const MARKER_TAG: u32 = u32::MAX;
 /// Set in the length field of a packed record.
 const PACKED_FLAG: u32 = 1 << 31;
 const MARKER_BYTES: usize = 28;
+/// Bounds the search for the index of a record that follows a marker, and was appended during its sync.
+const MAX_UNMARKED_RECORDS: usize = 1024;
 
 pub(super) fn get_segment_path(directory: &Path, sequence: u64) -> PathBuf {
     directory.join(format!("{sequence:012}.segment"))
@@ -129,6 +131,14 @@ pub(super) struct Segment {
     pub end_offset: u64,
 }
 
+pub(super) struct ParsedSegment {
+    pub segment: Segment,
+    /// The markers show the records below this index to be durable.
+    pub durable_index: u64,
+    /// The records below this index are unreadable.
+    pub first_intact_index: u64,
+}
+
 impl Segment {
     pub(super) fn new(file: SegmentFile) -> Self {
         Self { file: Arc::new(file), record_offsets: Vec::new(), end_offset: HEADER_BYTES }
@@ -144,19 +154,19 @@ impl Segment {
         self.record_offsets.get(position).copied().unwrap_or(self.end_offset)
     }
 
-    /// Parses `contents` up to the first invalid bytes. Also returns the index below which the
-    /// markers show the records to be durable.
+    /// Parses `contents` up to the first invalid bytes, but skips damage below `first_needed_index`.
     pub(super) fn parse(
         file: Arc<dyn File>,
         path: PathBuf,
         contents: &[u8],
-    ) -> Result<(Self, u64)> {
+        first_needed_index: u64,
+    ) -> Result<ParsedSegment> {
         let format = FORMAT.match_version(contents);
         let [sequence, first_index, salt] = format.decode_header(&path, contents)?;
         let is_format_2 = format == FORMAT;
         let mut segment =
             Self::new(SegmentFile { file, path, sequence, first_index, salt, is_format_2 });
-        let mut durable_index = first_index;
+        let (mut durable_index, mut first_intact_index) = (first_index, first_index);
         loop {
             let remainder = &contents[segment.end_offset as usize..];
             if let Some(index) = segment.file.decode_marker(remainder) {
@@ -167,20 +177,51 @@ impl Segment {
             {
                 segment.record_offsets.push(segment.end_offset);
                 segment.end_offset += (RECORD_HEADER_BYTES + stored.len()) as u64;
+            } else if let Err(error) = segment.check_torn_tail(remainder) {
+                let (length, index) =
+                    segment.skip_damage(remainder, first_needed_index).ok_or(error)?;
+                segment.end_offset += length as u64;
+                segment.record_offsets.resize((index - first_index) as usize, segment.end_offset);
+                first_intact_index = index;
             } else {
-                segment.check_torn_tail(remainder)?;
-                return Ok((segment, durable_index));
+                return Ok(ParsedSegment { segment, durable_index, first_intact_index });
             }
         }
     }
 
+    /// Returns the offset in `remainder` and the index of each marker.
+    fn find_markers(&self, remainder: &[u8]) -> Vec<(usize, u64)> {
+        let marker_prefix = &self.file.encode_marker(0)[..RECORD_HEADER_BYTES];
+        memchr::memmem::find_iter(remainder, marker_prefix)
+            .filter_map(|offset| Some((offset, self.file.decode_marker(&remainder[offset..])?)))
+            .collect()
+    }
+
+    /// Returns the length of the damage with which `remainder` starts, and the index of the record
+    /// after it, unless that exceeds `max_index`. A record's checksum proves its index.
+    fn skip_damage(&self, remainder: &[u8], max_index: u64) -> Option<(usize, u64)> {
+        let (index, markers) = (self.get_next_index(), self.find_markers(remainder));
+        let find_record = |offset: usize, first_index: u64| {
+            let mut bytes = remainder.get(offset..)?;
+            while self.file.decode_marker(bytes).is_some() {
+                bytes = &bytes[MARKER_BYTES..];
+            }
+            let mut indexes = (first_index..=max_index).take(MAX_UNMARKED_RECORDS);
+            Some((offset, indexes.find(|it| self.file.check_record(*it, bytes).is_some())?))
+        };
+        let length = u32::from_le_bytes(*remainder.first_chunk()?) & !PACKED_FLAG;
+        let (last_offset, last_index) = *markers.last()?;
+        find_record(RECORD_HEADER_BYTES + length as usize, index + 1)
+            .or_else(|| find_record(MARKER_BYTES, index))
+            .or_else(|| markers.iter().find_map(|it| find_record(it.0, it.1.max(index))))
+            // No synced record follows the damage.
+            .or((last_index <= max_index).then_some((last_offset, last_index)))
+    }
+
     /// Fails if a marker in `remainder` shows that the unparsable record had been synced.
     fn check_torn_tail(&self, remainder: &[u8]) -> Result<()> {
-        let marker_prefix = &self.file.encode_marker(0)[..RECORD_HEADER_BYTES];
         let index = self.get_next_index();
-        let is_synced = memchr::memmem::find_iter(remainder, marker_prefix)
-            .any(|offset| self.file.decode_marker(&remainder[offset..]) > Some(index));
-        if is_synced {
+        if self.find_markers(remainder).iter().any(|(_, durable_index)| *durable_index > index) {
             let reason = format!("synced record {index} at offset {} is invalid", self.end_offset);
             return Err(StorageError::corrupt(&self.file.path, reason));
         }

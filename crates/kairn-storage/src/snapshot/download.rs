@@ -31,6 +31,9 @@ impl Download {
                 Err(error) => return Err(error),
             }
         }
+        pool.check_free_space(
+            remaining_files.iter().map(|info| info.length).fold(0, u64::saturating_add),
+        )?;
         // The state goes first: it is the file that the peer's next snapshot replaces.
         remaining_files.reverse();
         Ok(Self { pool, manifest, complete_files, remaining_files, writer: None })

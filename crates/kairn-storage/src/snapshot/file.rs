@@ -18,6 +18,8 @@ use crate::{
 };
 
 pub(super) const STATE_FORMAT: Format = Format { magic: *b"KAIRNSTA", version: 1 };
+/// The free space that a download leaves.
+const RESERVED_BYTES: u64 = 1 << 20;
 
 /// The identity of a stored file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,18 @@ impl FilePool {
     pub(super) fn create_file(self: &Arc<Self>) -> Result<FileWriter> {
         let file = TemporaryFile::create(&self.environment, &self.directory)?;
         Ok(FileWriter { pool: Arc::clone(self), file, hasher: Box::default(), pending: Vec::new() })
+    }
+
+    /// Fails with `StorageFull` unless `byte_count` new bytes leave room for the node's other writes.
+    pub(super) fn check_free_space(&self, byte_count: u64) -> Result<()> {
+        let available_bytes =
+            self.environment.file_system.get_disk_space(&self.directory)?.available_bytes;
+        if byte_count > 0 && available_bytes < byte_count.saturating_add(RESERVED_BYTES) {
+            let message =
+                format!("the snapshot needs {byte_count} bytes, and {available_bytes} are free");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
+        }
+        Ok(())
     }
 
     pub(super) fn remove_unused_files(&self) -> Result<()> {

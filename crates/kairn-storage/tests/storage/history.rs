@@ -2,7 +2,9 @@ use std::path::Path;
 
 use kairn_platform::{Environment, FileSystem};
 use kairn_protocol::{BatchId, EventBuffer, EventFrame, LogIndex, StreamId, encode_into};
-use kairn_storage::{Chunk, History, HistoryHandle, HistoryOptions, Result, StorageError};
+use kairn_storage::{
+    Candidate, Chunk, History, HistoryHandle, HistoryOptions, Result, StorageError, Tier, Verdict,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,7 +16,12 @@ pub const STREAMS: [StreamId; 4] = [StreamId(0), StreamId(1), StreamId(2), Strea
 
 fn open_history_in(environment: &Environment, root: &Path, batch: u64) -> Result<History> {
     let archive_directory = Some(root.join("archive"));
-    let options = HistoryOptions { spill_bytes: 200, cache_bytes: 400, archive_directory };
+    let options = HistoryOptions {
+        spill_bytes: 200,
+        cache_bytes: 400,
+        archive_directory,
+        ..HistoryOptions::default()
+    };
     let (directory, log_index) = (root.join("history"), batch * ENTRIES_PER_BATCH);
     History::open(environment, &directory, options, BatchId(batch), log_index)
 }
@@ -54,7 +61,11 @@ pub fn append_through(history: &mut History, through_index: LogIndex) -> Result<
 }
 
 /// Reads all streams from `first_cursor` to the end, and compares each page with the model.
-fn check_streams(handle: &HistoryHandle, first_cursor: LogIndex, max_bytes: usize) -> Result<()> {
+pub fn check_streams(
+    handle: &HistoryHandle,
+    first_cursor: LogIndex,
+    max_bytes: usize,
+) -> Result<()> {
     let through_index = handle.get_through_index();
     for stream in STREAMS {
         let mut cursor = first_cursor;
@@ -75,14 +86,36 @@ fn copy_chunk(source: &HistoryHandle, target: &HistoryHandle, batch_id: BatchId)
     for offset in (0..chunk.get_length()).step_by(100) {
         import.write(&chunk.read_bytes(offset, 100)?)?;
     }
-    import.finish()
+    target.finish_imports(vec![import.verify()?])
 }
 
-fn list_missing_chunks(handle: &HistoryHandle) -> Vec<BatchId> {
+pub fn list_missing_chunks(handle: &HistoryHandle) -> Vec<BatchId> {
     handle.get_inventory().missing_batches.into_iter().flatten().map(BatchId).collect()
 }
 
-fn create_history(environment: &Environment, batch_count: u64) -> History {
+pub fn check_files(handle: &HistoryHandle) {
+    [Tier::Local, Tier::Archive].into_iter().for_each(|tier| handle.check_files(tier).unwrap());
+}
+
+/// Stands for the certificate chain: a candidate is valid if it has the events of `source`.
+pub fn verify_candidates(handle: &HistoryHandle, source: &HistoryHandle) -> Result<()> {
+    let get_verdict = |Candidate { chunk, .. }: Candidate| {
+        let expected = source.open_chunk(chunk.get_batch_id()).unwrap().hash_events().unwrap();
+        match chunk.hash_events() {
+            Ok(digest) if digest == expected => Verdict::Valid,
+            Err(StorageError::Io(_)) => Verdict::Undecided,
+            _ => Verdict::Invalid,
+        }
+    };
+    handle.verify_candidates(Tier::Local, get_verdict)?;
+    handle.verify_candidates(Tier::Archive, get_verdict)
+}
+
+fn is_chunk(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "chunk")
+}
+
+pub fn create_history(environment: &Environment, batch_count: u64) -> History {
     let mut history = open_history(environment, 0).unwrap();
     append_through(&mut history, batch_count * ENTRIES_PER_BATCH).unwrap();
     history.get_handle().sync().unwrap();
@@ -116,9 +149,10 @@ async fn entry_larger_than_the_cache_is_read_from_memory_without_waiting_for_the
     let mut history = open_history(&environment, 0).unwrap();
     let (mut events, event) = (EventBuffer::default(), &[7; 4000]);
     events.push_encoded(STREAMS[1], event);
+    let expected_files = disk.list_files();
     history.append(10, &events).unwrap();
     history.seal(BatchId(1), 10).unwrap();
-    assert!(disk.list_files().is_empty());
+    assert_eq!(disk.list_files(), expected_files);
     let handle = history.get_handle();
     handle.sync().unwrap();
     let mut expected = Vec::new();
@@ -206,9 +240,9 @@ async fn chunks_after_the_snapshot_survive_a_restart_that_crashes_at_any_step() 
         |environment, is_synced| {
             let handle = open_history(environment, 4).unwrap().get_handle();
             let missing_chunks = list_missing_chunks(&handle);
-            handle.restore_retained_chunks(|_| false).unwrap();
+            handle.verify_candidates(Tier::Local, |_| Verdict::Undecided).unwrap();
             assert_eq!(list_missing_chunks(&handle), missing_chunks);
-            handle.restore_retained_chunks(|_| true).unwrap();
+            handle.verify_candidates(Tier::Local, |_| Verdict::Valid).unwrap();
             if *is_synced {
                 check_streams(&handle, 0, 500).unwrap();
                 let names = environment.file_system.list_directory(Path::new("/history")).unwrap();
@@ -226,7 +260,10 @@ async fn import_refuses_damaged_and_foreign_chunks() {
     let is_refused = |batch, bytes: &[u8]| {
         let mut import = handle.begin_import(BatchId(batch)).unwrap();
         import.write(bytes).unwrap();
-        import.finish().is_err_and(|error| error.is_corrupt())
+        import
+            .verify()
+            .and_then(|it| handle.finish_imports(vec![it]))
+            .is_err_and(|error| error.is_corrupt())
     };
     assert!(!is_refused(2, &bytes));
     assert!(is_refused(1, &bytes));
@@ -248,6 +285,7 @@ async fn damaged_chunk_becomes_missing_and_is_repaired_from_a_peer() {
     source.archive_chunks(BatchId(1)).unwrap();
     let repair = |environment: &Environment| {
         let handle = open_history(environment, 3).unwrap().get_handle();
+        verify_candidates(&handle, &source).unwrap();
         let result = check_streams(&handle, 0, 500);
         let missing_chunks = list_missing_chunks(&handle);
         assert_eq!(result.is_err_and(|error| error.is_missing()), !missing_chunks.is_empty());
@@ -257,7 +295,9 @@ async fn damaged_chunk_becomes_missing_and_is_repaired_from_a_peer() {
         check_streams(&handle, 0, 500).unwrap();
         missing_chunks.len()
     };
-    flip_bits(&disk, 1, |environment, _, _| assert_eq!(repair(environment), 1));
+    flip_bits(&disk, 1, |environment, path, _| {
+        assert_eq!(repair(environment), usize::from(is_chunk(path)))
+    });
     damage_files(&disk, 500, |environment| assert!(repair(environment) <= 1));
 }
 
@@ -296,6 +336,7 @@ fn rebuild_beside_archive(
 
 fn fetch_missing_chunks(handle: &HistoryHandle, source: &HistoryHandle) -> Result<Vec<u64>> {
     let mut fetched_batches = Vec::new();
+    verify_candidates(handle, source)?;
     while let Some(batch_id) = list_missing_chunks(handle).pop() {
         copy_chunk(source, handle, batch_id)?;
         fetched_batches.push(batch_id.0);
@@ -313,20 +354,20 @@ async fn archived_chunks_of_an_abandoned_history_are_kept_and_never_served() {
         history.append(batch * ENTRIES_PER_BATCH, &build_events(batch)).unwrap();
         history.seal(BatchId(batch), batch * ENTRIES_PER_BATCH).unwrap();
     }
-    assert_eq!(rebuild_beside_archive(&environment, history, &source).unwrap(), [8, 7, 6, 5, 4]);
+    assert_eq!(rebuild_beside_archive(&environment, history, &source).unwrap(), [8, 7, 6, 5]);
     let unverified = Chunk::list(&environment, Path::new("/archive/unverified")).unwrap();
     assert_eq!(unverified, [5, 6].map(BatchId));
 }
 
 #[tokio::test]
-async fn archive_that_outlives_its_disk_is_used_again_after_one_comparison() {
+async fn archive_that_outlives_its_disk_is_used_again_without_a_copy() {
     let source = create_history(&create_environment(0).1, 8).get_handle();
     crash_at_every_operation(
         1,
         |environment, _, _: &mut ()| {
             let mut history = open_history(environment, 0)?;
             append_through(&mut history, 60)?;
-            assert_eq!(rebuild_beside_archive(environment, history, &source)?, [8, 7, 6]);
+            assert_eq!(rebuild_beside_archive(environment, history, &source)?, [8, 7]);
             Ok(())
         },
         |environment, ()| {
@@ -393,10 +434,10 @@ async fn chunk_is_missing_while_its_file_is_absent() {
         .map(|(directory, batch)| Chunk::get_path(Path::new(directory), BatchId(batch)));
     paths.iter().for_each(|path| disk.rename_file(path, &path.with_extension("moved")).unwrap());
     assert!(handle.verify_chunk(BatchId(1)).unwrap_err().is_missing());
-    handle.check_files().unwrap();
+    check_files(&handle);
     assert_eq!(list_missing_chunks(&handle), [1, 2, 4].map(BatchId));
     paths.iter().for_each(|path| disk.rename_file(&path.with_extension("moved"), path).unwrap());
-    handle.check_files().unwrap();
+    check_files(&handle);
     assert_eq!(list_missing_chunks(&handle), []);
 }
 
@@ -404,12 +445,16 @@ async fn chunk_is_missing_while_its_file_is_absent() {
 async fn scrub_finds_every_flipped_bit_and_a_restart_does_not_count_the_chunk() {
     let (disk, environment) = create_environment(0);
     create_history(&environment, 2).get_handle().archive_chunks(BatchId(1)).unwrap();
+    let source = create_history(&create_environment(1).1, 2).get_handle();
     let count_damaged_chunks = |environment: &Environment| {
         let handle = open_history(environment, 2).unwrap().get_handle();
+        verify_candidates(&handle, &source).unwrap();
         (1..=2).flat_map(|batch| handle.scrub_chunk(BatchId(batch))).flatten().for_each(drop);
-        handle.check_files().unwrap();
+        check_files(&handle);
         list_missing_chunks(&open_history(environment, 2).unwrap().get_handle()).len()
     };
     assert_eq!(count_damaged_chunks(&environment), 0);
-    flip_bits(&disk, 1, |environment, _, _| assert_eq!(count_damaged_chunks(environment), 1));
+    flip_bits(&disk, 1, |environment, path, _| {
+        assert_eq!(count_damaged_chunks(environment), usize::from(is_chunk(path)));
+    });
 }

@@ -208,6 +208,41 @@ fn damage_to_a_synced_record_is_corruption_and_never_a_torn_tail() {
 }
 
 #[test]
+fn damage_below_the_first_needed_record_loses_no_later_record() {
+    let (disk, environment) = create_environment(0);
+    let log = open_log(&environment).unwrap();
+    // Groups of four make the last unneeded record share its sync with needed ones.
+    for first_index in (0..24).step_by(4) {
+        log.append(first_index, &[0, 1, 2, 3].map(|it| build_record(first_index + it))).unwrap();
+        log.sync().unwrap();
+    }
+    let last_path = Path::new("/log/000000000001.segment");
+    let find_record = |index| {
+        let (contents, record) = (disk.read_file(last_path).unwrap().unwrap(), build_record(index));
+        contents.windows(record.len()).position(|bytes| bytes == record).unwrap() as u64
+    };
+    // The last segment's header is needed, and so are the lengths in the group of record 18.
+    let is_unneeded = |path: &Path, offset| {
+        path != last_path
+            || (find_record(12) - 12..find_record(16) - 12).contains(&offset)
+            || (find_record(17)..find_record(18) - 12).contains(&offset)
+    };
+    flip_bits(&disk, 1, |environment, path, offset| {
+        for _ in 0..2 {
+            match Log::open_from(environment, Path::new("/log"), OPTIONS, 18) {
+                Ok(log) => {
+                    assert!(log.get_range().start <= 18 && log.get_range().end == 24);
+                    assert!(
+                        read_all(&log).unwrap().into_iter().eq(log.get_range().map(build_record))
+                    );
+                }
+                Err(error) => assert!(error.is_corrupt() && !is_unneeded(path, offset), "{error}"),
+            }
+        }
+    });
+}
+
+#[test]
 fn damaged_files_never_yield_a_wrong_record() {
     let (disk, environment) = create_environment(0);
     append_synced(&open_log(&environment).unwrap(), 30);

@@ -1,5 +1,6 @@
 //! Behaviour, crash and corruption tests of the storage crate, through its public interface.
 
+mod archive;
 mod faults;
 mod fuzz;
 mod history;

@@ -51,8 +51,8 @@ pub async fn restore_backup(fault: &Fault<'_>) -> Result<String> {
                 target.data_directory.with_file_name("backup"),
             );
             copy_files(auditor, directory.clone(), &target, copy.clone()).await?;
-            backup::restore_backup(&target.environment, genesis, &copy, &config, |_, _| {}).await?;
-            backup::allow_lost_majority(&target.environment, &config)?;
+            backup::restore_backup(&target.environment, genesis, &copy, &config, true, |_, _| {})
+                .await?;
         }
         fault.recorder.record_exchange(start_us, Exchange::Restored);
         fault.restored.cancel();

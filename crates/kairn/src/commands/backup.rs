@@ -117,6 +117,7 @@ pub fn run_restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
             &genesis,
             &directory,
             &config,
+            args.allow_lost_majority,
             track_progress(),
         ))
     });
@@ -125,7 +126,9 @@ pub fn run_restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
         is_lost_majority_allowed: args.allow_lost_majority,
     };
     let advice = if args.allow_lost_majority {
-        allow_lost_majority(&environment, &config)?;
+        if report.summary.is_none() {
+            allow_lost_majority(&environment, &config)?;
+        }
         "This replica may start once with a majority of disks lost. Settlement is then paused until \
          `kairn operator resume`"
     } else {

@@ -349,3 +349,89 @@ fn a_backup_needs_an_auditor_and_a_directory_of_its_own() {
     let arguments = format!("backup {} --verify-only", directory.display());
     other.expect_error(&arguments, 1, "is a backup of network");
 }
+
+fn list_chunk_names(workspace: &Workspace, backup: &str) -> Vec<std::ffi::OsString> {
+    let entries = fs::read_dir(workspace.get_path(&format!("{backup}/history"))).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    names
+}
+
+/// Restores the backup, and appends log entries, but no batch, until the log has passed `log_index`.
+fn restore_and_extend_log(workspace: &mut Workspace, log_index: u64) {
+    for bic in MEMBERS {
+        workspace.kill_node(&format!("members/{bic}"));
+        remove_data(workspace, &format!("members/{bic}"));
+    }
+    start_restored_cluster(workspace);
+    MEMBERS.iter().for_each(|bic| workspace.start_member(bic));
+    for round in 0.. {
+        if workspace.get_json("backup probe")["last_index"].as_u64() > Some(log_index) {
+            return;
+        }
+        (0..10).for_each(|it| drop(workspace.submit_purchases(&[&format!("NEW-{round}-{it}")])));
+    }
+}
+
+#[test]
+fn a_backup_of_a_restored_network_leaves_the_backup_of_the_abandoned_history_intact() {
+    let mut workspace = start_settling_network();
+    let first_batch = workspace.get_json("backup backup")["settled_batch"].as_u64().unwrap();
+    workspace.wait_until(&format!("batch {}", first_batch + 15), |it| !it["certificate"].is_null());
+    let previous = workspace.get_json("backup periodic");
+    let (last_index, names) =
+        (previous["last_index"].as_u64().unwrap(), list_chunk_names(&workspace, "periodic"));
+    restore_and_extend_log(&mut workspace, last_index);
+    workspace.get_text("operator resume");
+    workspace.wait_until("status", |it| {
+        it["replicas"][0]["status"]["snapshot_index"].as_u64() > Some(last_index)
+    });
+    workspace.get_text("operator pause");
+    workspace.expect_error("backup periodic", 1, "any earlier one is unchanged");
+    assert_eq!(list_chunk_names(&workspace, "periodic"), names);
+    assert_eq!(workspace.get_json("backup periodic --verify-only")["last_index"], last_index);
+}
+
+#[test]
+fn a_backup_of_abandoned_trades_is_not_replaced_although_no_batch_differs() {
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text("backup backup");
+    workspace.submit_purchases(&["ABANDONED"]);
+    let last_index = workspace.get_json("backup periodic")["last_index"].as_u64().unwrap();
+    restore_and_extend_log(&mut workspace, last_index);
+    workspace.expect_error("backup periodic", 1, "does not continue this backup");
+    workspace.get_text("backup backup");
+}
+
+#[test]
+fn a_repeat_completes_an_interrupted_backup_and_silently_replaces_damaged_files() {
+    let workspace = start_settling_network();
+    fs::create_dir(workspace.get_path("backup")).unwrap();
+    workspace.write_file("backup/network.tmp", "");
+    workspace.get_text("backup backup");
+    for name in ["manifest", "network", "history/000000000001.chunk"] {
+        workspace.write_file(&format!("backup/{name}"), "damaged");
+        let output = workspace.run_command("backup backup --json");
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        workspace.get_text("backup backup --verify-only");
+    }
+}
+
+#[test]
+fn a_restore_can_be_repeated_until_the_replica_starts() {
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text("backup backup");
+    workspace.kill_node("replicas/1");
+    remove_data(&workspace, "replicas/1");
+    fs::create_dir(workspace.get_path("network/replicas/1/data")).unwrap();
+    workspace.write_file("network/replicas/1/data/restore-in-progress.tmp", "");
+    assert_eq!(restore_replica(&workspace, 1), restore_replica(&workspace, 1));
+    workspace.start_replica(1);
+    workspace.wait_for_replicas(3);
+    workspace.kill_node("replicas/1");
+    workspace.expect_error(
+        "restore backup --config network/replicas/1/replica.toml",
+        1,
+        "is not empty",
+    );
+}

@@ -90,8 +90,8 @@ fn an_unusable_archive_is_reported_and_its_history_is_copied_again() {
         wait_for_condition(&format!("{} does not exist", path.display()), || path.exists());
     };
     wait_for_chunk("archive");
-    // Permissions do not restrict root, so a file replaces the directory. The replica can recreate
-    // the directory between the two steps.
+    // Permissions do not restrict root, so a file replaces the directory. The replica can create
+    // a temporary file during the removal.
     wait_for_condition("cannot replace the archive", || {
         let path = get_path("archive");
         fs::remove_dir_all(&path).and_then(|()| fs::write(&path, "")).is_ok()
@@ -99,6 +99,9 @@ fn an_unusable_archive_is_reported_and_its_history_is_copied_again() {
     wait_for_status_text(&workspace, "replica 1 cannot use its archive");
     wait_for_chunk("data/history");
     fs::remove_file(get_path("archive")).unwrap();
+    wait_for_status_text(&workspace, "it has no file `owner`");
+    fs::create_dir(get_path("archive")).unwrap();
+    fs::write(get_path("archive/owner"), "").unwrap();
     wait_for_chunk("archive");
     workspace.wait_until("status", |it| it["replicas"][0]["storage"]["archive_error"].is_null());
 }

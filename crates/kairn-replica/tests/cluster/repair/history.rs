@@ -12,6 +12,7 @@ use crate::fixture::*;
 const REPLICAS: [ReplicaId; 5] =
     [ReplicaId(1), ReplicaId(2), ReplicaId(3), ReplicaId(4), ReplicaId(5)];
 const HISTORY_DIRECTORY: &str = "/data/history";
+const RECORD_FILE: &str = "/data/history.records";
 const ARCHIVE_DIRECTORY: &str = "/archive";
 /// Covers the pause before a scrub pass, the pass, and the repair.
 const SCRUB_TIME_MS: u64 = 45_000;
@@ -116,12 +117,18 @@ async fn replica_that_replays_the_whole_log_serves_only_once_its_chunks_are_writ
 }
 
 #[tokio::test(start_paused = true)]
-async fn deleted_archive_is_filled_again_without_a_read() {
-    let (_fixture, disk) = start_with_archive().await;
+async fn deleted_archive_is_copied_again_without_a_read_and_filled_once_it_is_marked() {
+    let (fixture, disk) = start_with_archive().await;
     let read_archive = || [1, 2, 3, 4, 5].map(|batch| read_chunk(&disk, ARCHIVE_DIRECTORY, batch));
     assert!(read_archive().iter().all(Option::is_some));
     disk.remove_directory(Path::new(ARCHIVE_DIRECTORY)).unwrap();
-    sleep_ms(10_000).await;
+    sleep_ms(7_000).await;
+    let storage = get_storage(&fixture, REPLICAS[0]).await;
+    assert!(storage.archive_error.is_some() && storage.history.missing_batches.is_empty());
+    assert!((1..=5).all(|batch| read_chunk(&disk, HISTORY_DIRECTORY, batch).is_some()));
+    disk.create_directory(Path::new(ARCHIVE_DIRECTORY)).unwrap();
+    disk.replace_file(&Path::new(ARCHIVE_DIRECTORY).join("owner"), &[]).unwrap();
+    sleep_ms(3_000).await;
     assert!(read_archive().iter().all(Option::is_some));
 }
 
@@ -377,7 +384,8 @@ fn read_events(disk: &MemoryFileSystem, batch: u64) -> Vec<(StreamId, (LogIndex,
     events
 }
 
-/// Replaces a chunk with one that has valid checksums, the same log indexes, and edited events.
+/// Replaces a chunk with one that has valid checksums, the same log indexes, and edited events. Its
+/// record makes the replica take it for its own.
 fn edit_chunk(disk: &MemoryFileSystem, batch: u64, edit_event: fn(&mut Event)) {
     let (scratch, original) = (MemoryFileSystem::new(0), open_chunk(disk, batch));
     let mut history = History::open(
@@ -400,6 +408,10 @@ fn edit_chunk(disk: &MemoryFileSystem, batch: u64, edit_event: fn(&mut Event)) {
     history.get_handle().sync().unwrap();
     let path = Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(batch));
     disk.replace_file(&path, &read_chunk(&scratch, HISTORY_DIRECTORY, batch).unwrap()).unwrap();
+    let records = scratch.read_file(Path::new(RECORD_FILE)).unwrap().unwrap();
+    let offset = records.iter().position(|byte| *byte != 0).unwrap();
+    let file = disk.open_file(Path::new(RECORD_FILE)).unwrap();
+    file.write_all_at(&records[offset..], offset as u64).unwrap();
 }
 
 fn edit_certificate(event: &mut Event) {
@@ -492,4 +504,241 @@ async fn files_have_format_2_only_under_rules_4() {
             assert_eq!(versions.max(), Some(&[expected_version][..]));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_without_the_data_directories_leaves_the_archives_in_service() {
+    let mut fixture = Fixture::start().await;
+    for replica in REPLICAS {
+        fixture.cluster.kill_replica(replica);
+        let config = &mut fixture.cluster.get_machine(replica).config;
+        config.archive_directory = Some(ARCHIVE_DIRECTORY.into());
+        config.tuning.local_history_batches = 2;
+    }
+    fixture.cluster.start_all();
+    fixture.wait_for_batch(REPLICAS[0], BatchId(12)).await;
+    for data_directory in ["/unmounted", "/data"] {
+        for replica in REPLICAS {
+            fixture.cluster.kill_replica(replica);
+            fixture.cluster.get_machine(replica).config.data_directory = data_directory.into();
+            let disk = get_disk(&mut fixture, replica);
+            let marker = disk.read_file(Path::new("/data.served")).unwrap().unwrap();
+            disk.replace_file(Path::new("/unmounted.served"), &marker).unwrap();
+        }
+        fixture.cluster.start_all();
+        sleep_ms(5_000).await;
+    }
+    for replica in REPLICAS {
+        assert!(read_chunk(&get_disk(&mut fixture, replica), ARCHIVE_DIRECTORY, 1).is_some());
+        assert_eq!(get_storage(&fixture, replica).await.history.missing_batches, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn archive_of_release_0_5_is_verified_and_adopted_without_a_peer() {
+    let (mut fixture, _) = start_with_archive().await;
+    fixture.cluster.kill_replica(REPLICAS[0]);
+    let disk = get_disk(&mut fixture, REPLICAS[0]);
+    for path in [RECORD_FILE, "/data/history.archive-id", "/archive/owner"] {
+        let _ = disk.remove_file(Path::new(path));
+    }
+    // That release moved chunks here after a start without the data directory.
+    disk.create_directory(Path::new("/archive/unverified")).unwrap();
+    for batch in 1..=6 {
+        let [from, to] = [ARCHIVE_DIRECTORY, "/archive/unverified"]
+            .map(|directory| Chunk::get_path(Path::new(directory), BatchId(batch)));
+        if batch <= 3 {
+            disk.rename_file(&from, &to).unwrap();
+        }
+        REPLICAS[1..].iter().for_each(|replica| remove_chunk(&mut fixture, *replica, batch));
+    }
+    fixture.cluster.start_replica(REPLICAS[0]);
+    sleep_ms(15_000).await;
+    for replica in REPLICAS {
+        let storage = get_storage(&fixture, replica).await;
+        assert_eq!((storage.history.missing_batches, storage.archive_error), (vec![], None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_from_before_a_restore_are_neither_served_nor_copied() {
+    for has_records in [true, false] {
+        let (mut fixture, [replica, ..]) = (Fixture::start().await, REPLICAS);
+        fixture.wait_for_batch(replica, BatchId(8)).await;
+        let image = get_disk(&mut fixture, replica).clone_image();
+        fixture.purchase("abandoned").await;
+        fixture.wait_for_batch(replica, BatchId(16)).await;
+        let abandoned_disk = get_disk(&mut fixture, replica).clone_image();
+        fixture.cluster.kill_replica(REPLICAS[4]);
+        restore_without_the_last_replica(&mut fixture, image);
+        fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+        fixture.wait_for_batch(replica, BatchId(25)).await;
+        fixture.cluster.kill_replica(replica);
+        let (disk, batches) = (get_disk(&mut fixture, replica), 10..=15);
+        let expected = Vec::from_iter(batches.clone().map(|batch| read_events(&disk, batch)));
+        for batch in batches.clone() {
+            let chunk = read_chunk(&abandoned_disk, HISTORY_DIRECTORY, batch).unwrap();
+            let path = Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(batch));
+            disk.replace_file(&path, &chunk).unwrap();
+            remove_chunk(&mut fixture, REPLICAS[1], batch);
+        }
+        if !has_records {
+            let _ = disk.remove_file(Path::new(RECORD_FILE));
+        }
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, BatchId(25)).await;
+        let auditor = create_client(&mut fixture.cluster, "auditor");
+        for batch_id in batches.clone().map(BatchId) {
+            let expected = auditor.with_replica(REPLICAS[2]).read_history(batch_id).await.unwrap();
+            let answer = auditor.with_replica(replica).read_history(batch_id).await;
+            assert!(answer.ok().is_none_or(|it| it == expected), "batch {batch_id} is abandoned");
+        }
+        sleep_ms(10_000).await;
+        for disk in [replica, REPLICAS[1]].map(|replica| get_disk(&mut fixture, replica)) {
+            assert!(batches.clone().map(|batch| read_events(&disk, batch)).eq(expected.clone()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changed_chunk_is_replaced_although_its_certificate_is_right() {
+    let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
+    fixture.wait_for_batch(replica, BatchId(12)).await;
+    let disk = get_disk(&mut fixture, replica);
+    let (expected, edited_disk) = (read_events(&disk, 3), disk.clone_image());
+    edit_chunk(&edited_disk, 3, edit_freeze_time);
+    let chunk = read_chunk(&edited_disk, HISTORY_DIRECTORY, 3).unwrap();
+    disk.replace_file(&Chunk::get_path(Path::new(HISTORY_DIRECTORY), BatchId(3)), &chunk).unwrap();
+    sleep_ms(SCRUB_TIME_MS).await;
+    assert!(read_events(&disk, 3) == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_moves_the_quarantined_history_back_instead_of_copying_it() {
+    let (mut fixture, [replica, others @ ..]) = (Fixture::start().await, REPLICAS);
+    fixture.wait_for_batch(replica, BatchId(12)).await;
+    fixture.cluster.kill_replica(replica);
+    let disk = get_disk(&mut fixture, replica);
+    disk.flip_bit(Path::new("/data/snapshots/manifest"), 8 * 20).unwrap();
+    disk.remove_directory(Path::new("/data/consensus")).unwrap();
+    for batch in 1..=6 {
+        others.into_iter().for_each(|other| remove_chunk(&mut fixture, other, batch));
+    }
+    fixture.cluster.start_replica(replica);
+    sleep_ms(10_000).await;
+    assert_eq!(get_storage(&fixture, replica).await.history.missing_batches, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_trades_stop_no_majority_whose_index_files_are_damaged() {
+    let mut fixture = start_with_index_runs().await;
+    for replica in &REPLICAS[..3] {
+        let disk = get_disk(&mut fixture, *replica);
+        for path in disk.list_files().iter().filter(|it| it.starts_with("/data/snapshots/files")) {
+            let length = disk.open_file(path).unwrap().get_length().unwrap();
+            disk.flip_bit(path, 8 * (length - 20)).unwrap();
+        }
+    }
+    let trade_ids: Vec<_> = (0..200).map(|index| format!("T{index}")).collect();
+    let _ = fixture.members[0].execute(&build_purchases(&trade_ids)).await;
+    sleep_ms(1_000).await;
+    for replica in REPLICAS {
+        fixture.wait_for_batch(replica, BatchId(12)).await;
+    }
+    let batch_id = fixture.purchase("last").await.batch_id();
+    fixture.check_settled(REPLICAS[0], batch_id, 201).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_log_records_that_a_snapshot_covers_cost_no_log() {
+    let mut fixture = Fixture::start().await;
+    for replica in REPLICAS {
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.consensus.retained_log_bytes = 1 << 20;
+    }
+    fixture.cluster.start_all();
+    let batch_id = fixture.purchase("COVERED-TRADE").await.batch_id();
+    fixture.wait_for_batch(REPLICAS[0], BatchId(batch_id.0 + 10)).await;
+    for replica in REPLICAS {
+        fixture.cluster.kill_replica(replica);
+        let disk = get_disk(&mut fixture, replica);
+        let mut paths =
+            disk.list_files().into_iter().filter(|it| it.starts_with("/data/consensus"));
+        let find_trade = |path: std::path::PathBuf| {
+            let contents = disk.read_file(&path).unwrap().unwrap();
+            Some((path, contents.windows(13).position(|bytes| bytes == b"COVERED-TRADE")?))
+        };
+        let (path, offset) = paths.find_map(find_trade).unwrap();
+        disk.flip_bit(&path, 8 * offset as u64).unwrap();
+    }
+    fixture.cluster.start_all();
+    let batch_id = fixture.purchase("last").await.batch_id();
+    fixture.check_settled(REPLICAS[0], batch_id, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_missed_a_restore_keeps_the_chunks_of_the_abandoned_batches() {
+    // The returning replica has a snapshot from before the backup, or none.
+    for snapshot_interval in [6, u64::MAX] {
+        let (mut fixture, [restored @ .., absent]) =
+            (start_with_snapshot_interval(snapshot_interval).await, REPLICAS);
+        fixture.wait_for_batch(restored[0], BatchId(8)).await;
+        let image = get_disk(&mut fixture, restored[0]).clone_image();
+        fixture.purchase("abandoned").await;
+        fixture.wait_for_batch(absent, BatchId(10)).await;
+        fixture.cluster.kill_replica(absent);
+        let expected = read_chunk(&get_disk(&mut fixture, absent), HISTORY_DIRECTORY, 9).unwrap();
+        restore_without_the_last_replica(&mut fixture, image);
+        fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+        for replica in restored {
+            fixture.wait_for_batch(restored[0], BatchId(13)).await;
+            fixture.cluster.kill_replica(replica);
+            fixture.cluster.get_machine(replica).config.lost_replicas.clear();
+            fixture.cluster.start_replica(replica);
+            fixture.wait_for_batch(replica, BatchId(13)).await;
+        }
+        fixture.cluster.start_replica(absent);
+        fixture.wait_for_batch(absent, BatchId(13)).await;
+        sleep_ms(3_000).await;
+        let disk = get_disk(&mut fixture, absent);
+        assert_ne!(read_chunk(&disk, HISTORY_DIRECTORY, 9).unwrap(), expected);
+        assert!(
+            disk.list_files().iter().any(|it| disk.read_file(it).unwrap().unwrap() == expected)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_verifies_no_chunk_before_it_has_caught_up() {
+    let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
+    fixture.wait_for_batch(replica, BatchId(8)).await;
+    REPLICAS.into_iter().for_each(|replica| fixture.cluster.kill_replica(replica));
+    let _ = get_disk(&mut fixture, replica).remove_file(Path::new(RECORD_FILE));
+    fixture.cluster.start_replica(replica);
+    sleep_ms(3_000).await;
+    // A restore by release 0.4.0 began no epoch, so only the majority's chain shows it.
+    assert!(get_storage(&fixture, replica).await.history.is_missing(BatchId(2)));
+    REPLICAS[1..].iter().for_each(|replica| fixture.cluster.start_replica(*replica));
+    fixture.wait_for_batch(replica, BatchId(8)).await;
+    assert_eq!(get_storage(&fixture, replica).await.history.missing_batches, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_that_the_peers_have_yet_to_verify_is_not_lost() {
+    let (mut fixture, [replica, others @ ..]) = (Fixture::start().await, REPLICAS);
+    fixture.wait_for_batch(replica, BatchId(12)).await;
+    REPLICAS.into_iter().for_each(|replica| fixture.cluster.kill_replica(replica));
+    let expected = read_events(&get_disk(&mut fixture, replica), 4);
+    edit_chunk(&get_disk(&mut fixture, replica), 4, edit_certificate);
+    remove_chunk(&mut fixture, replica, 5);
+    for replica in REPLICAS {
+        get_disk(&mut fixture, replica).remove_file(Path::new(RECORD_FILE)).unwrap();
+    }
+    let get_delay = |name: &str| Duration::from_secs(if name == "backfill" { 2 } else { 0 });
+    for other in others {
+        fixture.cluster.get_machine(other).thread_delay = Some(Arc::new(get_delay));
+    }
+    fixture.cluster.start_all();
+    sleep_ms(20_000).await;
+    assert!(read_events(&get_disk(&mut fixture, replica), 4) == expected);
 }

@@ -13,6 +13,7 @@ use crate::{
     files::{ImmutableFile, TemporaryFile},
     history::{
         page::HistoryPage,
+        records::ChunkRecord,
         span::Span,
         table::{pack_trades, write_residual},
     },
@@ -122,17 +123,21 @@ impl ChunkWriter {
     /// Returns a reader of the spans appended so far.
     pub(in crate::history) fn open_reader(&mut self) -> Result<Chunk> {
         let file = self.file.flush()?.clone();
-        Ok(Chunk { file, header: self.header, blocks: self.blocks.clone() })
+        Ok(Chunk { file, header: self.header, blocks: self.blocks.clone(), fingerprint: 0 })
     }
 
     pub(in crate::history) fn publish(
         mut self,
         directory: &Path,
         batch_id: BatchId,
-    ) -> Result<ImmutableFile> {
+    ) -> Result<(ImmutableFile, ChunkRecord)> {
         let header = ChunkHeader { batch_id, index_offset: self.file.get_length(), ..self.header };
-        self.file.append(&self.blocks.read().encode())?;
+        let index = self.blocks.read().encode();
+        self.file.append(&index)?;
         self.file.overwrite_header(&header.encode())?;
-        self.file.publish(get_chunk_path(directory, batch_id))
+        Ok((
+            self.file.publish(get_chunk_path(directory, batch_id))?,
+            header.to_record(xxh3_64(&index)),
+        ))
     }
 }

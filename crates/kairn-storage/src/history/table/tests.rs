@@ -52,7 +52,7 @@ fn check_round_trip(
     has_implicit_trades: fn(LogIndex) -> bool,
 ) -> (u64, Digest) {
     let environment = Environment::in_memory(&MemoryFileSystem::new(0), 0);
-    let options = HistoryOptions { spill_bytes, cache_bytes: 0, archive_directory: None };
+    let options = HistoryOptions { spill_bytes, cache_bytes: 0, ..HistoryOptions::default() };
     let mut history =
         History::open(&environment, Path::new("/history"), options, BatchId(0), 0).unwrap();
     let (handle, streams) = (history.get_handle(), encode_streams(entries));
