@@ -131,20 +131,30 @@ def build_trade(buyer, create_trade):
 
 class FaultHandler(BaseHTTPRequestHandler):
     """Each request takes the next fault: "drop" loses the node's response, "truncate" ends it inside
-    its headers, and a (status, body) pair answers instead of the node. With none left, the request
-    is forwarded."""
+    its headers, "delay" keeps the request in `delayed_requests`, and a (status, body) pair answers
+    instead of the node. With none left, the request is forwarded. A request for an order token
+    takes no fault, and gets 404 unless `has_order_tokens`."""
 
     def do_POST(self):
         proxy = self.server
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        proxy.request_bodies.append(body)
-        fault = proxy.faults.pop(0) if proxy.faults else None
+        if self.path == "/v1/order-token":
+            fault = None if proxy.has_order_tokens else (404, {"code": "not_found", "message": ""})
+        else:
+            proxy.request_bodies.append(body)
+            fault = proxy.faults.pop(0) if proxy.faults else None
+        request = proxy.upstream.build_request(
+            self.command, self.path, content=body, headers=dict(self.headers)
+        )
+        if fault == "delay":
+            proxy.delayed_requests.append(request)
+            return
         if isinstance(fault, tuple):
             status, content = fault[0], json.dumps(fault[1]).encode()
         else:
-            response = proxy.upstream.request(
-                self.command, self.path, content=body, headers=dict(self.headers)
-            )
+            if not proxy.has_order_tokens:
+                request.headers.pop("Order-Token", None)
+            response = proxy.upstream.send(request)
             status, content = response.status_code, response.content
         if fault == "truncate":
             self.wfile.write(b"HTTP/1.1 %d OK\r\ncontent-ty" % status)
@@ -165,7 +175,8 @@ def proxy(cluster):
         ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler) as proxy,
         httpx.Client(base_url=url, timeout=60, trust_env=False) as proxy.upstream,
     ):
-        proxy.faults, proxy.request_bodies = [], []
+        proxy.faults, proxy.request_bodies, proxy.delayed_requests = [], [], []
+        proxy.has_order_tokens = True
         proxy_url = f"http://127.0.0.1:{proxy.server_port}"
         proxy.connect = lambda **options: MemberClient(proxy_url, token, **options)
         threading.Thread(target=proxy.serve_forever, args=[0.01]).start()

@@ -12,6 +12,7 @@ use crate::{
     continuity::{retry_query, wait_for_identity},
     early_rules,
     outbox::{CommandRequest, OutboxState},
+    request_order::{Change, RequestStart},
 };
 
 /// The stream shows a command sooner, unless its replica lags or omits the command.
@@ -30,24 +31,33 @@ impl Context {
     }
 
     /// Executes a command of the back office, or returns the result of the first one with `key`.
+    /// It fails with [`MemberError::RequestSuperseded`] if a later request has superseded one of `changes`.
     pub async fn execute_back_office_command(
         &self,
         command: Command,
         key: Option<RequestKey>,
+        changes: Option<(RequestStart, Vec<Change>)>,
     ) -> Result<Receipt, MemberError> {
         self.role.check_active()?;
         if command.get_required_rules() >= RULES_4 && !self.role.get_state().has_rules_4() {
             return Err(MemberError::RulesTooOld(RULES_4));
         }
-        let request = self.create_request(&command, key)?;
-        let Some(key) = key else { return self.send_back_office_request(request).await };
+        let mut request = self.create_request(&command, key)?;
+        request.precondition.request = changes.filter(|(_, changes)| !changes.is_empty());
+        let Some(key) = key else {
+            // Only the node's own answers yield to a manual authorisation.
+            request.precondition.authorised_batch = None;
+            return self.send_back_office_request(request).await;
+        };
         let result = loop {
             let has_rules_4 = self.role.get_state().has_rules_4();
             if let Some(result) = early_rules::find_result(self, key).await {
                 break result;
             } else if has_rules_4 {
                 break self.send_back_office_request(request).await;
-            } else if let Some(result) = early_rules::execute_request(self, &command, key).await {
+            } else if let Some(result) =
+                early_rules::execute_request(self, &command, key, &request.precondition).await
+            {
                 break result;
             }
         };
@@ -57,6 +67,10 @@ impl Context {
             )) => self.find_result(key).await?.ok_or_else(|| {
                 ClientError::InvalidResponse("a repeated request has no outcome".to_owned()).into()
             }),
+            // An earlier attempt may have applied since the caller looked for its result.
+            Err(error @ (MemberError::RequestSuperseded | MemberError::StaleOrderToken)) => {
+                self.find_result(key).await?.ok_or(error)
+            }
             result => result,
         }
     }
@@ -98,7 +112,7 @@ impl Context {
     }
 
     /// Sends a command that the node derives from its books. Returns whether it applied, and an error
-    /// only if the node must stop.
+    /// only if the node must stop, or if a manual authorisation supersedes an automatic one.
     pub async fn send_policy_command(
         &self,
         command: Command,

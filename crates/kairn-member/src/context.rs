@@ -14,6 +14,7 @@ use crate::{
     funding::FundingSwitch,
     metrics::Metrics,
     outbox::Outbox,
+    request_order::RequestOrder,
     role::{NodeRole, SharedRole},
 };
 
@@ -63,6 +64,7 @@ pub(crate) struct Context {
     pub client: Client,
     pub disk: Arc<Disk>,
     pub outbox: Arc<Outbox>,
+    pub order: Arc<RequestOrder>,
     pub observer: Option<Arc<dyn Observer>>,
     pub metrics: Metrics,
     pub books: Arc<RwLock<Books>>,

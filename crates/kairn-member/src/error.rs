@@ -19,6 +19,12 @@ pub enum MemberError {
     Stopped,
     #[error("the outbox is full, and took nothing of this request: repeat it later")]
     OutboxFull,
+    #[error("a later request has changed the same trade or setting, so this one changed nothing")]
+    RequestSuperseded,
+    #[error(
+        "the request's Order-Token is outdated, so it changed nothing: repeat it with a new one"
+    )]
+    StaleOrderToken,
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(

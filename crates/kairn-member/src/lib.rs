@@ -32,6 +32,7 @@ mod outbox;
 mod process;
 mod rebuild;
 mod remote_checkpoint;
+mod request_order;
 mod role;
 mod signers;
 mod statement;

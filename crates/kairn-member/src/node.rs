@@ -32,7 +32,8 @@ use crate::{
     migration::migrate_directory,
     outbox::{Outbox, RecoveredOutbox, Signer, send_commands},
     remote_checkpoint::restore_checkpoint,
-    role::{NodeRole, PromotionReply, RoleManager, report_rules},
+    request_order::{RequestOrder, RequestStart},
+    role::{NodeRole, PromotionRequest, RoleManager, report_rules},
 };
 
 #[derive(Clone)]
@@ -64,7 +65,7 @@ pub struct MemberNode(Arc<Node>);
 
 struct Node {
     context: Arc<Context>,
-    promotions: mpsc::Sender<PromotionReply>,
+    promotions: mpsc::Sender<PromotionRequest>,
     requires_own_record: bool,
     holds_conflicts: bool,
     stop_request: CancellationToken,
@@ -95,6 +96,21 @@ impl MemberNode {
         environment: Environment,
         connector: Arc<dyn Connector>,
         observer: Option<Arc<dyn Observer>>,
+    ) -> Result<Self, MemberError> {
+        // No token is issued without the API.
+        let order = RequestOrder::new(0);
+        Self::start_in_process((config, options), key, environment, connector, observer, order)
+            .await
+    }
+
+    /// Like [`Self::start_with_options`]. `order` outlives the node, which a key rotation replaces.
+    pub(crate) async fn start_in_process(
+        (config, options): (NodeConfig, NodeOptions),
+        key: SecretKey,
+        environment: Environment,
+        connector: Arc<dyn Connector>,
+        observer: Option<Arc<dyn Observer>>,
+        order: Arc<RequestOrder>,
     ) -> Result<Self, MemberError> {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
         let client = Client::new(&config.network, key, environment, connector);
@@ -136,7 +152,7 @@ impl MemberNode {
         let signer = Signer { network_id, member, key: client.key().clone(), history_epoch };
         let outbox = Outbox::new(
             disk.clone(),
-            signer,
+            (signer, order.clone()),
             recovered,
             identity.next_sequence,
             progress.settled_batch,
@@ -146,6 +162,7 @@ impl MemberNode {
             client,
             disk,
             outbox,
+            order,
             observer,
             metrics: Metrics::default(),
             books: Arc::new(RwLock::new(books)),
@@ -219,8 +236,17 @@ impl MemberNode {
         trades: &[NewTrade],
         holds_conflicts: Option<bool>,
     ) -> Result<Submission, MemberError> {
+        self.submit_request(trades, holds_conflicts, self.0.context.order.start_request(None)).await
+    }
+
+    pub(crate) async fn submit_request(
+        &self,
+        trades: &[NewTrade],
+        holds_conflicts: Option<bool>,
+        start: RequestStart,
+    ) -> Result<Submission, MemberError> {
         let holds_conflicts = holds_conflicts.unwrap_or(self.0.holds_conflicts);
-        self.0.context.outbox.submit_trades(trades, holds_conflicts).await
+        self.0.context.outbox.submit_trades(trades, holds_conflicts, start).await
     }
 
     /// Returns how many trades have no answer, and why they wait.
@@ -246,8 +272,19 @@ impl MemberNode {
     /// Makes this node the active one, unless it is, and returns its epoch. No command of another node
     /// can apply afterwards.
     pub async fn promote(&self) -> Result<NodeEpoch, MemberError> {
+        self.request_promotion(self.0.context.order.start_request(None)).await
+    }
+
+    pub(crate) async fn request_promotion(
+        &self,
+        start: RequestStart,
+    ) -> Result<NodeEpoch, MemberError> {
         let (reply, receiver) = oneshot::channel();
-        self.0.promotions.send(reply).await.map_err(|_| MemberError::Stopped)?;
+        self.0
+            .promotions
+            .send(PromotionRequest { start, reply })
+            .await
+            .map_err(|_| MemberError::Stopped)?;
         receiver.await.map_err(|_| MemberError::Stopped)?
     }
 
@@ -265,7 +302,7 @@ impl MemberNode {
         idempotency_key: Option<&str>,
     ) -> Result<Receipt, MemberError> {
         let key = idempotency_key.map(|key| RequestKey::new(key.as_bytes(), &command));
-        self.0.context.execute_back_office_command(command, key).await
+        self.0.context.execute_back_office_command(command, key, None).await
     }
 
     pub(crate) fn requires_own_record(&self) -> bool {
@@ -281,9 +318,17 @@ impl MemberNode {
     /// It returns once the ledger has the setting and, for a stop, once no automatic payment can follow.
     /// A stop applies on this node at once, also without a network.
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), MemberError> {
+        self.request_funding_setting(is_enabled, None).await
+    }
+
+    pub(crate) async fn request_funding_setting(
+        &self,
+        is_enabled: bool,
+        start: Option<RequestStart>,
+    ) -> Result<(), MemberError> {
         tokio::select! {
             biased;
-            result = self.0.context.funding_switch.set_enabled(&self.0.context, is_enabled) => result,
+            result = self.0.context.funding_switch.set_enabled(&self.0.context, is_enabled, start) => result,
             _ = self.wait_for_failure() => Err(MemberError::Stopped),
         }
     }
@@ -323,7 +368,7 @@ impl MemberNode {
     pub async fn shut_down(&self) {
         self.0.stop_request.cancel();
         self.wait_for_failure().await;
-        match self.0.context.outbox.flush().await {
+        match self.0.context.outbox.flush_queued_trades().await {
             Ok(_) | Err(MemberError::Stopped) => {}
             Err(error) => tracing::error!(%error, "cannot store the outbox"),
         }

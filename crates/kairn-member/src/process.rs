@@ -44,7 +44,12 @@ pub async fn run_member(
     let network = NetworkConfig::load(&config.network_file)?;
     let environment = Environment::from_system();
     let (rotation_sender, rotations) = mpsc::channel(1);
-    let state = ApiState::new(network.genesis.clone(), config.funding.clone(), rotation_sender);
+    let state = ApiState::new(
+        network.genesis.clone(),
+        config.funding.clone(),
+        rotation_sender,
+        environment.generate_u64(),
+    );
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
         api::serve_api(api, state.clone(), &environment).await
@@ -172,13 +177,13 @@ impl Process<'_> {
             is_standby: self.config.standby,
             holds_conflicts: self.config.holds_conflicts,
         };
-        let node = MemberNode::start_with_options(
-            config,
-            options,
+        let node = MemberNode::start_in_process(
+            (config, options),
             key,
             self.environment.clone(),
             connector,
             None,
+            self.state.order.clone(),
         )
         .await?;
         tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");

@@ -18,6 +18,7 @@ use crate::{
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
     disk::ValueFile,
     outbox::OutboxState,
+    request_order::RequestStart,
 };
 
 /// The newest rules whose events the books can follow.
@@ -77,7 +78,10 @@ impl SharedRole {
     }
 }
 
-pub(crate) type PromotionReply = oneshot::Sender<Result<NodeEpoch, MemberError>>;
+pub(crate) struct PromotionRequest {
+    pub start: RequestStart,
+    pub reply: oneshot::Sender<Result<NodeEpoch, MemberError>>,
+}
 
 /// The last decision about this data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,16 +143,16 @@ impl RoleManager {
 
     pub async fn run(
         mut self,
-        mut promotions: mpsc::Receiver<PromotionReply>,
+        mut promotions: mpsc::Receiver<PromotionRequest>,
     ) -> Result<(), MemberError> {
         loop {
             let promotion = tokio::select! {
                 biased;
-                Some(reply) = promotions.recv() => Some(reply),
+                Some(request) = promotions.recv() => Some(request),
                 () = self.context.role.check_requested.notified() => None,
             };
             let result = self.update_role(promotion.as_ref()).await?;
-            promotion.map(|reply| reply.send(result));
+            promotion.map(|request| request.reply.send(result));
         }
     }
 
@@ -156,7 +160,7 @@ impl RoleManager {
     /// `promotion`, which lapses if its caller has stopped waiting.
     async fn update_role(
         &mut self,
-        promotion: Option<&PromotionReply>,
+        promotion: Option<&PromotionRequest>,
     ) -> Result<Result<NodeEpoch, MemberError>, MemberError> {
         loop {
             check_continuity(&self.context).await?;
@@ -172,7 +176,13 @@ impl RoleManager {
                 self.deactivate(role, view.epoch).await?;
                 continue;
             }
-            let is_promotion = !is_active && promotion.is_some_and(|reply| !reply.is_closed());
+            let is_promotion = !is_active && promotion.is_some_and(|it| !it.reply.is_closed());
+            // A delayed promotion must not undo that of another node.
+            if let Some(Err(error)) =
+                promotion.filter(|_| is_promotion).map(|it| it.start.get_position(view.epoch))
+            {
+                return Ok(Err(error));
+            }
             let is_claim_due = is_promotion || (is_active && !state.has_rules_4());
             if !is_claim_due || self.activate(Some(view), is_promotion).await? {
                 return Ok(Ok(self.context.role.get_state().epoch));

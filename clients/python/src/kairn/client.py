@@ -47,7 +47,7 @@ from .models import (
     decode_json,
 )
 from .statements import Statement
-from .transport import Transport, iterate_attempts
+from .transport import OrderToken, Transport, iterate_attempts
 
 # Large enough to hide the round trip, and small enough that a retry repeats little.
 REQUEST_TRADES = 50_000
@@ -99,6 +99,11 @@ def _take_request(trades: Iterator[_EncodedTrade]) -> list[_EncodedTrade]:
     return request
 
 
+def _has_rejection(response: bytes) -> bool:
+    results = decode_json(response, _SubmitResponse).results
+    return any(result.status == "rejected" for result in results)
+
+
 def _get_statement_path(statement_date: date) -> str:
     return f"/v1/statements/{check_date('statement_date', statement_date):%Y-%m-%d}"
 
@@ -131,6 +136,8 @@ class MemberClient:
             raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
+        # An order token of any age protects a submission, so submissions share one.
+        self._submission_order = OrderToken()
         self._combiners: dict[
             tuple[int, bool | None], RequestCombiner[_EncodedTrade, TradeResult]
         ] = {}
@@ -220,6 +227,8 @@ class MemberClient:
                     query=query,
                     body=body,
                     is_idempotent=True,
+                    order=self._submission_order,
+                    has_rejection=_has_rejection,
                 )
             except (ApiError, UnavailableError):
                 if not results:
@@ -410,11 +419,12 @@ class MemberClient:
             for trade_id, trade_date in trades
         ]
         reports: list[InstructionReport] = []
+        order = OrderToken()
         for start in range(0, len(references), REQUEST_TRADES):
             try:
                 reports.append(
                     self._send_instruction(
-                        instruction, trades=references[start : start + REQUEST_TRADES]
+                        instruction, order, trades=references[start : start + REQUEST_TRADES]
                     )
                 )
             except (ApiError, UnavailableError) as error:
@@ -434,7 +444,7 @@ class MemberClient:
         self, instruction: Instruction, counterparty: str
     ) -> InstructionReport:
         """Hold, release or cancel all pending trades with the member whose BIC is given."""
-        return self._send_instruction(instruction, counterparty=counterparty)
+        return self._send_instruction(instruction, OrderToken(), counterparty=counterparty)
 
     def set_agreements(
         self,
@@ -471,10 +481,12 @@ class MemberClient:
     def _get(self, path: str, **query: object) -> bytes:
         return self._transport.send_request("GET", path, self._timeout_seconds, query=query)
 
-    def _send_instruction(self, instruction: Instruction, **selection: object) -> InstructionReport:
+    def _send_instruction(
+        self, instruction: Instruction, order: OrderToken, **selection: object
+    ) -> InstructionReport:
         body = {"instruction": instruction, **selection}
         response = self._transport.send_request(
-            "POST", "/v1/instructions", self._timeout_seconds, body=body
+            "POST", "/v1/instructions", self._timeout_seconds, body=body, order=order
         )
         return decode_json(response, InstructionReport)
 

@@ -5,7 +5,7 @@ import random
 import shutil
 import ssl
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -30,6 +30,8 @@ from .models import decode_json
 MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 1.0
 DOWNLOAD_BLOCK_BYTES = 1 << 20
+# Stands in for the order token of release 0.5.0, which has none. A later release takes it for stale.
+NO_ORDER_TOKEN = "none"
 
 ERROR_TYPES: dict[str, type[ApiError]] = {
     "unauthenticated": AuthenticationError,
@@ -51,6 +53,13 @@ class _ErrorBody:
     code: str
     message: str
     resume: _ResumePoint | None = None
+
+
+@dataclass(slots=True)
+class OrderToken:
+    """Tells the node when a write began. The transport fetches a value that is absent or stale."""
+
+    value: str | None = None
 
 
 def iterate_attempts(timeout_seconds: float) -> Iterator[float]:
@@ -107,6 +116,13 @@ class Transport:
     def close(self) -> None:
         self._pool.close()
 
+    def _fetch_order_token(self, timeout_seconds: float) -> str:
+        try:
+            response = self.send_request("GET", "/v1/order-token", timeout_seconds)
+        except NotFoundError:
+            return NO_ORDER_TOKEN
+        return decode_json(response, dict[str, str])["order_token"]
+
     def send_request(
         self,
         method: str,
@@ -117,11 +133,15 @@ class Transport:
         body: object = None,
         idempotency_key: str | None = None,
         is_idempotent: bool = False,
+        order: OrderToken | None = None,
+        has_rejection: Callable[[bytes], bool] | None = None,
         output_path: Path | None = None,
     ) -> bytes:
         """Return the response body, or write it to `output_path`.
 
         A write that may have applied is repeated only with `idempotency_key` or `is_idempotent`.
+        Without `order`, a write gets a new order token. `has_rejection` finds the responses that
+        an earlier attempt could still contradict, at a node that has no order tokens.
         """
         parameters = {key: value for key, value in (query or {}).items() if value is not None}
         target = self._base_path + path + (f"?{urlencode(parameters)}" if parameters else "")
@@ -130,8 +150,19 @@ class Transport:
         is_write = method != "GET"
         is_repeatable = not is_write or is_idempotent or idempotency_key is not None
         may_be_applied = False
+        order = order or OrderToken()
         failure: Exception
         for remaining_seconds in iterate_attempts(timeout_seconds):
+            if is_write:
+                try:
+                    order_token = order.value or self._fetch_order_token(remaining_seconds)
+                except (ApiError, UnavailableError) as error:
+                    if not may_be_applied:
+                        raise
+                    failure = error
+                    break
+                order.value = order_token
+                headers = headers | {"Order-Token": order_token}
             try:
                 with self._pool.borrow_connection(remaining_seconds) as connection:
                     # The node may refuse a request, and close the connection, before it has the body.
@@ -139,7 +170,12 @@ class Transport:
                         connection.request(method, target, content, headers)
                     response = _receive_headers(connection)
                     if response.status == HTTPStatus.OK:
-                        return _read_body(response, output_path)
+                        result = _read_body(response, output_path)
+                        is_unordered = may_be_applied and order_token == NO_ORDER_TOKEN
+                        if is_unordered and has_rejection and has_rejection(result):
+                            failure = RejectedError("rejected", "an earlier attempt may still pass")
+                            break
+                        return result
                     failure = _decode_error(response.status, response.read())
             except ConnectError as error:
                 failure = error
@@ -152,6 +188,8 @@ class Transport:
             if response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
                 delay = response.getheader("Retry-After", "")
                 time.sleep(min(int(delay) if delay.isdecimal() else 0, remaining_seconds))
+            elif failure.code == "stale_order_token":
+                order.value = None
             # The node gives this code to a write without a key only before it has changed anything.
             elif failure.code == "unavailable" and not is_repeatable:
                 continue
@@ -159,9 +197,8 @@ class Transport:
                 may_be_applied = is_write
                 if response.status == HTTPStatus.INTERNAL_SERVER_ERROR or not is_repeatable:
                     break
-            # A rejection is the stored outcome of this idempotency key. Any other refusal says
-            # nothing about an earlier attempt.
-            elif may_be_applied and not isinstance(failure, RejectedError):
+            # Only these codes are the outcome of every attempt with this idempotency key.
+            elif may_be_applied and failure.code not in ("rejected", "superseded"):
                 break
             else:
                 raise failure

@@ -4,17 +4,24 @@ use std::{
     collections::VecDeque,
     error::Error,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    sync::Arc,
     time::Duration,
 };
 
 use kairn_api::load_secret;
 use kairn_client::WriteObserver;
 use kairn_http::{CertificateTrust, create_client_tls_config};
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{commands::IDEMPOTENCY_KEY_HEADER, instructions::MAX_LISTED_TRADES, types::*};
+use super::{
+    commands::IDEMPOTENCY_KEY_HEADER,
+    instructions::MAX_LISTED_TRADES,
+    order_token::{ORDER_TOKEN_HEADER, OrderTokenResponse, STALE_TOKEN_CODE},
+    types::*,
+};
 use crate::MemberConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +33,10 @@ const TRADES_PER_REQUEST: usize = 50_000;
 const MAX_OPEN_SUBMISSIONS: usize = 4;
 /// How often a submission is repeated, once a second, while the outbox is full.
 const MAX_OUTBOX_RETRIES: usize = 15;
+/// How often a request is repeated with a new order token.
+const MAX_TOKEN_RETRIES: usize = 15;
+/// Stands in for the order token of release 0.5.0, which has none. A later release takes it for stale.
+const NO_ORDER_TOKEN: &str = "none";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiClientError {
@@ -55,6 +66,8 @@ pub struct ApiClient {
     base_url: Url,
     token: String,
     write_observer: &'static dyn WriteObserver,
+    /// An order token of any age protects a submission, so submissions share one.
+    submission_token: Arc<Mutex<Option<String>>>,
 }
 
 impl ApiClient {
@@ -136,7 +149,13 @@ impl ApiClient {
             builder = builder.tls_certs_only([]);
         }
         let http = builder.build().map_err(create_configuration_error)?;
-        Ok(Self { http, base_url, token: token.trim().to_owned(), write_observer: &() })
+        Ok(Self {
+            http,
+            base_url,
+            token: token.trim().to_owned(),
+            write_observer: &(),
+            submission_token: Arc::default(),
+        })
     }
 
     fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
@@ -169,16 +188,55 @@ impl ApiClient {
         check_response(result?).await
     }
 
+    async fn fetch_order_token(&self) -> Result<String, ApiClientError> {
+        match self.get(&["order-token"], &()).await {
+            Ok(OrderTokenResponse { order_token }) => Ok(order_token),
+            Err(ApiClientError::Response { status: 404, .. }) => Ok(NO_ORDER_TOKEN.to_owned()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Sends a write that overrides no later one. It fetches `order_token` if that is absent or stale.
+    async fn send_ordered_write(
+        &self,
+        request: &RequestBuilder,
+        order_token: &mut Option<String>,
+    ) -> Result<Response, ApiClientError> {
+        let mut retry_count = 0;
+        loop {
+            let token = match order_token {
+                Some(token) => token,
+                None => order_token.insert(self.fetch_order_token().await?),
+            };
+            let copy = request
+                .try_clone()
+                .ok_or_else(|| create_configuration_error("a header of the request is invalid"))?;
+            match self.send_write(copy.header(ORDER_TOKEN_HEADER, &*token)).await {
+                Err(ApiClientError::Response { code, .. })
+                    if code == STALE_TOKEN_CODE && retry_count < MAX_TOKEN_RETRIES =>
+                {
+                    (*order_token, retry_count) = (None, retry_count + 1);
+                }
+                result => return result,
+            }
+        }
+    }
+
     async fn send_submission(self, request: RequestBuilder) -> Result<Response, ApiClientError> {
-        for _ in 0..MAX_OUTBOX_RETRIES {
-            let Some(copy) = request.try_clone() else { break };
-            match self.send_write(copy).await {
-                Err(ApiClientError::Response { status: 429, .. }) => {}
+        let (mut order_token, mut retry_count) = (self.submission_token.lock().clone(), 0);
+        loop {
+            let result = self.send_ordered_write(&request, &mut order_token).await;
+            self.submission_token.lock().clone_from(&order_token);
+            match result {
+                Err(ApiClientError::Response { status: 429, .. })
+                    if retry_count < MAX_OUTBOX_RETRIES =>
+                {
+                    retry_count += 1
+                }
                 result => return result,
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        self.send_write(request).await
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ApiClientError> {
@@ -271,7 +329,7 @@ impl ApiClient {
     ) -> Result<CommandResult, ApiClientError> {
         let request = self.create_request(Method::POST, &["commands"]).json(command);
         let request = request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key);
-        Ok(self.send_write(request).await?.json().await?)
+        Ok(self.send_ordered_write(&request, &mut None).await?.json().await?)
     }
 
     /// Sends a long list of trades in several requests. After an error, repeat the call.
@@ -279,12 +337,13 @@ impl ApiClient {
         &self,
         mut request: InstructionRequest,
     ) -> Result<InstructionReport, ApiClientError> {
-        let mut total = InstructionReport::default();
+        let (mut total, mut order_token) = (InstructionReport::default(), None);
         loop {
             let remaining =
                 request.trades.as_mut().map(|it| it.split_off(it.len().min(MAX_LISTED_TRADES)));
             let write = self.create_request(Method::POST, &["instructions"]).json(&request);
-            let report: InstructionReport = self.send_write(write).await?.json().await?;
+            let report: InstructionReport =
+                self.send_ordered_write(&write, &mut order_token).await?.json().await?;
             total.applied_count += report.applied_count;
             total.cancelled_count += report.cancelled_count;
             total.failed_count += report.failed_count;
@@ -298,7 +357,9 @@ impl ApiClient {
 
     pub async fn set_funding_enabled(&self, is_enabled: bool) -> Result<(), ApiClientError> {
         let request = self.create_request(Method::PUT, &["funding"]);
-        self.send_write(request.json(&FundingSetting { is_enabled })).await.map(drop)
+        self.send_ordered_write(&request.json(&FundingSetting { is_enabled }), &mut None)
+            .await
+            .map(drop)
     }
 
     pub async fn rotate_key(&self) -> Result<KeyRotation, ApiClientError> {
@@ -310,7 +371,8 @@ impl ApiClient {
     }
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
-        Ok(self.send_write(self.create_request(Method::POST, &["promotion"])).await?.json().await?)
+        let request = self.create_request(Method::POST, &["promotion"]);
+        Ok(self.send_ordered_write(&request, &mut None).await?.json().await?)
     }
 
     pub async fn list_queued(&self) -> Result<QueuedPage, ApiClientError> {

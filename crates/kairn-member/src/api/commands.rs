@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Receipt, Rejection,
-    RequestKey,
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, Receipt,
+    Rejection, RequestKey, TradeId,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -15,11 +15,17 @@ use super::{
     error::{ApiError, ApiResult, JsonBody},
     names::Names,
     projection::find_shortfall,
+    queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     state::NETWORK_TIMEOUT,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
 };
-use crate::{Books, MemberError, MemberNode, context::Progress};
+use crate::{
+    Books, MemberError, MemberNode,
+    context::Progress,
+    funding::block_trusted_trades,
+    request_order::{Change, RequestStart, TradeSubject},
+};
 
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 /// Short, so that whoever stops funding during an outage learns soon that the stop applies.
@@ -35,6 +41,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
     responses((status = OK, description = "The command is applied", body = CommandResult)))]
 pub(super) async fn execute_command(
     State(state): State<Arc<ApiState>>,
+    Extension(start): Extension<RequestStart>,
     headers: HeaderMap,
     JsonBody(request): JsonBody<CommandRequest>,
 ) -> ApiResult<CommandResult> {
@@ -42,7 +49,8 @@ pub(super) async fn execute_command(
     let key = key.ok_or_else(|| ApiError::invalid("the Idempotency-Key header is required"))?;
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
-    let receipt = timeout(NETWORK_TIMEOUT, execute_once(&state, &node, key, &request)).await;
+    let receipt =
+        timeout(NETWORK_TIMEOUT, execute_once(&state, &node, (key, start), &request)).await;
     let receipt = receipt.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
     })??;
@@ -90,7 +98,7 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
 async fn execute_once(
     state: &ApiState,
     node: &MemberNode,
-    key: RequestKey,
+    (key, start): (RequestKey, RequestStart),
     request: &CommandRequest,
 ) -> Result<Receipt, ApiError> {
     let context = node.context();
@@ -103,8 +111,9 @@ async fn execute_once(
         CommandRequest::SetAgreements { .. } => Some(state.agreement_lock.lock().await),
         _ => None,
     };
-    let command = resolve_command(state, node, request.clone()).await?;
-    let receipt = context.execute_back_office_command(command, Some(key)).await;
+    let (command, changes) = resolve_command(state, node, request.clone()).await?;
+    let receipt =
+        context.execute_back_office_command(command, Some(key), Some((start, changes))).await;
     receipt.map_err(|error| match error {
         // The command may have applied just before the takeover.
         MemberError::Superseded { .. } => ApiError::outcome_unknown(error),
@@ -116,7 +125,7 @@ async fn resolve_command(
     state: &ApiState,
     node: &MemberNode,
     request: CommandRequest,
-) -> Result<Command, ApiError> {
+) -> Result<(Command, Vec<Change>), ApiError> {
     let find_asset = |name: String| async {
         let resolve = |names: &Names, name: &String| -> Result<AssetId, ApiError> {
             let unknown = || {
@@ -126,10 +135,7 @@ async fn resolve_command(
         };
         state.convert(node, name, resolve).await?
     };
-    let find_number = |trade_id: String, trade_date: Option<String>| async move {
-        find_trade(state, node, &trade_id, trade_date.as_deref()).await.map(|trade| trade.number)
-    };
-    Ok(match request {
+    let command = match request {
         CommandRequest::Authorise { .. } if node.requires_own_record() => {
             return Err(ApiError::invalid(
                 "a standing cap would settle trades that funding.requires_own_record has not checked",
@@ -147,6 +153,14 @@ async fn resolve_command(
             let batch_id = BatchId(batch_id);
             let calls = node.read_books(Books::list_calls).await;
             let call = calls.iter().find(|state| state.call.batch_id == batch_id);
+            if node.requires_own_record()
+                && call.is_some()
+                && !block_trusted_trades(node.context(), Some(batch_id)).await?
+            {
+                return Err(ApiError::unavailable(
+                    "the node has not yet blocked the trades without an own record; repeat the request",
+                ));
+            }
             // Without a verified call, a repeat gets its stored result and anything else a
             // rejection.
             let call_digest = call.map_or(Digest::ZERO, |state| state.call_digest);
@@ -159,18 +173,46 @@ async fn resolve_command(
             })
         }
         CommandRequest::Hold { trade_id, trade_date } => {
-            Command::Hold { trade: find_number(trade_id, trade_date).await? }
+            return resolve_instruction(state, node, Instruction::Hold, &trade_id, trade_date)
+                .await;
         }
         CommandRequest::Release { trade_id, trade_date } => {
-            Command::Release { trade: find_number(trade_id, trade_date).await? }
+            return resolve_instruction(state, node, Instruction::Release, &trade_id, trade_date)
+                .await;
         }
         CommandRequest::Cancel { trade_id, trade_date } => {
-            Command::Cancel { trade: find_number(trade_id, trade_date).await? }
+            return resolve_instruction(state, node, Instruction::Cancel, &trade_id, trade_date)
+                .await;
         }
         CommandRequest::SetAgreements { agreements } => {
             Command::SetAgreements(resolve_agreements(state, node, agreements).await?)
         }
-    })
+    };
+    let changes = Change::list_for_command(&command);
+    Ok((command, changes))
+}
+
+async fn resolve_instruction(
+    state: &ApiState,
+    node: &MemberNode,
+    instruction: Instruction,
+    trade_id: &str,
+    trade_date: Option<String>,
+) -> Result<(Command, Vec<Change>), ApiError> {
+    let found = find_trade(state, node, trade_id, trade_date.as_deref()).await?;
+    let trade_id = TradeId::new(trade_id.as_bytes()).expect("find_trade accepted trade_id");
+    let (trade, subject) = (found.number, TradeSubject::new(found.trade_date, &trade_id));
+    let command = match instruction {
+        Instruction::Hold => Command::Hold { trade },
+        Instruction::Cancel => Command::Cancel { trade },
+        Instruction::Release => {
+            if !wait_for_queued_conflicts(node, &[(trade, subject)]).await.is_empty() {
+                return Err(ApiError::unavailable(CONFLICT_QUEUED));
+            }
+            Command::Release { trade }
+        }
+    };
+    Ok((command, vec![Change::from_instruction(subject, instruction)]))
 }
 
 /// Stops or resumes the automatic answers to funding calls. Once confirmed, the setting survives a
@@ -179,11 +221,15 @@ async fn resolve_command(
     responses((status = OK, description = "The recorded setting", body = FundingSetting)))]
 pub(super) async fn set_funding(
     State(state): State<Arc<ApiState>>,
+    Extension(start): Extension<RequestStart>,
     JsonBody(setting): JsonBody<FundingSetting>,
 ) -> ApiResult<FundingSetting> {
     let node = state.get_node()?;
     node.context().role.check_active()?;
-    let recorded = timeout(FUNDING_SETTING_TIMEOUT, node.set_funding_enabled(setting.is_enabled));
+    let recorded = timeout(
+        FUNDING_SETTING_TIMEOUT,
+        node.request_funding_setting(setting.is_enabled, Some(start)),
+    );
     let result = recorded.await.map_err(|_| {
         ApiError::outcome_unknown(if setting.is_enabled {
             "the network has not recorded the resumption yet; repeat the request"
@@ -192,8 +238,11 @@ pub(super) async fn set_funding(
              with another disk would fund; repeat the request until it succeeds"
         })
     })?;
-    // The setting may have applied before the failure, such as a takeover.
-    result.map_err(ApiError::outcome_unknown)?;
+    result.map_err(|error| match error {
+        MemberError::RequestSuperseded | MemberError::StaleOrderToken => error.into(),
+        // The setting may have applied before the failure, such as a takeover.
+        error => ApiError::outcome_unknown(error),
+    })?;
     // Lets the books catch up, so that the caller's next read shows that funding has resumed.
     let is_applied = |progress: &Progress| progress.is_funding_enabled || !setting.is_enabled;
     drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_progress(is_applied)).await);

@@ -14,7 +14,10 @@ use axum::{
 use kairn_client::ClientError;
 use kairn_http::is_body_timeout;
 
-use super::types::{ErrorBody, ResumePoint};
+use super::{
+    order_token::STALE_TOKEN_CODE,
+    types::{ErrorBody, ResumePoint},
+};
 use crate::MemberError;
 
 /// Messages can quote the request, so they are shortened to this.
@@ -126,6 +129,10 @@ impl From<MemberError> for ApiError {
             }
             MemberError::RulesTooOld(_) => {
                 Self::new(StatusCode::CONFLICT, "rules_not_active", error)
+            }
+            MemberError::RequestSuperseded => Self::new(StatusCode::CONFLICT, "superseded", error),
+            MemberError::StaleOrderToken => {
+                Self::new(StatusCode::CONFLICT, STALE_TOKEN_CODE, error)
             }
             MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use futures::{StreamExt, TryStreamExt, stream};
+use kairn_client::ClientError;
 use kairn_protocol::{
     Command, Instruction, InstructionResult, Receipt, TradeNumber, limits::MAX_COMMAND_ITEMS,
 };
@@ -13,11 +14,15 @@ use super::{
     ApiState,
     commands::wait_for_own_commands,
     error::{ApiError, ApiResult, JsonBody},
+    queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     state::NETWORK_TIMEOUT,
     trade_references::resolve_references,
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
 };
-use crate::{Books, MemberError, MemberNode};
+use crate::{
+    Books, MemberError, MemberNode,
+    request_order::{Change, RequestStart, TradeSubject},
+};
 
 pub(super) const MAX_LISTED_TRADES: usize = 100_000;
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -35,15 +40,26 @@ const SKIPPED: &str =
     responses((status = OK, description = "The results", body = InstructionReport)))]
 pub(super) async fn instruct_trades(
     State(state): State<Arc<ApiState>>,
+    Extension(start): Extension<RequestStart>,
     JsonBody(request): JsonBody<InstructionRequest>,
 ) -> ApiResult<InstructionReport> {
     let node = state.get_current_node().await?;
     node.context().role.check_active()?;
+    let position = start.get_position(node.node_epoch())?;
+    let instruction = match request.instruction {
+        InstructionKind::Hold => Instruction::Hold,
+        InstructionKind::Release => Instruction::Release,
+        InstructionKind::Cancel => Instruction::Cancel,
+    };
     let (references, selection): (_, Vec<_>) = match (request.counterparty, request.trades) {
         (Some(bic), None) => {
             let unknown = ApiError::invalid(format!("counterparty {bic:?} is not a member"));
             let member = state.convert(&node, bic, |names, bic: &String| names.find_member(bic));
             let member = member.await?.ok_or(unknown)?;
+            state.order.record_changes(
+                &[Change::from_selection(member, instruction, position)],
+                position,
+            )?;
             let select = move |books: &Books| {
                 let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
                 trades
@@ -65,14 +81,12 @@ pub(super) async fn instruct_trades(
         _ => return Err(ApiError::invalid("pass either counterparty or trades")),
     };
     let numbers: Vec<_> = selection.iter().flatten().copied().collect();
-    let mut results = send_instructions(&node, request.instruction, &numbers).await?.into_iter();
+    let mut results = send_instructions(&node, (instruction, start), numbers).await?.into_iter();
     wait_for_own_commands(&node).await;
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
     for selected in selection {
         let reference = references.next();
-        let result = selected.and_then(|_| {
-            results.next().filter(|it| *it != InstructionResult::Skipped).ok_or(SKIPPED)
-        });
+        let result = selected.and_then(|_| results.next().unwrap_or(Err(SKIPPED)));
         match result {
             Ok(result) => {
                 report.applied_count += 1;
@@ -89,24 +103,73 @@ pub(super) async fn instruct_trades(
     Ok(Json(report))
 }
 
+type TradeResult = Result<InstructionResult, &'static str>;
+
+/// Returns one result for each of `numbers`.
 async fn send_instructions(
     node: &MemberNode,
-    kind: InstructionKind,
-    numbers: &[TradeNumber],
-) -> Result<Vec<InstructionResult>, ApiError> {
-    let instruction = match kind {
-        InstructionKind::Hold => Instruction::Hold,
-        InstructionKind::Release => Instruction::Release,
-        InstructionKind::Cancel => Instruction::Cancel,
+    (instruction, start): (Instruction, RequestStart),
+    numbers: Vec<TradeNumber>,
+) -> Result<Vec<TradeResult>, ApiError> {
+    let add_subjects = move |books: &Books| -> Vec<_> {
+        let get_subject = |number| {
+            let trade = books.find_pending(number)?.trade;
+            Some((number, TradeSubject::new(trade.trade_date, &trade.trade_id)))
+        };
+        numbers.into_iter().map(|number| get_subject(number).ok_or(SKIPPED)).collect()
     };
-    let chunks: Vec<_> = numbers.chunks(MAX_COMMAND_ITEMS).map(<[_]>::to_vec).collect();
-    let receipts = stream::iter(chunks).map(|trades| async move {
-        let receipt = node.execute_command(Command::Instruct { instruction, trades }, None);
-        match timeout(NETWORK_TIMEOUT, receipt).await {
-            Ok(Ok(Receipt::Instructions(results))) => Ok(results),
+    let mut targets = node.read_books(add_subjects).await;
+    if instruction == Instruction::Release {
+        let trades = Vec::from_iter(targets.iter().flatten().copied());
+        let blocked = wait_for_queued_conflicts(node, &trades).await;
+        let is_blocked = |target: &&mut Target| target.is_ok_and(|it| blocked.contains(&it.1));
+        targets.iter_mut().filter(is_blocked).for_each(|target| *target = Err(CONFLICT_QUEUED));
+    }
+    let commands = targets.chunks(MAX_COMMAND_ITEMS).map(|targets| async move {
+        let targets = targets.to_vec();
+        match timeout(NETWORK_TIMEOUT, send_command(node, (instruction, start), targets)).await {
+            Ok(Ok(results)) => Ok(results),
             Ok(Err(error @ MemberError::RulesTooOld(_))) => Err(error.into()),
             _ => Err(ApiError::outcome_unknown("some trades have no answer; repeat the request")),
         }
     });
-    receipts.buffered(MAX_COMMANDS_IN_FLIGHT).try_concat().await
+    stream::iter(Vec::from_iter(commands)).buffered(MAX_COMMANDS_IN_FLIGHT).try_concat().await
+}
+
+/// A trade to instruct, or why it gets no instruction.
+type Target = Result<(TradeNumber, TradeSubject), &'static str>;
+
+/// Instructs those of `targets` that no later request has instructed otherwise.
+async fn send_command(
+    node: &MemberNode,
+    (instruction, start): (Instruction, RequestStart),
+    mut targets: Vec<Target>,
+) -> Result<Vec<TradeResult>, MemberError> {
+    let context = node.context();
+    let receipt = loop {
+        let position = start.get_position(node.node_epoch())?;
+        let (mut trades, mut changes) = (Vec::new(), Vec::new());
+        for target in &mut targets {
+            let Ok((number, subject)) = *target else { continue };
+            let change = Change::from_instruction(subject, instruction);
+            if context.order.is_superseded(&change, position) {
+                *target = Err(SKIPPED);
+            } else {
+                trades.push(number);
+                changes.push(change);
+            }
+        }
+        let command = Command::Instruct { instruction, trades };
+        match context.execute_back_office_command(command, None, Some((start, changes))).await {
+            Err(MemberError::RequestSuperseded) => {}
+            result => break result?,
+        }
+    };
+    let mut results = match receipt {
+        Receipt::Instructions(results) => results.into_iter(),
+        receipt => return Err(ClientError::InvalidResponse(format!("{receipt:?}")).into()),
+    };
+    let mut take_result =
+        || results.next().filter(|it| *it != InstructionResult::Skipped).ok_or(SKIPPED);
+    Ok(targets.into_iter().map(|target| target.and_then(|_| take_result())).collect())
 }

@@ -23,6 +23,7 @@ use super::{
     ApiState, account, agreements, batches, commands,
     error::ApiError,
     events, instructions, monitoring,
+    order_token::{self, record_request_start},
     problems::track_problems,
     projection,
     responses::{ResponseLimit, encode_json, limit_responses},
@@ -52,6 +53,7 @@ fn create_protected_routes(read_responses: ResponseLimit) -> OpenApiRouter<Arc<A
         .routes(routes!(batches::list_final_trades))
         .route_layer(middleware::from_fn_with_state(read_responses, limit_responses))
         .routes(routes!(account::get_status))
+        .routes(routes!(order_token::get_order_token))
         .routes(routes!(submission::submit_trades))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::list_pending))
@@ -90,7 +92,8 @@ pub fn build_openapi() -> openapi::OpenApi {
 
 fn create_router(state: Arc<ApiState>, token: Token) -> Router {
     let authentication = middleware::from_fn_with_state(token, require_token);
-    let protected_routes = create_protected_routes(state.read_responses.clone());
+    let protected_routes = create_protected_routes(state.read_responses.clone())
+        .route_layer(middleware::from_fn_with_state(state.clone(), record_request_start));
     let routes = create_public_routes().merge(protected_routes.route_layer(authentication));
     let document = Bytes::from(encode_json(&build_openapi()));
     Router::from(routes.with_state(state))

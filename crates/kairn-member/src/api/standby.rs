@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{Json, extract::State, response::Response};
+use axum::{Extension, Json, extract::State, response::Response};
 use kairn_protocol::TradeNumber;
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
@@ -17,16 +17,19 @@ use super::{
     state::NETWORK_TIMEOUT,
     types::{Promotion, QueuedPage, TradeRequest, U64},
 };
-use crate::{NewTrade, outbox::compute_row_key};
+use crate::{NewTrade, outbox::compute_row_key, request_order::RequestStart};
 
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
 /// On the active node it changes nothing, so repeating it is safe.
 #[utoipa::path(post, path = "/v1/promotion",
     responses((status = OK, description = "This node is active", body = Promotion)))]
-pub(super) async fn promote_node(State(state): State<Arc<ApiState>>) -> ApiResult<Promotion> {
+pub(super) async fn promote_node(
+    State(state): State<Arc<ApiState>>,
+    Extension(start): Extension<RequestStart>,
+) -> ApiResult<Promotion> {
     let node = state.get_node()?;
-    let epoch = timeout(NETWORK_TIMEOUT, node.promote()).await;
+    let epoch = timeout(NETWORK_TIMEOUT, node.request_promotion(start)).await;
     let epoch =
         epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))?;
     Ok(Json(Promotion { node_epoch: epoch?.0 }))

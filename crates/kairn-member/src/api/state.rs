@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{error::ApiError, names::Names, responses::ResponseLimit, types::NetworkState};
-use crate::{FundingPolicy, MemberError, MemberNode};
+use crate::{FundingPolicy, MemberError, MemberNode, request_order::RequestOrder};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,6 +41,7 @@ pub(crate) struct ApiState {
     pub(super) last_event_ms: AtomicU64,
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
+    pub order: Arc<RequestOrder>,
     pub rotations: mpsc::Sender<RotationReply>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
@@ -59,6 +60,7 @@ impl ApiState {
         genesis: Genesis,
         funding: FundingPolicy,
         rotations: mpsc::Sender<RotationReply>,
+        process_id: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
             genesis,
@@ -66,6 +68,7 @@ impl ApiState {
             problems: Mutex::default(),
             last_event_ms: AtomicU64::new(0),
             node: Mutex::new(None),
+            order: RequestOrder::new(process_id),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),

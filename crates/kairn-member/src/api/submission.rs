@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     body::Body,
     extract::State,
     http::{HeaderMap, header::CONTENT_LENGTH},
@@ -29,7 +30,10 @@ use super::{
     trade_decoder::{BodySplitter, BorrowedTrade, DecodeError, Fragment, check_submission_size},
     types::{SubmissionStatus, SubmitRequest, SubmitResponse, TradeResult, U64},
 };
-use crate::{MemberError, MemberNode, NewTrade, Submission, SubmissionProgress};
+use crate::{
+    MemberError, MemberNode, NewTrade, Submission, SubmissionProgress,
+    request_order::{RequestStart, TradeSubject},
+};
 
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
@@ -58,6 +62,7 @@ pub(super) struct SubmitParameters {
 pub(super) async fn submit_trades(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<SubmitParameters>,
+    Extension(start): Extension<RequestStart>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -74,13 +79,17 @@ pub(super) async fn submit_trades(
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
     let deadline = Instant::now() + timeout;
-    let queued = node.submit_trades_with_flag(&rows.trades, parameters.holds_conflicts);
+    let queued = node.submit_request(&rows.trades, parameters.holds_conflicts, start);
     let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
         let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));
         return Err(ApiError::outbox_full(message));
     };
+    let submission = submission?;
+    // A delayed copy of the request may find the member or the instrument that this one did not.
+    let invalid_rows = rows.rows.iter().filter_map(|row| row.as_ref().err());
+    state.order.add_submission_barriers(invalid_rows.filter_map(|row| row.subject));
     // The header is sent now, and tells the caller that its next request cannot overtake this one.
-    let chunks = wait_for_answers(node, submission?, deadline).map(|answers| {
+    let chunks = wait_for_answers(node, submission, deadline).map(|answers| {
         assert_eq!(answers.progress.acks.len(), rows.trades.len(), "each trade has one ack slot");
         let chunk_starts = (0..rows.rows.len()).step_by(CHUNK_ITEMS);
         let shared = Arc::new((rows, answers));
@@ -141,7 +150,7 @@ async fn wait_for_answers(
     let answered = tokio::time::timeout_at(deadline, submission.wait_until_answered()).await;
     let context = node.context();
     let is_queued = !matches!(answered, Ok(Ok(())))
-        && context.outbox.flush().await.is_ok()
+        && context.outbox.flush_queued_trades().await.is_ok()
         && context.outbox.read(|outbox| outbox.check_active().is_ok());
     Answers {
         progress: submission.into_progress(),
@@ -158,6 +167,8 @@ struct Answers {
 /// A trade that the node rejects by itself.
 struct InvalidRow {
     trade_id: String,
+    /// Present if the date and the id are valid.
+    subject: Option<TradeSubject>,
     reason: String,
 }
 
@@ -277,7 +288,9 @@ fn resolve_trades(names: &Names, fragment: &Fragment) -> Result<ResolvedFragment
             trades.push(trade.map_err(|reason| {
                 misspelled.extend(resolve_as_written(names, request).map(|trade| (index, trade)));
                 let trade_id = shorten_text(&request.trade_id, MAX_ECHOED_ID_BYTES).into_owned();
-                Box::new(InvalidRow { trade_id, reason })
+                let key = trade_date.as_ref().ok().zip(parse_trade_id(&request.trade_id).ok());
+                let subject = key.map(|(trade_date, id)| TradeSubject::new(*trade_date, &id));
+                Box::new(InvalidRow { trade_id, subject, reason })
             }));
         }
     }

@@ -31,7 +31,7 @@ const BOOKING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct FoundTrade {
     pub number: TradeNumber,
-    trade_date: TradeDate,
+    pub trade_date: TradeDate,
     buyer: MemberId,
     seller: MemberId,
     status: TradeStatus,

@@ -105,7 +105,10 @@ impl ArchiveWriter {
             context.disk.run(move |disk| disk.write_batches(&days, &statements)).await?;
             backfill.note_stored(context, checkpoint.settled_batch).await;
             unsaved_bytes += batches.stream_bytes;
-            if unsaved_bytes >= checkpoint_bytes {
+            // Until the role has changed, the outbox cannot remove the trades that another node has
+            // submitted, and only the stream before this checkpoint shows which those are.
+            if unsaved_bytes >= checkpoint_bytes && !context.outbox.read(|it| it.is_role_outdated())
+            {
                 // A restart does not read the stream before the checkpoint, so the outbox must already
                 // know the outcome of every command recorded there.
                 checkpoint.extension.outbox_end_index = context.outbox.flush().await?;

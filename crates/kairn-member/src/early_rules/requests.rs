@@ -11,7 +11,7 @@ use crate::{
     MemberError,
     books::FinishedRequest,
     context::Context,
-    outbox::{CommandRequest, OutboxState},
+    outbox::{CommandRequest, OutboxState, Precondition},
 };
 
 /// Returns the result of `key` if the stream recorded it before rules 4.
@@ -42,9 +42,10 @@ pub(crate) async fn execute_request(
     context: &Context,
     command: &Command,
     key: RequestKey,
+    precondition: &Precondition,
 ) -> Option<Result<Receipt, MemberError>> {
     let _guard = context.fence_lock.lock().await;
-    match send_after_fence(context, command, key).await {
+    match send_after_fence(context, command, key, precondition).await {
         Err(MemberError::Rejected(rejection)) if !rejection.is_recorded() => None,
         result => Some(result),
     }
@@ -54,6 +55,7 @@ async fn send_after_fence(
     context: &Context,
     command: &Command,
     key: RequestKey,
+    precondition: &Precondition,
 ) -> Result<Receipt, MemberError> {
     let sequence = context.outbox.update(OutboxState::reserve_fence);
     let fence = CommandRequest::new(&Command::Fence, None)?.with_sequence(sequence);
@@ -73,6 +75,7 @@ async fn send_after_fence(
     if let Some(first) = requests.find(|first| first.key.key == key.key) {
         return answer_repeat(&first, key);
     }
-    let request = CommandRequest::new(command, Some(key))?.with_sequence(sequence + 1);
+    let mut request = CommandRequest::new(command, Some(key))?.with_sequence(sequence + 1);
+    request.precondition = precondition.clone();
     context.send_back_office_request(request).await
 }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest};
+use kairn_protocol::{BatchAuthorisation, BatchId, Command, Digest, NodeEpoch};
 
 use super::{
     FundingDecision, FundingPolicy, FundingRule,
@@ -19,6 +19,8 @@ struct Answer {
     cash_cap: u64,
     /// A stop withdraws the answer, so it counts only under the same setting of the funding switch.
     switch_sequence: u64,
+    /// An answer that was sent in an earlier node epoch may have been lost with it.
+    epoch: NodeEpoch,
 }
 
 pub(crate) struct Funder {
@@ -45,8 +47,14 @@ impl Funder {
             // Earlier calls have mostly closed, and another process may have answered them.
             context.wait_until_acting().await;
             if self.policy.requires_own_record && context.role.get_state().has_rules_4() {
+                // A batch can settle without an automatic answer, so this does not wait for a call.
                 convert_agreements(&context).await?;
+                block_trusted_trades(&context, None).await?;
                 resubmitted = repeat_own_records(&context, &resubmitted).await?;
+            } else if self.policy.requires_own_record
+                && !(has_limit && context.is_funding_enabled())
+            {
+                block_trusted_trades(&context, None).await?;
             }
             if has_limit && context.is_funding_enabled() {
                 self.answer_calls().await?;
@@ -63,11 +71,13 @@ impl Funder {
         self.answers.retain(|batch_id, _| *batch_id > books.settled_batch());
         let switch_sequence = books.switch_sequence();
         drop(books);
+        let epoch = self.context.role.get_state().epoch;
         for (state, paid_cash) in calls.iter().zip(paid) {
             let batch_id = state.call.batch_id;
             let answer = self.answers.get(&batch_id);
             let is_answered = answer.is_some_and(|it| {
-                (it.call_digest, it.switch_sequence) == (state.call_digest, switch_sequence)
+                (it.call_digest, it.switch_sequence, it.epoch)
+                    == (state.call_digest, switch_sequence, epoch)
             });
             if !state.is_open || state.authorised_cash.is_some() || is_answered {
                 continue;
@@ -86,7 +96,7 @@ impl Funder {
             match decision {
                 Some(decision)
                     if !self.policy.requires_own_record
-                        || block_trusted_trades(&self.context, batch_id).await? =>
+                        || block_trusted_trades(&self.context, Some(batch_id)).await? =>
                 {
                     self.authorise_batch(state, decision).await?;
                 }
@@ -128,16 +138,23 @@ impl Funder {
         let FundingDecision { cash_cap, delivery_caps } = decision;
         let (batch_id, call_digest) = (state.call.batch_id, state.call_digest);
         let _guard = self.context.funding_switch.answer_lock.lock().await;
-        if !self.context.is_acting() || !self.context.is_funding_enabled() {
+        let epoch = self.context.role.get_state().epoch;
+        // Another node may have answered since `state` was read. The outbox checks for this one's answers.
+        let calls = self.context.books.read().await.list_calls();
+        let is_answered =
+            calls.iter().any(|it| it.call.batch_id == batch_id && it.authorised_cash.is_some());
+        if is_answered || !self.context.is_acting() || !self.context.is_funding_enabled() {
             return Ok(());
         }
         let is_within_limit = self.rule.is_some() || Some(cash_cap) <= self.policy.batch_cash_limit;
         assert!(is_within_limit, "cash_cap {cash_cap} exceeds batch_cash_limit");
         let switch_sequence = self.context.progress.borrow().switch_sequence;
-        self.answers.insert(batch_id, Answer { call_digest, cash_cap, switch_sequence });
+        self.answers.insert(batch_id, Answer { call_digest, cash_cap, switch_sequence, epoch });
         let authorisation = BatchAuthorisation { batch_id, call_digest, cash_cap, delivery_caps };
-        if self.context.send_policy_command(Command::AuthoriseBatch(authorisation), None).await? {
-            self.context.metrics.authorised_batches.inc();
+        match self.context.send_policy_command(Command::AuthoriseBatch(authorisation), None).await {
+            // A manual authorisation may yet be rejected, which wakes this task.
+            Err(MemberError::RequestSuperseded) => drop(self.answers.remove(&batch_id)),
+            result => _ = self.context.metrics.authorised_batches.inc_by(result?.into()),
         }
         Ok(())
     }

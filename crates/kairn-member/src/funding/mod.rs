@@ -6,5 +6,6 @@ mod policy;
 mod switch;
 
 pub(crate) use funder::Funder;
+pub(crate) use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
 pub(crate) use switch::{FundingSwitch, get_stop_file};

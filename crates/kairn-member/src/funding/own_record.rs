@@ -26,25 +26,32 @@ pub(super) async fn convert_agreements(context: &Context) -> Result<(), MemberEr
         let _guard = context.exclude_back_office().await?;
         let agreements = list_converted(&*context.books.read().await);
         context.send_policy_command(Command::SetAgreements(agreements), None).await?;
+        // The books then hold every trade that was accepted on trust.
+        context.wait_for_books().await?;
     }
     Ok(())
 }
 
-/// Keeps the trades that were accepted on trust, and lack an own record, from settling. Returns whether
+/// Keeps the trades that were accepted on trust, and lack an own record, from settling: all of them under
+/// rules 4, and before that those of the frozen batches. Returns whether every command applied, so that
 /// `batch_id` may be authorised.
-pub(super) async fn block_trusted_trades(
+pub(crate) async fn block_trusted_trades(
     context: &Context,
-    batch_id: BatchId,
+    batch_id: Option<BatchId>,
 ) -> Result<bool, MemberError> {
     let has_rules_4 = context.role.get_state().has_rules_4();
     let trades = context.read_books(move |books| {
+        let calls = books.list_calls();
         // After a rewind the books no longer know the batch, and so none of its trades.
-        let is_known = books.list_calls().iter().any(|state| state.call.batch_id == batch_id);
-        let is_due =
-            |trade: &TradeNumber| has_rules_4 || !books.get_instructions(*trade).own.is_held;
-        let trades = books.iter_trusted_without_record();
-        let trades = trades.take_while(|trade| trade.batch_id() <= batch_id);
-        is_known.then(|| trades.filter(is_due).collect::<Vec<_>>())
+        let is_known =
+            batch_id.is_none_or(|id| calls.iter().any(|state| state.call.batch_id == id));
+        let last_open_batch = calls.iter().rfind(|state| state.is_open).map(|it| it.call.batch_id);
+        let is_due = |trade: &TradeNumber| {
+            has_rules_4
+                || (Some(trade.batch_id()) <= last_open_batch
+                    && !books.get_instructions(*trade).own.is_held)
+        };
+        is_known.then(|| books.iter_trusted_without_record().filter(is_due).collect::<Vec<_>>())
     });
     let Some(trades) = trades.await else { return Ok(false) };
     if !has_rules_4 {
@@ -56,6 +63,10 @@ pub(super) async fn block_trusted_trades(
             return Ok(false);
         }
     }
+    if batch_id.is_none() && !trades.is_empty() {
+        // The answer to a call would otherwise block the same trades again.
+        context.wait_for_books().await?;
+    }
     Ok(true)
 }
 
@@ -65,11 +76,18 @@ pub(super) async fn repeat_own_records(
     context: &Context,
     resubmitted: &BTreeSet<TradeNumber>,
 ) -> Result<BTreeSet<TradeNumber>, MemberError> {
-    let trades = context.read_books(Books::list_unmatched_with_record).await;
+    let (trades, cursor) =
+        context.read_books(|it| (it.list_unmatched_with_record(), it.cursor())).await;
+    // A repeat would share the answer of a first copy that the outbox has not completed yet.
+    context.wait_for_progress(|progress| trades.is_empty() || progress.cursor >= cursor).await;
     let new_trades = trades.iter().filter(|trade| !resubmitted.contains(&trade.number));
     let to_record =
         |&BookedTrade { trade_date, trade_id, terms, .. }| NewTrade { trade_date, trade_id, terms };
     // It fails only if the node is no longer active.
-    let submission = context.outbox.push_trades(&Vec::from_iter(new_trades.map(to_record)), false);
+    let submission = context.outbox.push_trades(
+        &Vec::from_iter(new_trades.map(to_record)),
+        false,
+        context.order.start_request(None),
+    );
     Ok(trades.iter().filter(|_| submission.is_ok()).map(|trade| trade.number).collect())
 }

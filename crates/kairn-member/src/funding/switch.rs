@@ -14,6 +14,7 @@ use crate::{
     MemberError,
     context::{Context, Progress},
     disk::{Disk, ValueFile},
+    request_order::{Change, RequestStart},
 };
 
 pub(crate) fn get_stop_file() -> ValueFile {
@@ -80,20 +81,28 @@ impl FundingSwitch {
     }
 
     /// Returns once the books show this setting or a later one. After a stop, no automatic
-    /// authorisation can be drawn any more.
+    /// authorisation can be drawn any more. Without `start`, the request is the latest.
     pub async fn set_enabled(
         self: &Arc<Self>,
         context: &Context,
         is_enabled: bool,
+        start: Option<RequestStart>,
     ) -> Result<(), MemberError> {
         context.role.check_active()?;
-        let next_sequence = context.outbox.read(|outbox| outbox.next_sequence());
-        let next_sequence = next_sequence.max(context.role.get_state().epoch.claim_sequence());
-        self.request.send_modify(|request| {
-            let limit = if is_enabled { request.stop_sequence } else { u64::MAX };
-            let (revision, stop_sequence) = (request.revision + 1, next_sequence.min(limit));
-            *request = Request { is_enabled, revision, stop_sequence };
-        });
+        let epoch = context.role.get_state().epoch;
+        // The outbox's lock orders concurrent requests.
+        context.outbox.read(|outbox| {
+            let start = start.unwrap_or_else(|| context.order.start_request(None));
+            let position = start.get_position(epoch)?;
+            context.order.record_changes(&[Change::from_funding_setting(is_enabled)], position)?;
+            let next_sequence = outbox.next_sequence().max(epoch.claim_sequence());
+            self.request.send_modify(|request| {
+                let limit = if is_enabled { request.stop_sequence } else { u64::MAX };
+                let (revision, stop_sequence) = (request.revision + 1, next_sequence.min(limit));
+                *request = Request { is_enabled, revision, stop_sequence };
+            });
+            Ok::<_, MemberError>(())
+        })?;
         let revision = self.request.borrow().revision;
         self.store_local_stop(context).await?;
         let mut recorded_revision = self.recorded_revision.subscribe();

@@ -20,8 +20,12 @@ pub(super) struct AnswerTracker {
 
 impl AnswerTracker {
     pub fn track_group(&mut self, group: &TradeGroup) {
-        for trade in unpack_trades(group) {
-            self.sequences.entry(compute_row_key(&trade)).or_default();
+        self.track_trades(&unpack_trades(group));
+    }
+
+    pub fn track_trades(&mut self, trades: &[NewTrade]) {
+        for trade in trades {
+            self.sequences.entry(compute_row_key(trade)).or_default();
         }
     }
 

@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use kairn_protocol::{
-    Command, HistoryEpochId, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection,
-    RequestKey, SecretKey, SignedCommand, TradeGroup, limits::MAX_COMMAND_BYTES,
+    BatchId, Command, HistoryEpochId, LogIndex, MemberId, NetworkId, Principal, Receipt, Rejection,
+    RequestKey, SecretKey, SignedCommand, TradeAck, TradeGroup, limits::MAX_COMMAND_BYTES,
 };
 use tokio::sync::{OwnedRwLockReadGuard, oneshot};
 
-use super::{record::StoredCommand, submission::SubmissionPart};
-use crate::MemberError;
+use super::{record::StoredCommand, submission::Waiter};
+use crate::{
+    MemberError,
+    request_order::{Change, RequestStart},
+};
 
 pub(super) type CommandReply = oneshot::Sender<Result<Receipt, MemberError>>;
 
@@ -36,6 +39,18 @@ pub(crate) struct CommandRequest {
     pub sequence: Option<u64>,
     /// Held until the command has an outcome, also if its caller stops waiting.
     pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
+    pub precondition: Precondition,
+}
+
+/// What must hold whenever a command is signed, so that it undoes no later decision.
+#[derive(Clone, Default)]
+pub(crate) struct Precondition {
+    /// The request of the back office, and what it changes.
+    pub request: Option<(RequestStart, Vec<Change>)>,
+    /// The batch that the command authorises.
+    pub authorised_batch: Option<BatchId>,
+    /// Whether the command has an idempotency key, which makes an authorisation manual.
+    pub has_key: bool,
 }
 
 impl CommandRequest {
@@ -53,7 +68,12 @@ impl CommandRequest {
         if payload.len() > MAX_COMMAND_BYTES {
             return Err(Rejection::Invalid(format!("it has more than {MAX_COMMAND_BYTES} bytes")));
         }
-        Ok(Self { payload, key, sequence: None, back_office_guard: None })
+        let authorised_batch = match command {
+            Command::AuthoriseBatch(authorisation) => Some(authorisation.batch_id),
+            _ => None,
+        };
+        let precondition = Precondition { request: None, authorised_batch, has_key: key.is_some() };
+        Ok(Self { payload, key, sequence: None, back_office_guard: None, precondition })
     }
 
     pub fn with_sequence(self, sequence: u64) -> Self {
@@ -95,7 +115,10 @@ pub(super) struct OpenCommand {
     pub is_partial: bool,
     pub trade_count: usize,
     pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
-    pub parts: Vec<SubmissionPart>,
+    pub holds_conflicts: bool,
+    pub precondition: Precondition,
+    /// Filled once the group has an outcome. The ack is absent if the whole group was rejected.
+    pub waiters: Vec<(Waiter, Option<TradeAck>)>,
     pub replies: Vec<CommandReply>,
 }
 
@@ -110,7 +133,9 @@ impl OpenCommand {
             is_partial: false,
             trade_count: 0,
             back_office_guard: None,
-            parts: Vec::new(),
+            holds_conflicts: false,
+            precondition: Precondition::default(),
+            waiters: Vec::new(),
             replies: Vec::new(),
         }
     }
@@ -125,6 +150,11 @@ impl OpenCommand {
             (Attempt::Sending, _) => effects.push(Effect::Cancel(self.stored.command.sequence)),
             _ => {}
         }
+    }
+
+    /// Returns the batch, if the command is an authorisation that the ledger treats as manual.
+    pub fn get_manual_batch(&self) -> Option<BatchId> {
+        self.precondition.authorised_batch.filter(|_| self.precondition.has_key)
     }
 
     pub fn decode_group(&self) -> Option<TradeGroup> {

@@ -1,21 +1,28 @@
 //! The outbox as the node's tasks share it, and its writes to the disk.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use kairn_client::{Client, SubmitDelay};
 use kairn_protocol::{BatchId, encode, limits::MAX_GROUP_TRADES};
 use kairn_storage::Log;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    MAX_QUEUED_TRADES, NewTrade, OutboxState, RecoveredOutbox, Signer, Submission,
+    MAX_QUEUED_TRADES, NewTrade, OutboxState, RecoveredOutbox, RowId, Signer, Submission,
     command::Effect,
+    durable_end::DurableEnd,
     queue::{Chunk, unpack_trades},
     record::RecordBuffer,
-    submission::SubmissionPart,
+    submission::Waiter,
 };
-use crate::{MemberError, disk::Disk, metrics::Metrics};
+use crate::{
+    MemberError,
+    disk::Disk,
+    metrics::Metrics,
+    request_order::{RequestOrder, RequestStart, TradeSubject},
+};
 
 /// The longest time for which a record that nobody waits for stays off the disk.
 const FLUSH_DELAY: Duration = Duration::from_millis(250);
@@ -49,41 +56,44 @@ struct Shared {
     wake_time: Option<Instant>,
 }
 
+struct OutboxFiles {
+    log: Log,
+    durable_end: DurableEnd,
+    /// The first failed write, whose records are lost. Every later flush reports it.
+    failure: Option<MemberError>,
+}
+
 pub(crate) struct Outbox {
     shared: Mutex<Shared>,
     disk: Arc<Disk>,
     /// Held for a whole flush. The flushes that wait for it then find their records written.
-    log: Arc<tokio::sync::Mutex<Log>>,
+    files: Arc<tokio::sync::Mutex<OutboxFiles>>,
     /// Held while a submission waits for room, so that submissions keep their order.
     submission_lock: tokio::sync::Mutex<()>,
-    work_available: Arc<Notify>,
+    work_available: Notify,
     flush_needed: Notify,
     room_available: Notify,
-}
-
-/// The trades of a submission that go into one group.
-enum Piece<'a> {
-    Full(Chunk),
-    Partial(&'a [NewTrade], SubmissionPart),
 }
 
 impl Outbox {
     pub fn new(
         disk: Arc<Disk>,
-        signer: Signer,
-        recovered: RecoveredOutbox,
+        (signer, order): (Signer, Arc<RequestOrder>),
+        mut recovered: RecoveredOutbox,
         next_sequence: u64,
         settled_batch: BatchId,
     ) -> Arc<Self> {
-        let log = recovered.log.clone();
-        let mut state = OutboxState::new(signer, next_sequence, RecordBuffer::new(log.get_range()));
+        let (log, durable_end) =
+            (recovered.log.clone(), std::mem::take(&mut recovered.durable_end));
+        let mut state =
+            OutboxState::new(signer, order, next_sequence, RecordBuffer::new(log.get_range()));
         state.recover(recovered, settled_batch, Instant::now());
         Arc::new(Self {
             shared: Mutex::new(Shared { state, wake_time: None }),
             disk,
-            log: Arc::new(log.into()),
+            files: Arc::new(OutboxFiles { log, durable_end, failure: None }.into()),
             submission_lock: Default::default(),
-            work_available: Arc::default(),
+            work_available: Notify::new(),
             flush_needed: Notify::new(),
             room_available: Notify::new(),
         })
@@ -132,6 +142,7 @@ impl Outbox {
         &self,
         trades: &[NewTrade],
         holds_conflicts: bool,
+        start: RequestStart,
     ) -> Result<Submission, MemberError> {
         let _guard = self.submission_lock.lock().await;
         let has_room = |state: &OutboxState| {
@@ -142,7 +153,7 @@ impl Outbox {
         while !self.read(has_room)? {
             self.room_available.notified().await;
         }
-        self.push_trades(trades, holds_conflicts)
+        self.push_trades(trades, holds_conflicts, start)
     }
 
     /// Like [`Self::submit_trades`], but ignores the limits.
@@ -150,38 +161,63 @@ impl Outbox {
         &self,
         trades: &[NewTrade],
         holds_conflicts: bool,
+        start: RequestStart,
     ) -> Result<Submission, MemberError> {
-        let (submission, mut remainder) =
-            Submission::new(trades.len(), self.work_available.clone());
+        let (submission, caller) = Submission::new(trades.len(), start.arrival);
+        // Rows are hashed, and full groups packed, before the lock is taken, which a funding answer needs too.
+        let ids: Vec<_> = trades.iter().map(|trade| RowId::new(trade, holds_conflicts)).collect();
         let dates = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
-        // Full groups are packed before the lock is taken, which a funding answer needs too.
-        let pieces =
-            dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(|trades| match remainder
-                .split_front(trades.len())
-            {
-                part if trades.len() < MAX_GROUP_TRADES => Piece::Partial(trades, part),
-                part => Piece::Full(Chunk::new(trades, holds_conflicts, vec![part])),
-            });
+        let pieces = dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(|trades| {
+            (
+                trades,
+                (trades.len() == MAX_GROUP_TRADES).then(|| Chunk::new(trades, holds_conflicts)),
+            )
+        });
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
             state.check_active()?;
-            let next_sequence = state.next_sequence();
-            for piece in pieces {
-                match piece {
-                    Piece::Full(mut chunk) => {
-                        chunk.stored.first_sequence = next_sequence;
-                        state.queue.push_chunk(chunk, now);
+            if let Some(position) = start.get_token_position(state.role.epoch)? {
+                state.order.check_submission(ids.iter().map(|id| id.subject), position)?;
+            }
+            if state.is_role_outdated() {
+                state.answers.track_trades(trades);
+            }
+            let (next_sequence, mut rows) = (state.next_sequence(), ids.iter().enumerate());
+            let mut new_trades = Vec::new();
+            for (trades, full_chunk) in pieces {
+                new_trades.clear();
+                for (trade, (index, id)) in trades.iter().zip(&mut rows) {
+                    let waiter = Waiter { caller: caller.clone(), index };
+                    if state.unanswered.insert_row(*id, waiter) {
+                        new_trades.push(*trade);
                     }
-                    Piece::Partial(trades, part) => {
-                        state.queue.push_trades(
-                            (trades, holds_conflicts, part),
-                            next_sequence,
-                            now,
-                        );
-                    }
+                }
+                if let Some(mut chunk) = full_chunk.filter(|_| new_trades.len() == trades.len()) {
+                    chunk.stored.first_sequence = next_sequence;
+                    state.queue.push_chunk(chunk, now);
+                } else if !new_trades.is_empty() {
+                    state.queue.push_trades(&new_trades, holds_conflicts, next_sequence, now);
                 }
             }
             Ok(submission)
+        })
+    }
+
+    /// Returns those of `subjects` that a row without an answer may hold. The rows in `matching` conflict
+    /// with no trade.
+    pub fn list_possible_conflicts(
+        &self,
+        subjects: &FxHashSet<TradeSubject>,
+        matching: &FxHashSet<RowId>,
+    ) -> FxHashSet<TradeSubject> {
+        self.read(|state| {
+            if state.has_inherited_trades() {
+                return subjects.clone();
+            }
+            let rows = state.unanswered.iter_ids().filter(|id| {
+                id.holds_conflicts() && subjects.contains(&id.subject) && !matching.contains(id)
+            });
+            rows.map(|id| id.subject).collect()
         })
     }
 
@@ -211,11 +247,12 @@ impl Outbox {
 
     /// Makes the present state of the outbox durable, and returns the end index of its log.
     pub async fn flush(self: &Arc<Self>) -> Result<u64, MemberError> {
-        self.write_records(|state| {
-            state.remove_answered_trades();
-            state.store_queue();
-        })
-        .await
+        self.write_records(OutboxState::store_trades, false).await
+    }
+
+    /// Like [`Self::flush`]. A later start also fails if the unanswered trades are no longer on the disk.
+    pub async fn flush_queued_trades(self: &Arc<Self>) -> Result<u64, MemberError> {
+        self.write_records(OutboxState::store_trades, true).await
     }
 
     pub async fn flush_periodically(
@@ -232,28 +269,82 @@ impl Outbox {
                     state.store_queue();
                 }
             };
-            self.write_records(store_blocked).await?;
+            self.write_records(store_blocked, false).await?;
         }
     }
 
     async fn write_records(
         self: &Arc<Self>,
         prepare: fn(&mut OutboxState),
+        stores_end_index: bool,
     ) -> Result<u64, MemberError> {
-        let (outbox, log) = (self.clone(), self.log.clone().lock_owned().await);
-        let write = move |_: &Disk| {
-            let (records, live_indexes) = {
+        let (outbox, mut files) = (self.clone(), self.files.clone().lock_owned().await);
+        let write = move |disk: &Disk| {
+            if let Some(error) = &files.failure {
+                return Err(error.clone());
+            }
+            let ((records, live_indexes), trade_count) = {
                 let state = &mut outbox.shared.lock().state;
                 prepare(state);
-                state.records.take_records()
+                (state.records.take_records(), state.count_trades())
             };
             outbox.room_available.notify_one();
             let records: Vec<_> = records.into_iter().map(|record| encode(&record)).collect();
-            log.append(live_indexes.end - records.len() as u64, &records)?;
-            log.sync()?;
-            log.purge_prefix(live_indexes.start)?;
-            Ok(live_indexes.end)
+            let end_index = live_indexes.end;
+            let result =
+                files.append_records(&records, live_indexes).and_then(|()| match trade_count {
+                    0 => files.durable_end.store_index(disk, 0),
+                    _ if stores_end_index => files.durable_end.store_index(disk, end_index),
+                    _ => Ok(()),
+                });
+            if let Err(error) = &result {
+                // The periodic flush then stops the node.
+                files.failure = Some(error.clone());
+                outbox.flush_needed.notify_one();
+            }
+            result.map(|()| end_index)
         };
         self.disk.run(write).await
+    }
+}
+
+impl OutboxFiles {
+    /// `live_indexes` are those that the log must have afterwards.
+    fn append_records(
+        &self,
+        records: &[Vec<u8>],
+        live_indexes: Range<u64>,
+    ) -> Result<(), MemberError> {
+        self.log.append(live_indexes.end - records.len() as u64, records)?;
+        self.log.sync()?;
+        Ok(self.log.purge_prefix(live_indexes.start)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_platform::{Environment, MemoryFileSystem};
+    use kairn_protocol::{MemberId, NetworkId, SecretKey};
+
+    use super::{super::record::Record, *};
+
+    #[tokio::test(start_paused = true)]
+    async fn periodic_flush_reports_the_cause_of_an_earlier_failed_write() {
+        let file_system = MemoryFileSystem::new(0);
+        let disk =
+            Disk::open(Environment::in_memory(&file_system, 0), "/member".into()).await.unwrap();
+        let recovered = disk.run(RecoveredOutbox::read).await.unwrap();
+        let signer = Signer {
+            network_id: NetworkId([0; 32]),
+            member: MemberId(0),
+            key: SecretKey::from_seed([1; 32]),
+            history_epoch: Default::default(),
+        };
+        let outbox = Outbox::new(disk, (signer, RequestOrder::new(0)), recovered, 1, BatchId(0));
+        outbox.update(|state| state.records.append(Record::Confirmed(1)));
+        file_system.fail_next_sync();
+        let first_error = outbox.flush().await.unwrap_err();
+        let last_error = outbox.flush_periodically(&Metrics::default()).await.unwrap_err();
+        assert_eq!(last_error.to_string(), first_error.to_string());
     }
 }

@@ -17,6 +17,7 @@
 mod acknowledged;
 mod answers;
 mod command;
+mod durable_end;
 mod handle;
 mod queue;
 mod rate_window;
@@ -25,10 +26,11 @@ mod sender;
 mod state;
 mod submission;
 mod takeover;
+mod unanswered;
 mod window;
 
 pub(crate) use answers::compute_row_key;
-pub(crate) use command::{CommandRequest, Signer};
+pub(crate) use command::{CommandRequest, Precondition, Signer};
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};
 pub use queue::MAX_QUEUED_TRADES;
@@ -36,3 +38,4 @@ pub(crate) use record::RecoveredOutbox;
 pub(crate) use sender::send_commands;
 pub(crate) use state::OutboxState;
 pub use submission::{NewTrade, Submission, SubmissionProgress};
+pub(crate) use unanswered::RowId;

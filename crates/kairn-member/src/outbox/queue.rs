@@ -8,7 +8,6 @@ use tokio::time::Instant;
 use super::{
     NewTrade,
     record::{Record, RecordBuffer, StoredChunk},
-    submission::{SubmissionPart, count_awaited_trades},
 };
 
 /// The most unsigned trades in the outbox, beyond which [`crate::MemberNode::submit_trades`] waits.
@@ -21,11 +20,10 @@ pub(super) struct Chunk {
     pub record_index: Option<u64>,
     /// Whether another process has been active since the trades were queued.
     pub is_inherited: bool,
-    pub parts: Vec<SubmissionPart>,
 }
 
 impl Chunk {
-    pub fn new(trades: &[NewTrade], holds_conflicts: bool, parts: Vec<SubmissionPart>) -> Self {
+    pub fn new(trades: &[NewTrade], holds_conflicts: bool) -> Self {
         let stored = StoredChunk {
             id: 0,
             first_sequence: 0,
@@ -33,7 +31,17 @@ impl Chunk {
             trade_count: trades.len(),
             group: pack_trades(trades),
         };
-        Self { stored, record_index: None, is_inherited: false, parts }
+        Self { stored, record_index: None, is_inherited: false }
+    }
+
+    /// Replaces the trades, also on disk. With none, it removes the chunk there.
+    pub fn replace_trades(&mut self, trades: &[NewTrade], records: &mut RecordBuffer) {
+        self.stored.trade_count = trades.len();
+        match trades.is_empty() {
+            true => self.stored.group.rows.clear(),
+            false => self.stored.group = pack_trades(trades),
+        }
+        self.store(records);
     }
 
     pub fn store(&mut self, records: &mut RecordBuffer) {
@@ -64,7 +72,6 @@ struct OpenChunk {
     trades: Vec<NewTrade>,
     holds_conflicts: bool,
     first_sequence: u64,
-    parts: Vec<SubmissionPart>,
 }
 
 #[derive(Default)]
@@ -103,7 +110,8 @@ impl TradeQueue {
     /// `trades` have one date, and fit one group.
     pub fn push_trades(
         &mut self,
-        (trades, holds_conflicts, part): (&[NewTrade], bool, SubmissionPart),
+        trades: &[NewTrade],
+        holds_conflicts: bool,
         next_sequence: u64,
         now: Instant,
     ) {
@@ -117,14 +125,13 @@ impl TradeQueue {
                 (holds_conflicts, next_sequence);
         }
         self.count_new_trades(trades.len(), now);
-        self.open.parts.push(part.shift_rows(self.open.trades.len()));
         self.open.trades.extend_from_slice(trades);
     }
 
     pub fn seal_open_chunk(&mut self) {
-        let OpenChunk { trades, holds_conflicts, first_sequence, parts } = &mut self.open;
+        let OpenChunk { trades, holds_conflicts, first_sequence } = &mut self.open;
         if !trades.is_empty() {
-            let mut chunk = Chunk::new(trades, *holds_conflicts, std::mem::take(parts));
+            let mut chunk = Chunk::new(trades, *holds_conflicts);
             chunk.stored.first_sequence = *first_sequence;
             self.chunks.push_back(chunk);
             trades.clear();
@@ -172,14 +179,6 @@ impl TradeQueue {
         trade_count < self.trade_count || trade_count >= max_count
     }
 
-    /// Returns whether a caller waits for the answer to any trade of the next group.
-    pub fn is_next_group_awaited(&self, max_count: usize) -> bool {
-        let parts = self.chunks.iter().map(|chunk| &chunk.parts).chain([&self.open.parts]);
-        parts
-            .take(self.measure_next_group(max_count).0)
-            .any(|parts| count_awaited_trades(parts) > 0)
-    }
-
     /// Merges the oldest chunks into one for a group. Also returns the id of the last stored one.
     pub fn take_group(&mut self, max_count: usize) -> (Chunk, Option<u64>) {
         let (chunk_count, trade_count) = self.measure_next_group(max_count);
@@ -193,11 +192,7 @@ impl TradeQueue {
             return (chunks.remove(0), last_id);
         }
         let holds_conflicts = chunks[0].stored.holds_conflicts;
-        let (mut trades, mut parts) = (Vec::with_capacity(trade_count), Vec::new());
-        for chunk in chunks {
-            parts.extend(chunk.parts.into_iter().map(|part| part.shift_rows(trades.len())));
-            trades.extend(unpack_trades(&chunk.stored.group));
-        }
-        (Chunk::new(&trades, holds_conflicts, parts), last_id)
+        let trades: Vec<_> = chunks.iter().flat_map(|it| unpack_trades(&it.stored.group)).collect();
+        (Chunk::new(&trades, holds_conflicts), last_id)
     }
 }

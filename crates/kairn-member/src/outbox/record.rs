@@ -6,6 +6,7 @@ use kairn_protocol::{BatchId, RequestKey, SignedCommand, TradeGroup, decode};
 use kairn_storage::{Log, LogOptions, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::durable_end::DurableEnd;
 use crate::{MemberError, books::FinishedRequest, disk::Disk};
 
 const RECOVERY_READ_BYTES: usize = 8 << 20;
@@ -63,6 +64,7 @@ pub(super) struct RecoveredCommand {
 
 pub(crate) struct RecoveredOutbox {
     pub(super) log: Log,
+    pub(super) durable_end: DurableEnd,
     /// By id, each with the index of its last record.
     pub(super) chunks: BTreeMap<u64, (u64, StoredChunk)>,
     pub(super) commands: BTreeMap<u64, RecoveredCommand>,
@@ -78,6 +80,7 @@ impl RecoveredOutbox {
         let mut unread = log.get_range();
         let (chunks, commands, format_1_requests) = Default::default();
         let mut recovered = Self {
+            durable_end: DurableEnd::load(disk, unread.end)?,
             log,
             chunks,
             commands,

@@ -14,7 +14,6 @@ use tokio::time::sleep_until;
 use super::{
     Outbox, OutboxState,
     command::{Effect, OpenCommand},
-    submission::complete_parts,
 };
 use crate::{MemberError, context::Context, continuity::wait_for_identity};
 
@@ -94,18 +93,22 @@ async fn run_attempt(
 }
 
 fn report_result(context: &Context, open: OpenCommand, result: Result<Receipt, Rejection>) {
-    match &result {
-        Ok(Receipt::Trades(acks)) => {
-            context.metrics.count_acks(acks);
-            if let Some(observer) = &context.observer
-                && let Some(group) = open.decode_group()
-            {
-                observer.on_trades_acknowledged(&group, acks);
-            }
-            complete_parts(open.parts, Ok(acks));
+    if let Ok(Receipt::Trades(acks)) = &result {
+        context.metrics.count_acks(acks);
+        if let Some(observer) = &context.observer
+            && let Some(group) = open.decode_group()
+        {
+            observer.on_trades_acknowledged(&group, acks);
         }
-        Err(rejection) => complete_parts(open.parts, Err(rejection)),
-        Ok(_) => {}
+    }
+    if result.is_err() && open.get_manual_batch().is_some() {
+        // The automatic answer may have waited for this outcome.
+        context.funding_changed.notify_one();
+    }
+    for (waiter, ack) in open.waiters {
+        if let Some(result) = ack.map(Ok).or(result.as_ref().err().map(Err)) {
+            waiter.report_result(result);
+        }
     }
     for reply in open.replies {
         drop(reply.send(result.clone().map_err(MemberError::from)));

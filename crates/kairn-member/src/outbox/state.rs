@@ -1,29 +1,38 @@
 //! The member's sequence numbers and its unfinished commands, as a state machine without I/O.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kairn_protocol::{
-    BatchId, Identity, LogIndex, NodeEpoch, Outcome, RecordedCommand, Rejection, SignedCommand,
-    limits::MAX_SEQUENCE_GAP,
+    BatchId, Identity, Instruction, LogIndex, NodeEpoch, Outcome, Receipt, RecordedCommand,
+    Rejection, SignedCommand, TradeAck, TradeRejection, limits::MAX_SEQUENCE_GAP,
 };
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    CommandRequest, Signer,
+    CommandRequest, RowId, Signer,
     acknowledged::{AcknowledgedGroups, get_accepted_batch},
     answers::AnswerTracker,
-    command::{Attempt, CommandReply, Effect, OpenCommand},
-    queue::TradeQueue,
+    command::{Attempt, CommandReply, Effect, OpenCommand, Precondition},
+    queue::{TradeQueue, unpack_trades},
     rate_window::RateWindows,
     record::{Record, RecordBuffer, StoredCommand},
-    submission::count_awaited_trades,
+    unanswered::UnansweredRows,
     window::{
         OpenCommands, Sequences, count_unanswered_trades, displace_groups,
         get_partial_group_deadline, has_room_for_group, resume_groups,
     },
 };
-use crate::{MemberError, books::to_final_result, role::RoleState};
+use crate::{
+    MemberError,
+    books::to_final_result,
+    request_order::{Change, RequestOrder},
+    role::RoleState,
+};
 
 /// A client sends at most one window past its oldest unanswered command, so no process comes near
 /// this distance from its highest applied sequence.
@@ -39,7 +48,14 @@ pub(crate) struct OutboxState {
     pub(super) is_suspended: bool,
     /// Set from an activation until the books reach its `claim_index`.
     pub(super) is_taking_over: bool,
+    /// The newest node epoch whose claim the stream has shown.
+    pub(super) streamed_epoch: NodeEpoch,
+    pub(super) order: Arc<RequestOrder>,
     pub(super) queue: TradeQueue,
+    /// The rows of `queue` and `open` that are not inherited.
+    pub(super) unanswered: UnansweredRows,
+    /// The unsettled batches for which a manual authorisation of this process has applied.
+    manual_batches: BTreeSet<BatchId>,
     windows: RateWindows,
     last_group_time: Option<Instant>,
     pub(super) group_tick: Option<kairn_api::Tick>,
@@ -58,14 +74,23 @@ pub(crate) struct OutboxState {
 }
 
 impl OutboxState {
-    pub(super) fn new(signer: Signer, next_sequence: u64, records: RecordBuffer) -> Self {
+    pub(super) fn new(
+        signer: Signer,
+        order: Arc<RequestOrder>,
+        next_sequence: u64,
+        records: RecordBuffer,
+    ) -> Self {
         Self {
             signer,
             role: RoleState::default(),
             is_stopped: false,
             is_suspended: true,
             is_taking_over: false,
+            streamed_epoch: NodeEpoch(0),
+            order,
             queue: TradeQueue::default(),
+            unanswered: UnansweredRows::default(),
+            manual_batches: BTreeSet::new(),
             windows: RateWindows::default(),
             last_group_time: None,
             group_tick: None,
@@ -131,23 +156,15 @@ impl OutboxState {
     /// Returns when the next group is due, if there is one and the windows have room.
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
-        let is_inherited = self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited);
         let is_partial = !self.queue.is_next_group_complete(self.windows.get_group_limit());
         let unanswered_count = count_unanswered_trades(&self.open);
         let has_room = has_room_for_group(&self.open, &self.sequences, is_partial)
             && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count());
-        let is_due = has_room && !self.is_suspended && !is_inherited && !self.may_overtake_copy();
+        let is_due = has_room && !self.is_suspended && !self.has_inherited_trades();
         is_due.then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
         })
-    }
-
-    /// The next group may repeat a trade whose caller is gone, after a crash or a timeout. If it overtook
-    /// that one, the back office could be told of a rejection, and the earlier copy then be accepted.
-    fn may_overtake_copy(&self) -> bool {
-        self.open.values().any(|open| count_awaited_trades(&open.parts) < open.trade_count)
-            && self.queue.is_next_group_awaited(self.windows.get_group_limit())
     }
 
     /// Signs and sends the groups that are due.
@@ -164,7 +181,8 @@ impl OutboxState {
                 has_rules_4.then_some(self.signer.history_epoch),
             );
             let mut open = self.create_command(payload, None);
-            (open.parts, open.trade_count) = (chunk.parts, chunk.stored.trade_count);
+            (open.trade_count, open.holds_conflicts) =
+                (chunk.stored.trade_count, chunk.stored.holds_conflicts);
             open.is_partial = is_partial;
             open.record_index = Some(self.records.append(match last_chunk_id {
                 Some(last_chunk_id) => {
@@ -182,7 +200,7 @@ impl OutboxState {
         if let Err(error) = self.check_active() {
             return drop(reply.send(Err(error)));
         }
-        let CommandRequest { payload, key, sequence, back_office_guard } = request;
+        let CommandRequest { payload, key, sequence, back_office_guard, precondition } = request;
         if sequence.is_some_and(|sequence| NodeEpoch::from_sequence(sequence) != self.role.epoch) {
             return self.reject_sequence(vec![reply]);
         }
@@ -194,10 +212,27 @@ impl OutboxState {
         if back_office_guard.is_some() && self.open.len() >= MAX_OPEN_COMMANDS {
             return drop(reply.send(Err(MemberError::OutboxFull)));
         }
+        if let Err(error) = self.check_precondition(&precondition) {
+            return drop(reply.send(Err(error)));
+        }
         let mut open = self.create_command(payload, sequence);
+        open.precondition = precondition;
         (open.stored.request_key, open.replies) = (key, vec![reply]);
         (open.has_fixed_sequence, open.back_office_guard) = (sequence.is_some(), back_office_guard);
         self.send_command(open);
+    }
+
+    /// The caller must sign the command if this succeeds.
+    fn check_precondition(&self, precondition: &Precondition) -> Result<(), MemberError> {
+        if let Some(batch_id) = precondition.authorised_batch.filter(|_| !precondition.has_key) {
+            let is_manual_open =
+                self.open.values().any(|it| it.get_manual_batch() == Some(batch_id));
+            if is_manual_open || self.manual_batches.contains(&batch_id) {
+                return Err(MemberError::RequestSuperseded);
+            }
+        }
+        let Some((start, changes)) = &precondition.request else { return Ok(()) };
+        self.order.record_changes(changes, start.get_position(self.role.epoch)?)
     }
 
     fn reject_sequence(&self, replies: Vec<CommandReply>) {
@@ -275,6 +310,7 @@ impl OutboxState {
             // The stream can show another node's answers before this one learns of its new role.
             self.track_trades();
         }
+        self.streamed_epoch = self.streamed_epoch.max(NodeEpoch::from_sequence(sequence));
         self.answers.note_recorded(command);
         booked_count
     }
@@ -297,6 +333,10 @@ impl OutboxState {
                 self.reject_sequence(open.replies);
                 continue;
             }
+            if let Err(error) = self.check_precondition(&open.precondition) {
+                open.replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone()))));
+                continue;
+            }
             open.stored.command = self.sign_payload(open.stored.command.payload.clone(), None);
             open.record_index =
                 is_durable.then(|| self.records.append(Record::Signed(open.stored.clone())));
@@ -315,7 +355,9 @@ impl OutboxState {
         open.set_attempt(Attempt::Suspended, &mut self.effects);
         if open.trade_count > 0 {
             self.windows.record_answer(open.trade_count, Instant::now());
+            self.answer_rows(&mut open, result.as_ref().ok());
         }
+        self.manual_batches.extend(open.get_manual_batch().filter(|_| result.is_ok()));
         let batch_id = get_accepted_batch(outcome);
         if open.record_index.is_some() {
             self.records.append(Record::Completed { id: open.stored.id, batch_id, request: None });
@@ -333,9 +375,46 @@ impl OutboxState {
         self.effects.push(Effect::Complete(Box::new(open), result));
     }
 
+    /// Moves the waiters of the rows of `open` into it. `receipt` is `None` for a rejected group.
+    fn answer_rows(&mut self, open: &mut OpenCommand, receipt: Option<&Receipt>) {
+        let Some(group) = open.decode_group() else { return };
+        let mut acks = match receipt {
+            Some(Receipt::Trades(acks)) => Some(acks.iter()),
+            _ => None,
+        };
+        let mut rejected = Vec::new();
+        for trade in unpack_trades(&group) {
+            let (id, ack) =
+                (RowId::new(&trade, open.holds_conflicts), acks.as_mut().and_then(Iterator::next));
+            if matches!(ack, None | Some(TradeAck::Rejected(_))) {
+                rejected.push(id.subject);
+            }
+            if open.is_inherited {
+                continue;
+            }
+            let (first, repeats) = self.unanswered.remove_row(id);
+            if ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))
+                && let Some(arrival) = first.iter().chain(&repeats).map(|it| it.get_arrival()).max()
+            {
+                // It fails only if the trade has a later change already.
+                let hold = Change::from_instruction(id.subject, Instruction::Hold);
+                drop(self.order.record_changes(&[hold], arrival));
+            }
+            let repeat_ack = match ack {
+                Some(TradeAck::Accepted(number)) => Some(TradeAck::Duplicate(number)),
+                ack => ack,
+            };
+            open.waiters.extend(first.map(|waiter| (waiter, ack)));
+            open.waiters.extend(repeats.into_iter().map(|waiter| (waiter, repeat_ack)));
+        }
+        self.order.add_submission_barriers(rejected);
+        self.unanswered.shrink_tables();
+    }
+
     /// Takes the last batch that the books have verified. Returns the sequence of a group that was
     /// acknowledged for it or an earlier one, and that the stream has not shown.
     pub fn release_settled(&mut self, settled_batch: BatchId) -> Option<u64> {
+        self.manual_batches.retain(|batch_id| *batch_id > settled_batch);
         let missing_sequence = self.acknowledged.release_settled(settled_batch);
         let open = self.open.values().filter_map(|open| open.record_index);
         let queued = self.queue.chunks().iter().filter_map(|chunk| chunk.record_index);

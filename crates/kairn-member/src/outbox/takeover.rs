@@ -1,14 +1,14 @@
 //! What the outbox does when the node starts, and when its role changes.
 
 use kairn_protocol::{BatchId, Signature, SignedCommand, TradeGroup};
+use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::{
-    OutboxState, RecoveredOutbox,
-    answers::AnswerTracker,
+    NewTrade, OutboxState, RecoveredOutbox, RowId,
     command::{Attempt, OpenCommand},
-    queue::{Chunk, pack_trades},
-    record::Record,
+    queue::{Chunk, pack_trades, unpack_trades},
+    record::{Record, StoredChunk},
 };
 use crate::{MemberError, role::RoleState};
 
@@ -28,6 +28,8 @@ impl OutboxState {
                 None => {
                     let mut open = OpenCommand::new(group.stored);
                     open.trade_count = open.decode_group().map_or(0, |it| it.iter_rows().count());
+                    open.holds_conflicts =
+                        open.stored.command.decode_parts().is_ok_and(|parts| parts.holds_conflicts);
                     open.record_index = record_index;
                     self.open.insert(sequence, open);
                 }
@@ -39,8 +41,8 @@ impl OutboxState {
             }
         }
         for (record_index, stored) in recovered.chunks.into_values() {
-            let (record_index, parts) = (Some(record_index), Vec::new());
-            self.queue.push_chunk(Chunk { stored, record_index, is_inherited: true, parts }, now);
+            let record_index = Some(record_index);
+            self.queue.push_chunk(Chunk { stored, record_index, is_inherited: true }, now);
         }
         self.inherit_trades();
     }
@@ -86,10 +88,9 @@ impl OutboxState {
     fn fail_requests(&mut self, error: &MemberError) {
         self.suspend();
         self.store_queue();
-        self.queue.update_chunks(|chunk| chunk.parts.clear());
+        self.unanswered = Default::default();
         self.open.retain(|_, open| {
             open.replies.drain(..).for_each(|reply| drop(reply.send(Err(error.clone()))));
-            open.parts.clear();
             open.record_index.is_some()
         });
     }
@@ -99,6 +100,12 @@ impl OutboxState {
         self.queue.seal_open_chunk();
         let queued = self.queue.chunks().iter().map(|chunk| chunk.stored.group.clone());
         self.open.values().filter_map(OpenCommand::decode_group).chain(queued).collect()
+    }
+
+    /// Appends a record for each trade that has neither a record nor an answer.
+    pub(super) fn store_trades(&mut self) {
+        self.remove_answered_trades();
+        self.store_queue();
     }
 
     pub(super) fn track_trades(&mut self) {
@@ -112,26 +119,80 @@ impl OutboxState {
         self.answers.has_new_answers = true;
     }
 
+    pub(super) fn has_inherited_trades(&self) -> bool {
+        self.is_taking_over
+            && (self.queue.chunks().front().is_some_and(|chunk| chunk.is_inherited)
+                || self.open.values().any(|open| open.is_inherited))
+    }
+
+    /// Returns whether the stream has shown a claim that this node's role does not reflect yet. The
+    /// outbox may then hold trades that another node has got an answer for.
+    pub fn is_role_outdated(&self) -> bool {
+        self.role.check_active().is_ok() && self.streamed_epoch > self.role.epoch
+    }
+
     /// Makes the inherited trades this process's own, once the books show all that others did.
     pub(super) fn finish_takeover(&mut self) {
-        let is_caught_up = !self.is_suspended && self.cursor >= self.role.claim_index;
-        if is_caught_up && std::mem::take(&mut self.is_taking_over) {
+        if self.is_taking_over && !self.is_suspended && self.cursor >= self.role.claim_index {
             self.remove_answered_trades();
+            self.answers = Default::default();
+            if self.has_inherited_trades() {
+                self.index_inherited_trades();
+            }
             self.open.values_mut().for_each(|open| open.is_inherited = false);
             self.queue.update_chunks(|chunk| chunk.is_inherited = false);
-            self.answers = AnswerTracker::default();
+            self.is_taking_over = false;
         }
+    }
+
+    /// Adds the inherited rows to `unanswered`, and keeps only the oldest copy of each row.
+    fn index_inherited_trades(&mut self) {
+        let (mut unanswered, mut seen) =
+            (std::mem::take(&mut self.unanswered), FxHashSet::default());
+        self.store_queue();
+        self.filter_groups(|rows| {
+            let mut trades = unpack_trades(rows.group);
+            let row_count = trades.len();
+            trades.retain(|trade| {
+                let id = RowId::new(trade, rows.holds_conflicts);
+                if rows.is_inherited {
+                    unanswered.insert_inherited_row(id);
+                }
+                seen.insert(id)
+            });
+            (trades.len() < row_count).then_some(trades)
+        });
+        self.unanswered = unanswered;
     }
 
     /// Removes, also on disk, the inherited trades that the stream has answered.
     pub(super) fn remove_answered_trades(&mut self) {
-        let Self { answers, records, open, queue, .. } = self;
-        if !std::mem::take(&mut answers.has_new_answers) {
-            return;
+        if std::mem::take(&mut self.answers.has_new_answers) {
+            let answers = std::mem::take(&mut self.answers);
+            self.filter_groups(|rows| {
+                rows.is_inherited
+                    .then(|| answers.filter_answered(rows.group, rows.first_sequence))?
+            });
+            self.answers = answers;
         }
+    }
+
+    /// Replaces, also on disk, the rows of each group and sealed chunk for which `filter` returns others.
+    /// No group that it changes may be in flight, and each such chunk must be stored.
+    fn filter_groups(&mut self, mut filter: impl FnMut(StoredRows) -> Option<Vec<NewTrade>>) {
+        let Self { records, open, queue, .. } = self;
         open.retain(|_, open| {
-            let (id, group) = (open.stored.id, open.decode_group().filter(|_| open.is_inherited));
-            let Some(trades) = group.and_then(|group| answers.filter_answered(&group, id)) else {
+            let (id, is_inherited, holds_conflicts) =
+                (open.stored.id, open.is_inherited, open.holds_conflicts);
+            let group = open.decode_group().filter(|_| open.record_index.is_some());
+            let Some(trades) = group.and_then(|group| {
+                filter(StoredRows {
+                    group: &group,
+                    first_sequence: id,
+                    holds_conflicts,
+                    is_inherited,
+                })
+            }) else {
                 return true;
             };
             if trades.is_empty() {
@@ -151,17 +212,22 @@ impl OutboxState {
             true
         });
         queue.update_chunks(|chunk| {
-            let stored = &mut chunk.stored;
-            if chunk.is_inherited
-                && let Some(trades) = answers.filter_answered(&stored.group, stored.first_sequence)
+            let StoredChunk { ref group, first_sequence, holds_conflicts, .. } = chunk.stored;
+            let is_inherited = chunk.is_inherited;
+            if let Some(trades) =
+                filter(StoredRows { group, first_sequence, holds_conflicts, is_inherited })
             {
-                stored.trade_count = trades.len();
-                match trades.is_empty() {
-                    true => stored.group.rows.clear(),
-                    false => stored.group = pack_trades(&trades),
-                }
-                chunk.store(records);
+                chunk.replace_trades(&trades, records);
             }
         });
     }
+}
+
+/// The rows of a group or a chunk.
+struct StoredRows<'a> {
+    group: &'a TradeGroup,
+    /// No answer to the rows has a lower sequence.
+    first_sequence: u64,
+    holds_conflicts: bool,
+    is_inherited: bool,
 }

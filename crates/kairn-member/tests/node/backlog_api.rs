@@ -72,9 +72,11 @@ async fn fill_outbox(fixture: &ProcessFixture, config: &MemberConfig) {
     let node = MemberNode::start(config, key, Environment::from_system(), connector, None);
     let node = node.await.unwrap();
     let trade = NewTrade { trade_date: fixture.date, ..create_trades(BUYER, 0..1)[0] };
-    let trades = vec![trade; CHUNK_TRADES];
-    for _ in 0..MAX_QUEUED_TRADES / CHUNK_TRADES {
-        node.submit_trades(trades.clone()).await.unwrap();
+    for start in (0..MAX_QUEUED_TRADES).step_by(CHUNK_TRADES) {
+        // The outbox keeps one copy of equal trades.
+        let mut trades = vec![trade; CHUNK_TRADES];
+        trades.iter_mut().zip(start as u64 + 1..).for_each(|(it, amount)| it.terms.amount = amount);
+        node.submit_trades(trades).await.unwrap();
     }
     node.shut_down().await;
 }

@@ -9,7 +9,7 @@ use kairn_member::{
 };
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
-use kairn_replica::testing::{MemoryCluster, START_TIME_MS, derive_key};
+use kairn_replica::testing::{MemoryCluster, START_TIME_MS, derive_key, get_replica_host};
 
 pub const BUYER: MemberId = MemberId(0);
 pub const SELLER: MemberId = MemberId(1);
@@ -169,6 +169,16 @@ impl Fixture {
         let disk = &mut self.disks[member.to_index()];
         *disk = disk.cut_power();
         self.cluster.network.reset_connections(&get_bic(member));
+    }
+
+    /// Sets the delay between `member` and each replica in both directions, or restores the default.
+    pub fn set_link_delays(&self, member: MemberId, delay: Option<Duration>) {
+        for replica in &self.cluster.config.replicas {
+            let hosts = [get_bic(member), get_replica_host(replica.id)];
+            for (from_host, to_host) in [(&hosts[0], &hosts[1]), (&hosts[1], &hosts[0])] {
+                self.cluster.network.set_link_delay(from_host, to_host, delay.map(|it| it..=it));
+            }
+        }
     }
 
     pub fn set_isolated(&self, member: MemberId, is_isolated: bool) {

@@ -14,6 +14,7 @@ mod outbox;
 mod process_fixture;
 mod proxy;
 mod recovery;
+mod request_order;
 mod slow_disk;
 mod standby;
 mod statements;

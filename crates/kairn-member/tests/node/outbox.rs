@@ -1,10 +1,10 @@
 //! The windows of the outbox, and the trades that wait behind them.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use kairn_client::SubmitDelay;
 use kairn_member::{Delay, MemberNode, OutboxStatus};
-use kairn_platform::MemoryFileSystem;
+use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use tokio::time::sleep;
 
@@ -147,4 +147,54 @@ async fn resubmission_after_a_timeout_does_not_overtake_the_queued_trade() {
         wait_for_batches(&buyer, 4).await;
         assert_buyer_books(&buyer, 20, 0).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_shares_the_answer_of_a_copy_whose_caller_still_waits() {
+    for is_second_awaited in [true, false] {
+        let mut fixture = Fixture::start(6, create_parameters()).await;
+        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let operator = fixture.connect("operator");
+        let create_suspension =
+            |is_suspended| Command::SetSuspended { member: SELLER, is_suspended };
+        operator.execute(&create_suspension(true)).await.unwrap();
+        wait_for_batches(&buyer, 1).await;
+        // The second copy is behind enough trades to reach the ledger after the reinstatement.
+        let first = buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
+        let mut trades = create_trades(BUYER, 1..50_000);
+        trades.iter_mut().for_each(|trade| trade.terms.quantity = 0);
+        buyer.submit_trades(trades).await.unwrap();
+        let second = buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
+        let rejection = [TradeAck::Rejected(TradeRejection::MemberSuspended)];
+        assert_eq!(await_bounded(first.wait_for_acks()).await.unwrap(), rejection);
+        let second = is_second_awaited.then_some(second);
+        operator.execute(&create_suspension(false)).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        assert_buyer_books(&buyer, 0, 0).await;
+        if let Some(second) = second {
+            assert_eq!(second.wait_for_acks().await.unwrap(), rejection);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_refuses_to_start_if_the_end_of_the_outbox_is_lost() {
+    let mut fixture = Fixture::start(7, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    fixture.set_isolated(BUYER, true);
+    submit_slowly(&buyer, 0..20).await;
+    buyer.shut_down().await;
+    fixture.set_isolated(BUYER, false);
+    let (disk, directory) = (fixture.disks[0].clone(), Path::new("/member/outbox"));
+    let names = disk.list_directory(directory).unwrap();
+    let path = directory.join(names.iter().filter(|name| *name != "start").max().unwrap());
+    let data_length = disk.read_file(&path).unwrap().unwrap().iter().rposition(|it| *it != 0);
+    disk.open_file(&path).unwrap().set_length(data_length.unwrap() as u64 / 2).unwrap();
+    for _ in 0..2 {
+        let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        let error = result.err().expect("the node started without its queued trades").to_string();
+        assert!(error.contains("/member/outbox is corrupt"), "{error}");
+    }
+    disk.remove_file(Path::new("/member/durable-outbox-end")).unwrap();
+    fixture.start_node(BUYER).await;
 }

@@ -170,7 +170,7 @@ impl Drop for ProcessFixture {
     }
 }
 
-fn find_free_address() -> SocketAddr {
+pub fn find_free_address() -> SocketAddr {
     std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
 }
 

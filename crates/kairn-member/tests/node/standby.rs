@@ -253,3 +253,84 @@ async fn confirmed_stop_follows_a_promotion_and_an_unconfirmed_one_is_reported_a
     wait_for_batches(&standby, 3).await;
     assert_buyer_books(&standby, 10, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_never_sends_a_trade_that_was_rejected_at_the_new_node() {
+    // With one of these delays, the node has read the rejection but not yet changed its role.
+    for delay_ms in (0..1500).step_by(100) {
+        let mut fixture = Fixture::start(6, create_parameters()).await;
+        let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let standby =
+            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+        let operator = fixture.connect("operator");
+        let create_suspension =
+            |is_suspended| Command::SetSuspended { member: SELLER, is_suspended };
+        operator.execute(&create_suspension(true)).await.unwrap();
+        wait_for_batches(&buyer, 1).await;
+        fixture.set_isolated(BUYER, true);
+        buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap();
+        standby.promote().await.unwrap();
+        assert!(matches!(submit_trades(&standby, 0..1).await[..], [TradeAck::Rejected(_)]));
+        operator.execute(&create_suspension(false)).await.unwrap();
+        wait_for_batches(&standby, 3).await;
+        let next_batch = buyer.read_books(|books| BatchId(books.settled_batch().0 + 1)).await;
+        fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
+        fixture.set_isolated(BUYER, false);
+        await_bounded(buyer.wait_for_batch(next_batch)).await.unwrap();
+        sleep(Duration::from_millis(delay_ms)).await;
+        fixture.cut_power(buyer);
+        fixture.set_link_delays(BUYER, None);
+        let buyer = fixture.start_node(BUYER).await;
+        buyer.promote().await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        assert_buyer_books(&buyer, 0, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_promoted_again_answers_the_call_whose_answer_was_lost() {
+    let parameters = Parameters { funding_timeout_ms: 30_000, ..create_parameters() };
+    let mut fixture = Fixture::start(7, parameters).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby =
+        start_standby(&mut fixture, &MemoryFileSystem::new(9), FundingPolicy::default()).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+    let has_call = move |books: &kairn_member::Books| {
+        books.list_calls().iter().any(|it| it.call.batch_id == trade.batch_id())
+    };
+    while !buyer.read_books(has_call).await {
+        sleep(Duration::from_millis(1)).await;
+    }
+    fixture.set_isolated(BUYER, true);
+    standby.promote().await.unwrap();
+    fixture.set_isolated(BUYER, false);
+    while buyer.role() != NodeRole::Superseded {
+        sleep(Duration::from_millis(10)).await;
+    }
+    buyer.promote().await.unwrap();
+    await_bounded(buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+    assert_eq!(buyer.read_books(|books| books.count_pending()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn automatic_answer_does_not_replace_a_manual_cap_that_is_in_flight() {
+    let parameters = Parameters { funding_timeout_ms: 900, ..create_parameters() };
+    let mut fixture = Fixture::start(8, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    // The seller does not answer, which keeps funding open.
+    let delivery_cap = vec![AssetAmount { asset: INSTRUMENT, amount: 1 }];
+    fixture.connect(&get_bic(SELLER)).execute(&Command::Authorise(delivery_cap)).await.unwrap();
+    wait_for_batches(&buyer, 1).await;
+    let TradeAck::Accepted(trade) = submit_trades(&buyer, 0..1).await[0] else { panic!() };
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
+    wait_for_open_call(&standby).await;
+    let call_digest = standby.read_books(|books| books.list_calls()[0].call_digest).await;
+    let (batch_id, delivery_caps) = (trade.batch_id(), Vec::new());
+    let manual = BatchAuthorisation { batch_id, call_digest, cash_cap: 1, delivery_caps };
+    buyer.execute_command(Command::AuthoriseBatch(manual), Some("manual")).await.unwrap();
+    await_bounded(standby.wait_for_batch(batch_id)).await.unwrap();
+    assert_buyer_books(&standby, 0, 1).await;
+}

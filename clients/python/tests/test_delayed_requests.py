@@ -1,0 +1,95 @@
+"""A request of the client or the command line arrives after a later one was confirmed."""
+
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+import kairn
+
+BUYER, SELLER = "KAAADEFF", "KAABDEFF"
+
+
+@contextmanager
+def suspend_seller(cluster):
+    cluster.run_command("operator", "suspend", SELLER)
+    try:
+        yield
+    finally:
+        cluster.run_command("operator", "reinstate", SELLER)
+
+
+def deliver_delayed_request(proxy):
+    """Return the node's error code, or None."""
+    return proxy.upstream.send(proxy.delayed_requests.pop()).json().get("code")
+
+
+def run_through_proxy(cluster, proxy, *arguments):
+    token_path = cluster.directory / "proxy-token"
+    token_path.write_text(cluster.read_endpoint(BUYER)[1])
+    token_path.chmod(0o600)
+    url = f"http://127.0.0.1:{proxy.server_port}"
+    return cluster.run_command(*arguments, "--url", url, "--token-file", token_path)
+
+
+def test_rejected_trade_is_not_accepted_from_a_delayed_attempt(cluster, proxy, build_trade):
+    trade = build_trade()
+    proxy.faults.append("delay")
+    with proxy.connect() as client:
+        with suspend_seller(cluster), pytest.raises(kairn.RejectedError):
+            client.submit_trade(trade)
+        assert deliver_delayed_request(proxy) == "stale_order_token"
+        assert client.submit_trade(trade).status == "accepted"
+
+
+def test_rejection_by_a_node_without_order_tokens_is_unknown_after_a_lost_attempt(
+    cluster, proxy, create_trade
+):
+    proxy.has_order_tokens = False
+    with proxy.connect() as client, suspend_seller(cluster):
+        with pytest.raises(kairn.RejectedError):
+            client.submit_trade(create_trade())
+        proxy.faults.append("delay")
+        with pytest.raises(kairn.OutcomeUnknownError):
+            client.submit_trade(create_trade())
+
+
+def test_delayed_funding_stop_undoes_no_resumption(proxy, buyer):
+    proxy.faults.append("delay")
+    with proxy.connect() as client, pytest.raises(kairn.OutcomeUnknownError):
+        client.set_funding_enabled(False)
+    buyer.set_funding_enabled(True)
+    assert deliver_delayed_request(proxy) == "superseded"
+
+
+@pytest.mark.parametrize(
+    ("earlier", "later"),
+    [
+        (["funding", "stop"], ["funding", "resume"]),
+        (["authorise", "EUR", "9"], ["revoke", "EUR"]),
+        (["release", "--counterparty", SELLER], ["release", "--counterparty", SELLER]),
+    ],
+)
+def test_delayed_request_of_the_command_line_is_superseded(cluster, proxy, earlier, later):
+    proxy.faults.append("delay")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_through_proxy(cluster, proxy, *earlier)
+    run_through_proxy(cluster, proxy, *later)
+    assert deliver_delayed_request(proxy) == "superseded"
+
+
+def test_delayed_submission_of_the_command_line_is_refused(cluster, proxy, create_trade):
+    trade = create_trade()
+    path = cluster.directory / "delayed.csv"
+    path.write_text(
+        "trade_id,trade_date,buyer,seller,isin,quantity,amount\n"
+        f"{trade.trade_id},{trade.trade_date},{BUYER},{SELLER},{trade.isin},1,100\n"
+    )
+    # The command reads the node's status first.
+    proxy.faults += [None, "delay"]
+    with suspend_seller(cluster):
+        for expected_code in (3, 1):
+            with pytest.raises(subprocess.CalledProcessError) as caught:
+                run_through_proxy(cluster, proxy, "submit", path)
+            assert caught.value.returncode == expected_code
+    assert deliver_delayed_request(proxy) == "stale_order_token"

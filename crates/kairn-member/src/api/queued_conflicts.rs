@@ -1,0 +1,50 @@
+//! Keeps a release behind the earlier submissions that could hold the same trade again.
+//!
+//! The node signs a command ahead of its queued trades, and signs those again after a restart. So a
+//! release is signed only once each such row has its answer.
+
+use std::time::Duration;
+
+use kairn_protocol::TradeNumber;
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, sleep};
+
+use crate::{BookedTrade, Books, MemberNode, NewTrade, outbox::RowId, request_order::TradeSubject};
+
+pub(super) const CONFLICT_QUEUED: &str =
+    "an earlier submission that may hold the trade is still queued; repeat the release later";
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Waits until `trades` can be released. Returns those that still cannot at the timeout.
+pub(super) async fn wait_for_queued_conflicts(
+    node: &MemberNode,
+    trades: &[(TradeNumber, TradeSubject)],
+) -> FxHashSet<TradeSubject> {
+    let (context, deadline) = (node.context(), Instant::now() + ANSWER_TIMEOUT);
+    let subjects: FxHashSet<_> = trades.iter().map(|(_, subject)| *subject).collect();
+    // A submission that is still in transit is refused from here on.
+    context.outbox.read(|_| context.order.add_submission_barriers(subjects.iter().copied()));
+    let mut blocked = context.outbox.list_possible_conflicts(&subjects, &FxHashSet::default());
+    if blocked.is_empty() {
+        return blocked;
+    }
+    let numbers: Vec<_> =
+        trades.iter().filter(|it| blocked.contains(&it.1)).map(|it| it.0).collect();
+    let list_matching = move |books: &Books| {
+        let pending = numbers.into_iter().filter_map(|number| books.find_pending(number));
+        let rows = pending.map(|pending| {
+            let BookedTrade { trade_date, trade_id, terms, .. } = pending.trade;
+            RowId::new(&NewTrade { trade_date, trade_id, terms }, true)
+        });
+        rows.collect()
+    };
+    let matching = node.read_books(list_matching).await;
+    loop {
+        blocked = context.outbox.list_possible_conflicts(&blocked, &matching);
+        if blocked.is_empty() || Instant::now() >= deadline {
+            return blocked;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,83 @@
+//! The rows that this process will send, each with the submissions that wait for its answer.
+//!
+//! The outbox holds one copy of a row. Two copies could get different answers, so that a trade is
+//! reported rejected and then settles. A repeat therefore waits for the answer to the first copy.
+
+use std::collections::hash_map::Entry;
+
+use kairn_protocol::MemberId;
+use rustc_hash::FxHashMap;
+
+use super::{NewTrade, submission::Waiter};
+use crate::request_order::TradeSubject;
+
+/// Identifies a submitted trade with all its terms and its conflict flag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct RowId {
+    pub subject: TradeSubject,
+    /// A hash, whose lowest bit is the conflict flag.
+    terms: u64,
+}
+
+impl RowId {
+    pub fn new(trade: &NewTrade, holds_conflicts: bool) -> Self {
+        let (key, MemberId(counterparty)) =
+            (trade.trade_id.compute_key(), trade.terms.counterparty);
+        let parties = u64::from(counterparty) << 1 | trade.terms.side as u64;
+        Self {
+            subject: TradeSubject::from_key(trade.trade_date, key),
+            terms: (key.hash_terms(&trade.terms) ^ parties) << 1 | u64::from(holds_conflicts),
+        }
+    }
+
+    pub fn holds_conflicts(&self) -> bool {
+        self.terms & 1 == 1
+    }
+}
+
+#[derive(Default)]
+pub(super) struct UnansweredRows {
+    /// A row that was read from the disk has no waiter.
+    rows: FxHashMap<RowId, Option<Waiter>>,
+    repeats: FxHashMap<RowId, Vec<Waiter>>,
+}
+
+impl UnansweredRows {
+    /// Returns whether the row is new, and must be queued.
+    pub fn insert_row(&mut self, id: RowId, waiter: Waiter) -> bool {
+        let Entry::Vacant(entry) = self.rows.entry(id) else {
+            let repeats = self.repeats.entry(id).or_insert_with(|| Vec::with_capacity(1));
+            while repeats.pop_if(|last| last.is_abandoned()).is_some() {}
+            repeats.push(waiter);
+            return false;
+        };
+        entry.insert(Some(waiter));
+        true
+    }
+
+    /// Adds a row that is older than any copy which this process has queued.
+    pub fn insert_inherited_row(&mut self, id: RowId) {
+        if let Some(waiter) = self.rows.insert(id, None).flatten() {
+            self.repeats.entry(id).or_default().push(waiter);
+        }
+    }
+
+    /// Returns the waiter that queued the row, and those that repeated it.
+    pub fn remove_row(&mut self, id: RowId) -> (Option<Waiter>, Vec<Waiter>) {
+        let repeats = if self.repeats.is_empty() { None } else { self.repeats.remove(&id) };
+        (self.rows.remove(&id).flatten(), repeats.unwrap_or_default())
+    }
+
+    /// Returns the memory of a past backlog.
+    pub fn shrink_tables(&mut self) {
+        const MIN_CAPACITY: usize = 1 << 14;
+        if self.rows.capacity() > 16 * self.rows.len().max(MIN_CAPACITY) {
+            self.rows.shrink_to(MIN_CAPACITY);
+            self.repeats.shrink_to_fit();
+        }
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = &RowId> {
+        self.rows.keys()
+    }
+}

@@ -1,0 +1,294 @@
+//! Orders the back office's requests by when they began, not by when the node signs them.
+//!
+//! The ledger orders commands by sequence, but a request that is delayed in transit or in the node gets
+//! its sequence late. So each request has a [`Position`], which the node issued before the request was
+//! sent. The node records the position of each change that it signs, and signs no change over a later one.
+
+use std::{
+    fmt,
+    hash::Hash,
+    str::FromStr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use kairn_protocol::{
+    AssetId, BatchId, Command, Digest, Instruction, MemberId, NodeEpoch, TradeDate, TradeId,
+    TradeKey,
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::MemberError;
+
+/// A [`ChangeTable`] above this size evicts its older half.
+const MAX_RECORDED_CHANGES: usize = 1 << 19;
+
+/// A value of a counter that only increases while the process runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u64);
+
+/// A [`Position`] as a client holds it. Another process or node epoch lacks the changes since then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OrderToken {
+    process_id: u64,
+    epoch: NodeEpoch,
+    position: Position,
+}
+
+impl fmt::Display for OrderToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{}-{}", self.process_id, self.epoch.0, self.position.0)
+    }
+}
+
+impl FromStr for OrderToken {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut fields = text.splitn(3, '-');
+        let mut next_field = || fields.next().unwrap_or_default();
+        Ok(Self {
+            process_id: next_field().parse()?,
+            epoch: NodeEpoch(next_field().parse()?),
+            position: Position(next_field().parse()?),
+        })
+    }
+}
+
+/// When a request began.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RequestStart {
+    /// The position at which the node received the request.
+    pub arrival: Position,
+    /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
+    token: Option<Option<OrderToken>>,
+}
+
+impl RequestStart {
+    /// Returns the position of the request's token, if it has one.
+    pub fn get_token_position(&self, epoch: NodeEpoch) -> Result<Option<Position>, MemberError> {
+        match self.token {
+            None => Ok(None),
+            Some(Some(token)) if token.epoch == epoch => Ok(Some(token.position)),
+            Some(_) => Err(MemberError::StaleOrderToken),
+        }
+    }
+
+    pub fn get_position(&self, epoch: NodeEpoch) -> Result<Position, MemberError> {
+        Ok(self.get_token_position(epoch)?.unwrap_or(self.arrival))
+    }
+}
+
+/// A hash of a trade's date and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct TradeSubject(u64);
+
+impl TradeSubject {
+    pub fn new(trade_date: TradeDate, trade_id: &TradeId) -> Self {
+        Self::from_key(trade_date, trade_id.compute_key())
+    }
+
+    pub fn from_key(trade_date: TradeDate, key: TradeKey) -> Self {
+        Self(key.0 as u64 ^ u64::from(trade_date.0))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Hold(TradeSubject),
+    FundingSwitch,
+    BatchCap(BatchId),
+    Agreement(MemberId),
+    StandingCap(AssetId),
+    /// The selection of all pending trades with a member, for one kind of instruction.
+    Selection(MemberId, u8),
+}
+
+/// Sets `subject` to `value`. Changes with equal values commute.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    subject: Subject,
+    value: u64,
+    /// Whether it supersedes the changes that began before it.
+    is_superseding: bool,
+}
+
+impl Change {
+    fn new(subject: Subject, value: u64) -> Self {
+        Self { subject, value, is_superseding: true }
+    }
+
+    /// A later release supersedes a cancellation too.
+    pub fn from_instruction(trade: TradeSubject, instruction: Instruction) -> Self {
+        let change = Self::new(Subject::Hold(trade), (instruction != Instruction::Release).into());
+        Self { is_superseding: instruction != Instruction::Cancel, ..change }
+    }
+
+    pub fn from_funding_setting(is_enabled: bool) -> Self {
+        Self::new(Subject::FundingSwitch, is_enabled.into())
+    }
+
+    /// A repeat supersedes the delayed request, which would select the trades that have arrived since.
+    pub fn from_selection(member: MemberId, instruction: Instruction, position: Position) -> Self {
+        Self::new(Subject::Selection(member, instruction as u8), position.0)
+    }
+
+    /// Returns the changes of a command that names no trade.
+    pub fn list_for_command(command: &Command) -> Vec<Self> {
+        match command {
+            Command::Authorise(increments) => {
+                let changes =
+                    increments.iter().map(|it| Self::new(Subject::StandingCap(it.asset), 1));
+                changes.map(|change| Self { is_superseding: false, ..change }).collect()
+            }
+            Command::Revoke { asset } => vec![Self::new(Subject::StandingCap(*asset), 0)],
+            Command::AuthoriseBatch(it) => {
+                vec![Self::new(Subject::BatchCap(it.batch_id), it.cash_cap)]
+            }
+            Command::SetAgreements(agreements) => {
+                let changes = agreements.iter().map(|agreement| {
+                    let digest = Digest::hash_value("kairn agreement limit", &agreement.limit);
+                    let value = u64::from_le_bytes(*digest.0.first_chunk().expect("32 bytes"));
+                    Self::new(Subject::Agreement(agreement.submitter), value)
+                });
+                changes.collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The position and the value of the latest change of each key.
+struct ChangeTable<K> {
+    changes: FxHashMap<K, (Position, u64)>,
+    /// The highest evicted position.
+    floor: Position,
+}
+
+impl<K> Default for ChangeTable<K> {
+    fn default() -> Self {
+        Self { changes: FxHashMap::default(), floor: Position(0) }
+    }
+}
+
+impl<K: Eq + Hash> ChangeTable<K> {
+    /// Returns whether `key` may have been set to another value than `value` after `position`.
+    fn has_later_change(&self, key: &K, value: u64, position: Position) -> bool {
+        position < self.floor
+            || self.changes.get(key).is_some_and(|it| it.0 > position && it.1 != value)
+    }
+
+    fn record_change(&mut self, key: K, value: u64, position: Position) {
+        let latest = self.changes.entry(key).or_insert((position, value));
+        *latest = (position, value).max(*latest);
+        if self.changes.len() > MAX_RECORDED_CHANGES {
+            let mut positions: Vec<_> = self.changes.values().map(|it| it.0).collect();
+            let median = *positions.select_nth_unstable(MAX_RECORDED_CHANGES / 2).1;
+            self.changes.retain(|_, it| it.0 > median);
+            self.floor = self.floor.max(median);
+        }
+    }
+}
+
+pub(crate) struct RequestOrder {
+    process_id: u64,
+    last_position: AtomicU64,
+    changes: Mutex<ChangeTable<Subject>>,
+    /// When each trade was last rejected or released. A submission from before then must not apply.
+    submission_barriers: Mutex<ChangeTable<TradeSubject>>,
+}
+
+impl RequestOrder {
+    pub fn new(process_id: u64) -> Arc<Self> {
+        let (last_position, changes, submission_barriers) = Default::default();
+        Arc::new(Self { process_id, last_position, changes, submission_barriers })
+    }
+
+    fn take_position(&self) -> Position {
+        Position(self.last_position.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+
+    pub fn issue_token(&self, epoch: NodeEpoch) -> OrderToken {
+        OrderToken { process_id: self.process_id, epoch, position: self.take_position() }
+    }
+
+    /// `token` is the text that the request carries.
+    pub fn start_request(&self, token: Option<&str>) -> RequestStart {
+        let arrival = self.take_position();
+        let is_issued = |it: &OrderToken| it.process_id == self.process_id && it.position < arrival;
+        RequestStart { arrival, token: token.map(|text| text.parse().ok().filter(is_issued)) }
+    }
+
+    pub fn is_superseded(&self, change: &Change, position: Position) -> bool {
+        self.changes.lock().has_later_change(&change.subject, change.value, position)
+    }
+
+    /// Records all of `changes`, or none if one is superseded. The caller must fix their order in the
+    /// ledger under the same lock.
+    pub fn record_changes(
+        &self,
+        changes: &[Change],
+        position: Position,
+    ) -> Result<(), MemberError> {
+        let mut table = self.changes.lock();
+        if changes.iter().any(|it| table.has_later_change(&it.subject, it.value, position)) {
+            return Err(MemberError::RequestSuperseded);
+        }
+        for change in changes.iter().filter(|change| change.is_superseding) {
+            table.record_change(change.subject, change.value, position);
+        }
+        Ok(())
+    }
+
+    /// Makes [`Self::check_submission`] fail for each of `trades` and every token issued so far.
+    pub fn add_submission_barriers(&self, trades: impl IntoIterator<Item = TradeSubject>) {
+        let (mut table, position) = (self.submission_barriers.lock(), self.take_position());
+        trades.into_iter().for_each(|trade| table.record_change(trade, 1, position));
+    }
+
+    pub fn check_submission(
+        &self,
+        mut trades: impl Iterator<Item = TradeSubject>,
+        position: Position,
+    ) -> Result<(), MemberError> {
+        let table = self.submission_barriers.lock();
+        match trades.any(|trade| table.has_later_change(&trade, 0, position)) {
+            true => Err(MemberError::StaleOrderToken),
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn eviction_keeps_later_changes_and_refuses_earlier_requests() {
+        let order = RequestOrder::new(1);
+        let [earliest, bulk, latest] = [(); 3].map(|()| order.take_position());
+        let create_change = |index, it| Change::from_instruction(TradeSubject(index), it);
+        order.record_changes(&[create_change(0, Instruction::Hold)], latest).unwrap();
+        for index in 1..2 * MAX_RECORDED_CHANGES as u64 {
+            order.record_changes(&[create_change(index, Instruction::Release)], bulk).unwrap();
+        }
+        assert!(order.changes.lock().changes.len() <= MAX_RECORDED_CHANGES);
+        assert!(order.is_superseded(&create_change(0, Instruction::Release), bulk));
+        assert!(order.is_superseded(&create_change(1, Instruction::Hold), earliest));
+    }
+
+    #[test]
+    fn token_is_valid_only_in_its_process_and_epoch() {
+        let (order, epoch) = (RequestOrder::new(1), NodeEpoch(3));
+        let token = order.issue_token(epoch);
+        let get_position = |text: &str, epoch| order.start_request(Some(text)).get_position(epoch);
+        assert_eq!(get_position(&token.to_string(), epoch).unwrap(), token.position);
+        assert!(get_position(&token.to_string(), epoch.next()).is_err());
+        for text in ["", "none", "2-3-1", "1-3-999", "1-3-1-1"] {
+            assert!(get_position(text, epoch).is_err(), "{text:?}");
+        }
+    }
+}

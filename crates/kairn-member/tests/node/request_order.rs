@@ -1,0 +1,206 @@
+//! A request that was delayed on its way to the ledger overrides no later one.
+
+use kairn_api::load_secret;
+use kairn_member::api::types::*;
+use kairn_protocol::{Command, Parameters};
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde_json::{Value, json};
+
+use crate::{fixture::*, process_fixture::*};
+
+fn create_request(member: &MemberProcess, method: Method, path: &str) -> RequestBuilder {
+    let api = member.config.api.as_ref().unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let request = client.request(method, format!("http://{}/v1/{path}", api.listen_address));
+    request.bearer_auth(load_secret(&api.token_file).unwrap())
+}
+
+/// Returns a request with the order token of this moment, for the caller to send later.
+async fn begin_request(member: &MemberProcess, path: &str, body: Value) -> RequestBuilder {
+    let (_, response) = send_request(create_request(member, Method::GET, "order-token")).await;
+    let token = response["order_token"].as_str().unwrap_or_default();
+    let method = if path == "funding" { Method::PUT } else { Method::POST };
+    let request = create_request(member, method, path).header("Order-Token", token);
+    request.header("Idempotency-Key", rand::random::<u64>()).json(&body)
+}
+
+async fn send_request(request: RequestBuilder) -> (StatusCode, Value) {
+    let response = request.send().await.unwrap();
+    (response.status(), response.json().await.unwrap())
+}
+
+async fn confirm_request(member: &MemberProcess, path: &str, body: Value) -> Value {
+    let (status, body) = send_request(begin_request(member, path, body).await).await;
+    assert_eq!(status, StatusCode::OK, "{body}");
+    body
+}
+
+async fn assert_refused(request: RequestBuilder, expected_code: &str) {
+    let (status, body) = send_request(request).await;
+    assert_eq!((status, &body["code"]), (StatusCode::CONFLICT, &json!(expected_code)), "{body}");
+}
+
+async fn is_held(member: &MemberProcess, trade_id: &str) -> bool {
+    member.api.get_projection(None).await.unwrap();
+    member.api.get_trade(trade_id, None).await.unwrap().pending.unwrap().is_held
+}
+
+/// Keeps the collecting batch open for an hour.
+async fn postpone_close(fixture: &ProcessFixture) {
+    let first_close_ms = fixture.network.genesis.time_ms + 3_600_000;
+    fixture.connect("operator").execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_copy_of_a_rejected_trade_is_refused() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let operator = fixture.connect("operator");
+    let unlisted = TradeRequest { isin: "DE0007164600".to_owned(), ..fixture.create_trade("U", 1) };
+    let listing = Command::ListInstruments {
+        issuer: kairn_protocol::IssuerId(1),
+        isins: vec![unlisted.isin.clone()],
+    };
+    let create_suspension = |is_suspended| Command::SetSuspended { member: SELLER, is_suspended };
+    operator.execute(&create_suspension(true)).await.unwrap();
+    // The network rejects the first trade, and the node the second.
+    for (trade, remedy) in
+        [(fixture.create_trade("T", 1), create_suspension(false)), (unlisted, listing)]
+    {
+        let body = json!({ "trades": [trade] });
+        let delayed = begin_request(&buyer, "trades", body.clone()).await;
+        let response = confirm_request(&buyer, "trades", body.clone()).await;
+        assert_eq!(response["results"][0]["status"], "rejected");
+        operator.execute(&remedy).await.unwrap();
+        assert_refused(delayed, "stale_order_token").await;
+        let response = confirm_request(&buyer, "trades", body).await;
+        assert_eq!(response["results"][0]["status"], "accepted");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_command_or_funding_setting_is_superseded_by_a_later_one() {
+    let fixture = ProcessFixture::start_today().await;
+    postpone_close(&fixture).await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    buyer.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    let instruct = |action| json!({ "action": action, "trade_id": "T" });
+    let set_limit = |limit| json!({ "action": "set_agreements", "agreements": [{ "submitter": get_bic(SELLER), "limit": limit }] });
+    let cases = [
+        ("funding", json!({ "is_enabled": true }), json!({ "is_enabled": false })),
+        ("commands", instruct("cancel"), instruct("release")),
+        ("commands", instruct("release"), instruct("hold")),
+        ("commands", set_limit("unlimited"), set_limit("revoked")),
+        (
+            "commands",
+            json!({ "action": "authorise", "asset": "EUR", "amount": "9" }),
+            json!({ "action": "revoke", "asset": "EUR" }),
+        ),
+    ];
+    for (path, earlier, later) in cases {
+        let (delayed, delayed_copy) = (
+            begin_request(&buyer, path, earlier).await,
+            begin_request(&buyer, path, later.clone()).await,
+        );
+        confirm_request(&buyer, path, later).await;
+        assert_refused(delayed, "superseded").await;
+        assert_eq!(send_request(delayed_copy).await.0, StatusCode::OK);
+    }
+    assert!(is_held(&buyer, "T").await);
+    assert!(!buyer.api.get_status().await.unwrap().is_funding_enabled);
+
+    // A new process does not know the later requests, but still gives a repeat its stored result.
+    let applied = begin_request(&buyer, "commands", instruct("hold")).await;
+    assert_eq!(send_request(applied.try_clone().unwrap()).await.0, StatusCode::OK);
+    let delayed = begin_request(&buyer, "commands", instruct("release")).await;
+    let _buyer = MemberProcess::start(buyer.stop().await).await;
+    assert_refused(delayed, "stale_order_token").await;
+    let (_, request) = applied.build_split();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    assert_eq!(client.execute(request.unwrap()).await.unwrap().status(), StatusCode::OK);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_bulk_release_skips_the_trades_that_were_held_later() {
+    let fixture = ProcessFixture::start_today().await;
+    postpone_close(&fixture).await;
+    let (buyer, seller) = fixture.start_members().await;
+    let trades = ["early", "late", "conflict"].map(|trade_id| fixture.create_trade(trade_id, 1));
+    seller.api.submit_trades(&trades).await.unwrap();
+    let hold = |trade_id| json!({ "action": "hold", "trade_id": trade_id });
+    confirm_request(&buyer, "commands", hold("early")).await;
+    let release = json!({ "instruction": "release", "counterparty": get_bic(SELLER) });
+    let delayed = begin_request(&buyer, "instructions", release.clone()).await;
+    confirm_request(&buyer, "commands", hold("late")).await;
+    buyer.api.submit_trades(&[fixture.create_trade("conflict", 2)]).await.unwrap();
+    let (_, report) = send_request(delayed).await;
+    assert_eq!((&report["applied_count"], &report["failed_count"]), (&json!(1), &json!(2)));
+    for (trade_id, expected) in [("early", false), ("late", true), ("conflict", true)] {
+        assert_eq!(is_held(&buyer, trade_id).await, expected, "{trade_id}");
+    }
+
+    // The delayed request would select trades that arrive after its repeat.
+    let cancel = json!({ "instruction": "cancel", "counterparty": get_bic(SELLER) });
+    let delayed = begin_request(&buyer, "instructions", cancel.clone()).await;
+    confirm_request(&buyer, "instructions", cancel).await;
+    assert_refused(delayed, "superseded").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn conflicting_row_that_is_queued_or_in_transit_undoes_no_release() {
+    let fixture = ProcessFixture::start_today().await;
+    postpone_close(&fixture).await;
+    let (buyer, seller) = fixture.start_members().await;
+    let operator = fixture.connect("operator");
+    let parameters = fixture.network.genesis.parameters.clone();
+    let set_batch_size = async |max_batch_trades| {
+        let command = Command::SetParameters(Parameters { max_batch_trades, ..parameters.clone() });
+        operator.execute(&command).await.unwrap();
+    };
+    seller.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    let conflict = json!({ "trades": [fixture.create_trade("T", 2)] });
+    let in_transit = begin_request(&buyer, "trades", conflict.clone()).await;
+    // The refused trades fill the window, so the conflicting row has no sequence yet.
+    set_batch_size(1).await;
+    let trades =
+        Vec::from_iter((0..4096).map(|index| fixture.create_trade(&format!("F{index}"), 1)));
+    for body in [json!({ "trades": trades }), conflict] {
+        let response = confirm_request(&buyer, "trades?timeout_ms=100", body).await;
+        assert_eq!(response["results"][0]["status"], "queued");
+    }
+    let mut release = Box::pin(confirm_request(
+        &buyer,
+        "commands",
+        json!({ "action": "release", "trade_id": "T" }),
+    ));
+    let early_result = tokio::time::timeout(std::time::Duration::from_secs(1), &mut release).await;
+    set_batch_size(parameters.max_batch_trades).await;
+    if early_result.is_err() {
+        release.await;
+    }
+    wait_until(async || (buyer.api.list_queued().await.unwrap().total_count == 0).then_some(()))
+        .await;
+    assert!(!is_held(&buyer, "T").await);
+    assert_refused(in_transit, "stale_order_token").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_promotion_undoes_no_later_one() {
+    let fixture = ProcessFixture::start_today().await;
+    let primary = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let mut config = primary.config.clone();
+    config.api.as_mut().unwrap().listen_address = find_free_address();
+    (config.standby, config.data_directory) = (true, fixture.directory.path().join("standby"));
+    let standby = MemberProcess::start(config).await;
+    let delayed = begin_request(&standby, "promotion", Value::Null).await;
+    standby.api.promote_node().await.unwrap();
+    let has_role = async |role| primary.api.get_status().await.unwrap().role == role;
+    wait_until(async || has_role(NodeRoleView::Superseded).await.then_some(())).await;
+    primary.api.promote_node().await.unwrap();
+    wait_until(async || {
+        let status = standby.api.get_status().await.unwrap();
+        (status.role == NodeRoleView::Superseded).then_some(())
+    })
+    .await;
+    assert_refused(delayed, "stale_order_token").await;
+}

@@ -1,0 +1,15 @@
+# F73: three failures that hid their cause or left a wrong output
+
+Status: open
+
+Models testing the member node, recovery and the scenarios found them.
+
+## A failed write of the outbox (fixed)
+
+On a full disk the node stopped with "first_index is 17, expected 0", and no log line had the file or the cause.
+
+**Cause.** A submission's flush discarded its error, and lost its records. The next append then failed on the gap.
+
+**Fix.** The outbox keeps its first failure, and wakes the periodic flush, which stops the node with that error.
+
+**Test.** `periodic_flush_reports_the_cause_of_an_earlier_failed_write`.
