@@ -3,6 +3,7 @@
 mod fuzz;
 mod generator;
 mod history;
+mod known_issues;
 mod network;
 mod random_history;
 mod retries;

@@ -13,6 +13,7 @@ mod governance;
 mod history_epochs;
 mod holds;
 mod identities;
+mod known_issues;
 mod limits;
 mod matching;
 mod model;

@@ -1,0 +1,81 @@
+"""A running network of three replicas and two members."""
+
+import os
+import random
+import signal
+import tomllib
+from datetime import UTC, datetime
+from pathlib import Path
+
+import httpx
+import pytest
+from local_network import LocalNetwork
+from msgspec.structs import asdict
+
+import kairn
+
+KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[2] / "target/debug/kairn"))
+
+
+class Network(LocalNetwork):
+    buyer, seller = "KAAADEFF", "KAABDEFF"
+    replicas = ("replicas/1", "replicas/2", "replicas/3")
+    buyer_node = f"members/{buyer}"
+
+    def start_nodes(self, *nodes):
+        for node in nodes:
+            self.start_node(node, KAIRN)
+
+    def crash_nodes(self, *nodes):
+        processes = [self._processes.pop(node) for node in nodes]
+        for process in processes:
+            process.send_signal(signal.SIGKILL)
+        for process in processes:
+            process.wait()
+
+    def get_data_directory(self, node):
+        return self.get_config_path(node).with_name("data")
+
+    def wait_for_member(self, bic):
+        self.wait_for_check(lambda: self.run_command("balances", "--as", bic))
+
+    def connect_buyer(self):
+        return kairn.MemberClient.from_config(self.get_config_path(self.buyer_node))
+
+    def queue_trade(self, trade):
+        """Return the trade's status at the buyer's node, without waiting for the network."""
+        path = self.get_config_path(self.buyer_node)
+        api = tomllib.loads(path.read_text())["api"]
+        token = (path.parent / api["token_file"]).read_text().strip()
+        response = httpx.post(
+            f"http://{api['listen_address']}/v1/trades?timeout_ms=1000",
+            json={"trades": [{name: str(value) for name, value in asdict(trade).items()}]},
+            headers={"Authorization": f"Bearer {token}"},
+            trust_env=False,
+            timeout=60,
+        )
+        return response.raise_for_status().json()["results"][0]["status"]
+
+    def create_trade(self, trade_id):
+        terms = {"isin": "XS0000000017", "quantity": 1, "amount": 100}
+        parties = {"buyer": self.buyer, "seller": self.seller}
+        today = datetime.now(UTC).date()
+        return kairn.Trade(trade_id=trade_id, trade_date=today, **parties, **terms)
+
+
+@pytest.fixture
+def network(tmp_path):
+    network = Network(tmp_path, KAIRN)
+    options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
+    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    for replica in network.replicas:
+        network.set_option(replica, "snapshot_interval_batches", "4")
+    network.provision_ledger()
+    try:
+        network.start_nodes(*network.replicas, network.buyer_node, f"members/{network.seller}")
+        network.wait_for_replicas(len(network.replicas))
+        for bic in (network.buyer, network.seller):
+            network.wait_for_member(bic)
+        yield network
+    finally:
+        network.kill_nodes()
