@@ -1,14 +1,11 @@
 //! `kairn member`: one member node with its API, as a process.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::sync::Arc;
 
-use kairn_api::{Connector, NetworkConfig, TlsConnector, Validate, generate_key_file, load_key};
+use kairn_api::{Connector, NetworkConfig, RotationFiles, TlsConnector, Validate, load_key};
 use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
-use kairn_protocol::{Command, SecretKey};
+use kairn_protocol::{Command, PublicKey, Rejection, SecretKey};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -54,8 +51,14 @@ pub async fn run_member(
         let Some(api) = &config.api else { return std::future::pending().await };
         api::serve_api(api, state.clone(), &environment).await
     };
-    let process =
-        Process { config: &config, network, environment: environment.clone(), state: &state };
+    let key_files = RotationFiles::new(environment.file_system.clone(), &config.key_file, "next");
+    let mut process = Process {
+        config: &config,
+        network,
+        environment: environment.clone(),
+        state: &state,
+        key_files,
+    };
     let result = tokio::select! {
         biased;
         result = serve_api => result,
@@ -66,11 +69,20 @@ pub async fn run_member(
     result
 }
 
+fn is_key_replaced(error: &MemberError) -> bool {
+    matches!(
+        error,
+        MemberError::Client(ClientError::UnknownKey(_))
+            | MemberError::Rejected(Rejection::InvalidSignature)
+    )
+}
+
 struct Process<'a> {
     config: &'a MemberConfig,
     network: NetworkConfig,
     environment: Environment,
     state: &'a ApiState,
+    key_files: RotationFiles,
 }
 
 impl Process<'_> {
@@ -78,23 +90,41 @@ impl Process<'_> {
     ///
     /// A new key is written beside the old one before it is registered, and replaces it only once
     /// the network knows it. A crash at any point therefore leaves a key that works.
-    async fn run_nodes(&self, mut rotations: mpsc::Receiver<RotationReply>) -> anyhow::Result<()> {
-        let mut rotation: Option<RotationReply> = None;
+    async fn run_nodes(
+        &mut self,
+        mut rotations: mpsc::Receiver<RotationReply>,
+    ) -> anyhow::Result<()> {
+        let mut rotation: Option<(RotationReply, PublicKey)> = None;
+        self.complete_rotation().await?;
         loop {
-            let node = self.start_node().await?;
-            if let Some(reply) = rotation.take() {
-                drop(reply.send(Ok(node.client().key().public_key())));
+            let node = match self.start_node().await {
+                // The rotation of an earlier process can apply during the start.
+                Err(error)
+                    if error.downcast_ref().is_some_and(is_key_replaced)
+                        && self.complete_rotation().await? =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
+            // If that one applied instead of the requested one, the caller must repeat its request.
+            if let Some((reply, new_key)) = rotation.take()
+                && new_key == node.client().key().public_key()
+            {
+                drop(reply.send(Ok(new_key)));
             }
             let result = tokio::select! {
                 biased;
                 error = node.wait_for_failure() => Err(error),
                 () = self.serve_rotations(&node, &mut rotations, &mut rotation) => Ok(()),
             };
+            // The replicas of the network file may all have been replaced since it was read.
+            self.network.replicas = node.client().list_replicas();
             self.stop_node().await;
             match result {
-                Err(MemberError::Client(ClientError::UnknownKey(_)))
-                    if self.get_next_key_file().exists() => {}
-                result => result?,
+                Ok(()) => _ = self.complete_rotation().await?,
+                Err(error) if is_key_replaced(&error) && self.complete_rotation().await? => {}
+                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -104,67 +134,51 @@ impl Process<'_> {
         &self,
         node: &MemberNode,
         rotations: &mut mpsc::Receiver<RotationReply>,
-        rotation: &mut Option<RotationReply>,
+        rotation: &mut Option<(RotationReply, PublicKey)>,
     ) {
-        loop {
-            *rotation = rotations.recv().await;
-            if let Err(error) = node.context().role.check_active() {
-                rotation.take().map(|reply| reply.send(Err(error)));
-                continue;
-            }
-            let path = self.get_next_key_file();
-            let new_key =
-                match if path.exists() { load_key(&path) } else { generate_key_file(&path) } {
-                    Ok(key) => key.public_key(),
-                    Err(error) => {
-                        let error = MemberError::KeyFile(error.to_string());
-                        rotation.take().map(|reply| reply.send(Err(error)));
-                        continue;
-                    }
-                };
+        while let Some(reply) = rotations.recv().await {
+            let new_key = node.context().role.check_active().and_then(|()| {
+                let key = self.key_files.generate_candidate();
+                Ok(key.map_err(|error| MemberError::KeyFile(error.to_string()))?.public_key())
+            });
+            let new_key = match new_key {
+                Ok(new_key) => new_key,
+                Err(error) => {
+                    drop(reply.send(Err(error)));
+                    continue;
+                }
+            };
+            *rotation = Some((reply, new_key));
             match node.execute_command(Command::RotateKey { new_key }, None).await {
                 Ok(_) => return,
-                Err(MemberError::Stopped) => return std::future::pending().await,
-                Err(error) => drop(rotation.take().map(|reply| reply.send(Err(error)))),
+                Err(MemberError::Stopped) => break,
+                Err(error) => drop(rotation.take().map(|(reply, _)| reply.send(Err(error)))),
             }
         }
-    }
-
-    fn get_next_key_file(&self) -> PathBuf {
-        self.config.key_file.with_added_extension("next")
+        std::future::pending().await
     }
 
     fn create_connector(&self, key: &SecretKey) -> Arc<dyn Connector> {
         Arc::new(TlsConnector::new(self.network.compute_network_id(), key))
     }
 
-    /// Replaces the key file with the next key, if there is one and the network knows it.
-    async fn complete_rotation(&self) -> anyhow::Result<()> {
-        let path = self.get_next_key_file();
-        if !path.exists() {
-            return Ok(());
+    /// Replaces the key file with the candidate that the network knows, and returns whether there is one.
+    async fn complete_rotation(&self) -> anyhow::Result<bool> {
+        for path in self.key_files.list_candidates()? {
+            let key = load_key(&path)?;
+            let connector = self.create_connector(&key);
+            let client = Client::new(&self.network, key, self.environment.clone(), connector);
+            match wait_for_identity(&client).await {
+                Err(ClientError::UnknownKey(_)) => continue,
+                result => result?,
+            };
+            self.key_files.install_candidate(&path)?;
+            return Ok(true);
         }
-        let key = load_key(&path)?;
-        let connector = self.create_connector(&key);
-        match wait_for_identity(&Client::new(
-            &self.network,
-            key,
-            self.environment.clone(),
-            connector,
-        ))
-        .await
-        {
-            Err(ClientError::UnknownKey(_)) => return Ok(()),
-            result => result?,
-        };
-        let file_system = &self.environment.file_system;
-        file_system.rename_file(&path, &self.config.key_file)?;
-        let key_file = std::path::absolute(&self.config.key_file)?;
-        Ok(file_system.sync_directory(key_file.parent().unwrap_or(Path::new("/")))?)
+        Ok(false)
     }
 
     async fn start_node(&self) -> anyhow::Result<MemberNode> {
-        self.complete_rotation().await?;
         let key = load_key(&self.config.key_file)?;
         let connector = self.create_connector(&key);
         let config = NodeConfig {

@@ -1,13 +1,15 @@
 //! `kairn key`: shows, rotates and recovers keys.
 
 use std::{
-    fs,
+    fs::File,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, bail};
-use kairn_api::{generate_key_file, load_key, save_key};
-use kairn_client::{Client, ClientError};
+use kairn_api::{RotationFiles, load_key};
+use kairn_client::ClientError;
+use kairn_platform::{FileSystem, LocalFileSystem};
 use kairn_protocol::{Command, Principal, PublicKey};
 use serde_json::json;
 
@@ -33,7 +35,7 @@ enum KeyCommand {
         /// The member's offline recovery key
         #[arg(long, value_name = "FILE")]
         recovery_key: PathBuf,
-        /// The new signing key. It is generated unless the file exists
+        /// Where to write the new signing key. The file must not exist
         #[arg(long, value_name = "FILE")]
         new_key: PathBuf,
     },
@@ -41,63 +43,86 @@ enum KeyCommand {
 
 pub fn run(args: KeyArgs, output: Output) -> anyhow::Result<()> {
     let session = &args.session;
-    let (key_file, public_key) = match args.command {
+    let print_new_key = |key_file: &Path, public_key: PublicKey| {
+        output.print(&json!({ "key_file": key_file, "public_key": public_key }), || {
+            format!("{} holds the new key {public_key}", key_file.display())
+        })
+    };
+    match args.command {
         KeyCommand::Show { file } => {
             let public_key = load_key(&file)?.public_key();
-            return output.print(&json!({ "public_key": public_key }), || public_key.to_string());
+            output.print(&json!({ "public_key": public_key }), || public_key.to_string())
         }
         KeyCommand::Rotate => {
             if !session.has_explicit_key() {
                 bail!("name the key to rotate with --key FILE or --as NAME");
             }
             let key_file = session.find_key_file("operator")?;
-            let public_key = crate::block_on(rotate_key(session, &key_file))?;
-            (key_file, public_key)
+            crate::block_on(async {
+                print_new_key(&key_file, rotate_key(session, &key_file).await?)
+            })
         }
-        KeyCommand::Recover { recovery_key, new_key } => {
-            let public_key = crate::block_on(recover_key(session, &recovery_key, &new_key))?;
-            (new_key, public_key)
+        KeyCommand::Recover { recovery_key, new_key } => crate::block_on(async {
+            print_new_key(&new_key, recover_key(session, &recovery_key, &new_key).await?)
+        }),
+    }
+}
+
+/// Also returns the locked directory, because a concurrent run would rename or remove the new key.
+fn lock_rotation_files(key_file: &Path) -> anyhow::Result<(RotationFiles, File)> {
+    let files = RotationFiles::new(Arc::new(LocalFileSystem), key_file, "new");
+    LocalFileSystem.create_directory(files.get_directory())?;
+    let directory = File::open(files.get_directory())?;
+    directory.lock()?;
+    Ok((files, directory))
+}
+
+async fn rotate_key(session: &SessionArgs, key_file: &Path) -> anyhow::Result<PublicKey> {
+    load_key(key_file)?;
+    let (files, _lock) = lock_rotation_files(key_file)?;
+    let (old_client, principal) = loop {
+        let client = session.create_client_for_key(key_file)?;
+        match client.get_principal().await {
+            Ok(Principal::Member(_)) => {
+                bail!("a member's node holds its key: use `kairn rotate-key`")
+            }
+            Ok(Principal::Replica(_)) => {
+                bail!("use `kairn operator replace-replica` for a replica")
+            }
+            Ok(principal) => break (client, principal),
+            // An earlier attempt was applied, but did not get to replace the file; or a restore undid one.
+            Err(error @ ClientError::UnknownKey(_)) => {
+                let candidate = find_registered_candidate(session, &files).await?.ok_or(error)?;
+                files.preserve_current_key()?;
+                files.install_candidate(&candidate)?;
+            }
+            Err(error) => return Err(error.into()),
         }
     };
-    output.print(&json!({ "key_file": key_file, "public_key": public_key }), || {
-        format!("{} holds the new key {public_key}", key_file.display())
-    })
+    let new_key = files.generate_candidate()?.public_key();
+    let new_client = session.create_client_for_key(files.get_new_key_file())?;
+    // Once applied, a rotation makes its own retransmission fail, so the new key is asked for the result.
+    if let Err(error) = old_client.execute(&Command::RotateKey { new_key }).await
+        && new_client.get_principal().await != Ok(principal)
+    {
+        return Err(error).context("the rotation is incomplete: keep all key files, and repeat it");
+    }
+    files.preserve_current_key()?;
+    files.install_candidate(files.get_new_key_file())?;
+    Ok(new_key)
 }
 
-/// The new key is on disk before the ledger hears of it, and the old one is kept until the ledger
-/// accepts the new one, so no failure leaves the principal without a key.
-async fn rotate_key(session: &SessionArgs, key_file: &Path) -> anyhow::Result<PublicKey> {
-    let new_key_file = key_file.with_added_extension("new");
-    let old_client = session.create_client_for_key(key_file)?;
-    match old_client.get_principal().await {
-        Ok(Principal::Member(_)) => bail!("a member's node holds its key: use `kairn rotate-key`"),
-        Ok(Principal::Replica(_)) => bail!("use `kairn operator replace-replica` for a replica"),
-        Ok(principal) => {
-            let new_client = create_new_client(session, &new_key_file)?;
-            let command = Command::RotateKey { new_key: new_client.key().public_key() };
-            install_key(&old_client, &command, &new_client, principal).await?;
+async fn find_registered_candidate(
+    session: &SessionArgs,
+    files: &RotationFiles,
+) -> anyhow::Result<Option<PathBuf>> {
+    for candidate in [files.list_candidates()?, files.list_replaced_keys()?].concat() {
+        match session.create_client_for_key(&candidate)?.get_principal().await {
+            Err(ClientError::UnknownKey(_)) => {}
+            result => return Ok(result.map(|_| Some(candidate))?),
         }
-        // An earlier attempt was applied, but did not get to replace the file.
-        Err(ClientError::UnknownKey(_)) if new_key_file.exists() => {
-            session.create_client_for_key(&new_key_file)?.get_principal().await?;
-        }
-        Err(error) => return Err(error.into()),
     }
-    preserve_replaced_key(key_file)?;
-    let rename_error = || format!("cannot rename {}", new_key_file.display());
-    fs::rename(&new_key_file, key_file).with_context(rename_error)?;
-    Ok(load_key(key_file)?.public_key())
-}
-
-/// A restore from a backup before the rotation makes the old key the valid one again, and nobody
-/// can recover the key of the operator or an issuer.
-fn preserve_replaced_key(key_file: &Path) -> anyhow::Result<()> {
-    let key = load_key(key_file)?;
-    let copy = key_file.with_added_extension(format!("replaced-{:.16}", key.public_key()));
-    if !copy.exists() {
-        save_key(&copy, &key)?;
-    }
-    Ok(())
+    Ok(None)
 }
 
 async fn recover_key(
@@ -110,34 +135,17 @@ async fn recover_key(
     let Principal::Recovery(member) = principal else {
         bail!("{} is the key of {principal}, not a recovery key", recovery_key_file.display());
     };
-    let new_client = create_new_client(session, new_key_file)?;
-    let new_key = new_client.key().public_key();
-    // The ledger rejects a key that is registered, so the stolen key cannot pass for the new one.
+    let (files, _lock) = lock_rotation_files(new_key_file)?;
+    let name = new_key_file.display();
+    // The ledger does not know former keys, so it would register a stolen one that was rotated away.
+    if new_key_file.try_exists()? {
+        let owner = session.create_client_for_key(new_key_file)?.get_principal().await;
+        let state = if owner.is_ok() { "holds a key that is already registered" } else { "exists" };
+        bail!("{name} {state}; a recovery generates its key, so move that file away first");
+    }
+    let new_key = files.generate_candidate()?.public_key();
     let result = recovery_client.execute(&Command::RecoverKey { new_key }).await;
-    result.with_context(|| {
-        format!("cannot make {} the key of member {member}", new_key_file.display())
-    })?;
+    result.with_context(|| format!("cannot make {name} the key of member {member}"))?;
+    files.install_candidate(files.get_new_key_file())?;
     Ok(new_key)
-}
-
-fn create_new_client(session: &SessionArgs, new_key_file: &Path) -> anyhow::Result<Client> {
-    if !new_key_file.exists() {
-        generate_key_file(new_key_file)?;
-    }
-    session.create_client_for_key(new_key_file)
-}
-
-/// Once applied, a rotation makes its own retransmission fail, so the new key is asked for the result.
-async fn install_key(
-    old_client: &Client,
-    command: &Command,
-    new_client: &Client,
-    principal: Principal,
-) -> anyhow::Result<()> {
-    match old_client.execute(command).await {
-        Err(error) if new_client.get_principal().await != Ok(principal) => {
-            Err(error).context("the rotation is incomplete: keep both key files, and repeat it")
-        }
-        _ => Ok(()),
-    }
 }

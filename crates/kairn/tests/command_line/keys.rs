@@ -9,13 +9,19 @@ fn a_rotation_revokes_the_old_key_and_can_be_resumed() {
     let workspace = Workspace::start_network();
     let copy_file = |from, to| fs::copy(workspace.get_path(from), workspace.get_path(to)).unwrap();
     copy_file("network/operator/key.pem", "old.pem");
-    let rotation = workspace.get_json("key rotate --as operator");
+    workspace.get_json("key rotate --as operator");
     workspace.expect_error("directory --key old.pem", 1, "was replaced");
 
     // The files as a crash leaves them between the ledger's change and the rename.
     copy_file("network/operator/key.pem", "network/operator/key.pem.new");
     copy_file("old.pem", "network/operator/key.pem");
-    assert_eq!(workspace.get_json("key rotate --as operator"), rotation);
+    copy_file("network/operator/key.pem.new", "leaked.pem");
+    let rotation = workspace.get_json("key rotate --as operator");
+    assert_eq!(
+        workspace.get_json("key show network/operator/key.pem")["public_key"],
+        rotation["public_key"]
+    );
+    workspace.expect_error("directory --key leaked.pem", 1, "was replaced");
     workspace.get_text(&format!("operator suspend {SELLER}"));
 
     workspace.get_text(&format!("key rotate --key network/members/{BUYER}/recovery-key.pem"));
@@ -39,9 +45,17 @@ fn the_operator_keeps_its_key_for_a_restore_from_before_a_rotation() {
     workspace.wait_until("directory members --as auditor", |_| true);
     workspace.expect_error(&format!("operator suspend {SELLER}"), 1, "was replaced");
 
-    let key_file = format!("network/operator/key.pem.replaced-{old_key:.16}");
-    workspace.get_text(&format!("key rotate --key {key_file}"));
-    workspace.get_text(&format!("operator suspend {SELLER} --key {key_file}"));
+    workspace.get_text(&format!("directory --key network/operator/key.pem.replaced-{old_key:.16}"));
+    let lost_key = workspace.get_text("key show network/operator/key.pem");
+    workspace.get_text("key rotate --as operator");
+    workspace.get_text(&format!("operator suspend {SELLER}"));
+    // The restore of a later backup would need this one.
+    for key in [old_key, lost_key] {
+        assert_eq!(
+            workspace.get_text(&format!("key show network/operator/key.pem.replaced-{key:.16}")),
+            key
+        );
+    }
 }
 
 #[test]
@@ -66,4 +80,43 @@ fn a_member_rotates_its_key_and_recovers_from_its_loss() {
     workspace.start_member(BUYER);
     workspace.wait_for_holding(BUYER, "EUR", "balance", "900");
     workspace.wait_for_holding(BUYER, "EUR", "standing_cap", "0");
+}
+
+#[test]
+fn a_rotation_or_recovery_never_registers_a_key_that_existed_before_it() {
+    let mut workspace = Workspace::start_network();
+    workspace.start_member(BUYER);
+    workspace.generate_key("leaked");
+    let copy_file = |from: &str, to: &str| {
+        fs::copy(workspace.get_path(from), workspace.get_path(to)).unwrap();
+    };
+    let directory = format!("network/members/{BUYER}");
+    copy_file(&format!("{directory}/key.pem"), "former.pem");
+    let recover = format!("key recover --recovery-key {directory}/recovery-key.pem --new-key");
+    for (arguments, key_file, extension) in [
+        ("key rotate --as operator".to_owned(), "network/operator/key.pem".to_owned(), "new"),
+        (format!("rotate-key --as {BUYER}"), format!("{directory}/key.pem"), "next"),
+        (format!("{recover} recovered.pem"), "recovered.pem".to_owned(), "new"),
+    ] {
+        copy_file("network/leaked/key.pem", &format!("{key_file}.{extension}"));
+        workspace.get_text(&arguments);
+        workspace.get_text(&format!("directory --key {key_file}"));
+        workspace.expect_error("directory --key network/leaked/key.pem", 1, "not admitted");
+    }
+    workspace.expect_error(&format!("{recover} former.pem"), 1, "move that file away");
+    workspace.expect_error("directory --key former.pem", 1, "was replaced");
+}
+
+#[test]
+fn a_rotation_resumes_from_the_key_of_any_earlier_attempt() {
+    let workspace = Workspace::start_network();
+    let copy_file = |from, to| fs::copy(workspace.get_path(from), workspace.get_path(to)).unwrap();
+    copy_file("network/operator/key.pem", "old.pem");
+    workspace.get_text("key rotate --as operator");
+    // The first attempt's command applied after the second attempt had written its key.
+    copy_file("network/operator/key.pem", "old.pem.new-0123456789abcdef");
+    workspace.generate_key("second");
+    copy_file("network/second/key.pem", "old.pem.new");
+    workspace.get_text("key rotate --key old.pem");
+    workspace.get_text(&format!("operator suspend {SELLER} --key old.pem"));
 }
