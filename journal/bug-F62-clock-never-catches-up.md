@@ -9,8 +9,9 @@ Status: fixed
 **Cause.** The clock gains only the excess of the step over the interval, and an excess of 0 was legal.
 
 **Fix.** Rules 5 require twice the interval, so the clock catches up within the length of the outage. Their activation checks the current values.
+`operator parameters` applies that limit under any rules, and raises the step if only the interval is given.
 A larger step than the parameter was rejected, because the parameter is a promised bound.
 
 **Cost.** An interval above 30 minutes needs a larger step than the default.
 
-**Test.** `rules_5_need_a_clock_step_that_catches_up` (kairn-ledger).
+**Test.** `rules_5_need_a_clock_step_that_catches_up` (kairn-ledger), and `the_clock_step_stays_at_twice_the_interval_under_earlier_rules` (kairn).

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver,
+    ClientError, EventStream, ServerId, Submission, SubmitDelay, WriteObserver, execute::Basis,
     server_set::ServerSet, submit::SubmitterHandle,
 };
 
@@ -32,6 +32,8 @@ pub struct Client {
     /// The only replica that reads may go to.
     pub(crate) target: Option<ReplicaId>,
     pub(crate) write_observer: &'static dyn WriteObserver,
+    /// See [`Self::bind_to_current_state`].
+    pub(crate) basis: Option<Arc<Basis>>,
 }
 
 pub(crate) struct Shared {
@@ -70,6 +72,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             target: None,
             write_observer: &(),
+            basis: None,
         }
     }
 
@@ -138,7 +141,11 @@ impl Client {
     /// Commands are sent in order of sequence, but a trade group or a refused command may be overtaken.
     /// A sequence is held back while one that is `SEQUENCE_WINDOW` below it has no outcome.
     pub fn submit(&self, command: SignedCommand) -> Submission {
-        self.get_submitter().submit_command(command, Instant::now().checked_add(self.timeout))
+        self.get_submitter().submit_command(command, self.compute_deadline())
+    }
+
+    pub(crate) fn compute_deadline(&self) -> Option<Instant> {
+        Instant::now().checked_add(self.timeout)
     }
 
     /// Like [`Self::submit`], but it fails only if the network denies the client.

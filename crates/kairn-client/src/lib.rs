@@ -13,7 +13,7 @@
 //! # async fn deposit_cash() -> Result<(), Box<dyn std::error::Error>> {
 //! let network = NetworkConfig::load(Path::new("network/network.toml"))?;
 //! let key = load_key(Path::new("network/central-bank/key.pem"))?;
-//! let client = Client::connect_tls(&network, key).await?;
+//! let client = Client::connect_tls(&network, key).await?.bind_to_current_state().await?;
 //! let directory = DirectoryCache::default().refresh(&client).await?;
 //! let member = directory.find_member("DEUTDEFF").ok_or("not a member")?;
 //! let deposit = Deposit { member, asset: AssetId::CASH, amount: 1_000_000 };

@@ -195,7 +195,7 @@ impl MemberNode {
         tasks.spawn(funder.run());
         let (promotions, promotion_receiver) = mpsc::channel(1);
         tasks.spawn(role_manager.run(promotion_receiver));
-        tasks.spawn(send_policy_commands(context.clone()));
+        tasks.spawn(send_policy_commands(context.clone(), config.network.genesis.rules_version));
         tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
         let stop_request = CancellationToken::new();
         let (failure_sender, failure) = watch::channel(None);
@@ -407,9 +407,17 @@ async fn maintain_books(
     result.map(drop)
 }
 
-async fn send_policy_commands(context: Arc<Context>) -> Result<(), MemberError> {
+async fn send_policy_commands(
+    context: Arc<Context>,
+    genesis_rules: u32,
+) -> Result<(), MemberError> {
     let settings = context.funding_switch.send_settings(&context);
-    tokio::try_join!(settings, report_rules(&context), release_matched_holds(&context)).map(drop)
+    tokio::try_join!(
+        settings,
+        report_rules(&context, genesis_rules),
+        release_matched_holds(&context)
+    )
+    .map(drop)
 }
 
 /// Ends all `tasks` when one fails, and publishes the cause.

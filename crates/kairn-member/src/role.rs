@@ -291,8 +291,8 @@ impl RoleManager {
 }
 
 /// Reports the rules that this build implements, once the replicas accept that. The operator cannot
-/// activate newer rules than every member has reported.
-pub(crate) async fn report_rules(context: &Context) -> Result<(), MemberError> {
+/// activate newer rules than every member has reported, or reinstate a member that lacks them.
+pub(crate) async fn report_rules(context: &Context, genesis_rules: u32) -> Result<(), MemberError> {
     let Context { client, member, .. } = context;
     loop {
         context.wait_until_acting().await;
@@ -301,7 +301,7 @@ pub(crate) async fn report_rules(context: &Context) -> Result<(), MemberError> {
         {
             let reported_rules = retry_query(|| client.get_node(*member)).await?.reported_rules;
             let report = Command::ReportRules { version: SUPPORTED_RULES };
-            if reported_rules.max(network.rules_version) >= SUPPORTED_RULES
+            if reported_rules.max(genesis_rules) >= SUPPORTED_RULES
                 || context.send_policy_command(report, None).await?
             {
                 return Ok(());

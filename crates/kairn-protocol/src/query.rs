@@ -51,6 +51,8 @@ pub enum Query {
     Movements { after_index: LogIndex, max_index: LogIndex },
     /// What a change of the replicas must respect. Linearizable.
     ReplicaSet,
+    /// The first batch of each version of the rules, past and future, in order. Linearizable.
+    Activations,
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -81,6 +83,7 @@ pub enum Answer {
         movements: Vec<SupplyMovement>,
     },
     ReplicaSet(ReplicaSetView),
+    Activations(Vec<(BatchId, u32)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -213,6 +213,71 @@ async fn execute_signs_again_after_a_sequence_collision() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delayed_command_of_the_operator_stays_below_a_later_one() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().principal = Some(Principal::Operator);
+    let [resume, pause] = [false, true].map(|is_paused| Command::SetPaused { is_paused });
+    let find_last_sequence = |command: &Command| {
+        let state = fixture.state.lock();
+        let mut received = state.received.iter().map(|(_, signed)| signed);
+        received.rfind(|signed| signed.decode_command().as_ref() == Ok(command)).unwrap().sequence
+    };
+    for seed in 0..20 {
+        let has_timed_out = seed % 2 == 0;
+        let timeout = Duration::from_secs(if has_timed_out { 1 } else { 60 });
+        let earlier = fixture.create_seeded_client(100, seed).with_timeout(timeout);
+        fixture.state.lock().dropping_replicas = list_replica_ids().collect();
+        let execute_later = async {
+            sleep_ms(2_000).await;
+            fixture.network.set_host_isolated("client", true);
+            sleep_ms(10).await;
+            fixture.state.lock().dropping_replicas.clear();
+            let later = fixture.create_host_client("other-client", 100, 100 + seed);
+            later.execute(&pause).await.unwrap();
+            fixture.network.set_host_isolated("client", false);
+        };
+        let (result, ()) = tokio::join!(earlier.execute(&resume), execute_later);
+        assert_eq!(result.is_err(), has_timed_out);
+        assert!(find_last_sequence(&resume) <= find_last_sequence(&pause), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumption_is_not_sent_to_a_restored_network_under_rules_4() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().principal = Some(Principal::Operator);
+    fixture.state.lock().dropping_replicas = list_replica_ids().collect();
+    let client = fixture.create_client().with_timeout(Duration::from_secs(60));
+    let restore_network = async {
+        sleep_ms(500).await;
+        fixture.network.set_host_isolated("client", true);
+        sleep_ms(3_000).await;
+        fixture.network.reset_connections("client");
+        fixture.state.lock().dropping_replicas.clear();
+        fixture.state.lock().history_epoch.id = HistoryEpochId(1);
+        fixture.network.set_host_isolated("client", false);
+    };
+    let resume = Command::SetPaused { is_paused: false };
+    let (result, ()) = tokio::join!(client.execute(&resume), restore_network);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    assert!(fixture.state.lock().applied.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exclusive_command_is_rejected_after_any_other_of_the_operator() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().principal = Some(Principal::Operator);
+    let client = fixture.create_client();
+    let bound = client.bind_to_current_state().await.unwrap();
+    let commands: Vec<_> =
+        (0..20).map(|first_close_ms| Command::SetSchedule { first_close_ms }).collect();
+    try_join_all(commands.iter().map(|command| client.execute(command))).await.unwrap();
+    let result = bound.execute_exclusively(&Command::RewindClock).await;
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::SequenceReused { .. }))));
+    assert_eq!(fixture.state.lock().applied.len(), commands.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn dropping_the_client_ends_its_tasks() {
     let fixture = Fixture::start().await;
     let count_tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();

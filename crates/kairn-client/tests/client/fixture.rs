@@ -82,11 +82,15 @@ impl Fixture {
     }
 
     pub fn create_seeded_client(&self, key_seed: u64, environment_seed: u8) -> Client {
+        self.create_host_client("client", key_seed, environment_seed)
+    }
+
+    pub fn create_host_client(&self, host: &str, key_seed: u64, environment_seed: u8) -> Client {
         let key = create_key(key_seed);
         let (files, clock) = (Arc::new(LocalFileSystem), Arc::new(|| 0));
         let environment = Environment::new(files, clock, Threading::Inline, [environment_seed; 32]);
         let network_id = self.config.compute_network_id();
-        let connector = self.network.create_connector("client", network_id, &key);
+        let connector = self.network.create_connector(host, network_id, &key);
         Client::new(&self.config, key, environment, connector)
     }
 

@@ -36,6 +36,9 @@ pub struct SharedState {
     pub replicas: Vec<ReplicaInfo>,
     /// The `first_member` of each directory query for names.
     pub directory_queries: Vec<u32>,
+    /// The role of every client. The default is an issuer.
+    pub principal: Option<Principal>,
+    pub history_epoch: HistoryEpoch,
 }
 
 #[derive(Clone)]
@@ -73,7 +76,7 @@ impl ScriptedReplica {
         let state = &mut *self.state.lock();
         match query {
             Query::Identity => Answer::Identity(Identity {
-                principal: Principal::Operator,
+                principal: state.principal.unwrap_or(Principal::Issuer(IssuerId::CENTRAL_BANK)),
                 next_sequence: get_next_sequence(state),
                 settled_batch: BatchId(0),
                 settled_digest: Digest::ZERO,
@@ -90,6 +93,14 @@ impl ScriptedReplica {
                     parameters: Parameters::default(),
                 })
             }
+            Query::Network { .. } => Answer::Network(NetworkView {
+                rules_version: RULES_4,
+                accepts_member_reports: true,
+                is_paused: false,
+                epochs: vec![state.history_epoch],
+                time_ms: 0,
+                retention_floor: TradeDate(0),
+            }),
             _ => Answer::Batch(None),
         }
     }

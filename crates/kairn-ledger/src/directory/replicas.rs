@@ -75,6 +75,13 @@ impl Directory {
         self.replicas.get(&replica).map(|replica| replica.reported_rules)
     }
 
+    /// Returns each batch from which the rules change, with the new version.
+    pub fn list_activations(&self) -> Vec<(BatchId, u32)> {
+        let mut activations = Vec::from_iter(self.rules_versions.iter().map(|(id, it)| (*id, *it)));
+        activations.dedup_by_key(|(_, version)| *version);
+        activations
+    }
+
     pub fn get_rules_version(&self, batch_id: BatchId) -> u32 {
         let activation = self.rules_versions.range(..=batch_id).next_back();
         activation.map_or(FIRST_RULES_VERSION, |(_, version)| *version)

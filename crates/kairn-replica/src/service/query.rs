@@ -70,6 +70,12 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             };
             Answer::ReplicaSet(access.run_read(read_view).await)
         }
+        Query::Activations => {
+            access.synchronize_admission().await?;
+            let list_activations =
+                |node: &Node| node.admission.lock().directory().list_activations();
+            Answer::Activations(access.run_read(list_activations).await)
+        }
         Query::Supply => issuer::get_supply(access).await?,
         Query::Movements { after_index, max_index } => {
             issuer::list_movements(access, after_index, max_index).await?

@@ -8,8 +8,9 @@ use tokio::time::Instant;
 use crate::fixture::*;
 
 /// Submits 40 trades at replicas that all broadcast, while the links between the followers have
-/// `delay`, or are blocked. Returns the slowest acknowledgement, once every replica has settled them.
-async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> Duration {
+/// `delay`, or are blocked. Returns the fastest and the slowest acknowledgement, once every replica has
+/// settled them.
+async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> [Duration; 2] {
     let replicas: Vec<_> = fixture.cluster.machines.keys().copied().collect();
     for id in &replicas {
         fixture.cluster.kill_replica(*id);
@@ -28,24 +29,25 @@ async fn time_purchases(mut fixture: Fixture, delay: Option<Duration>) -> Durati
         }
     }
     let mut batch_id = fixture.purchase("first").await.batch_id();
-    let mut slowest = Duration::ZERO;
+    let (mut fastest, mut slowest) = (Duration::MAX, Duration::ZERO);
     for index in 1..40 {
         let start = Instant::now();
         batch_id = fixture.purchase(&format!("T{index}")).await.batch_id();
-        slowest = slowest.max(start.elapsed());
+        (fastest, slowest) = (fastest.min(start.elapsed()), slowest.max(start.elapsed()));
     }
     for id in replicas {
         fixture.check_settled(id, batch_id, 40).await;
     }
-    slowest
+    [fastest, slowest]
 }
 
 #[tokio::test(start_paused = true)]
 async fn follower_reads_a_late_or_lost_bundle_from_the_leader() {
     let direct = time_purchases(Fixture::start().await, Some(Duration::from_millis(1))).await;
     for delay in [Some(Duration::from_millis(500)), None] {
-        let added = time_purchases(Fixture::start().await, delay).await.saturating_sub(direct);
-        // The lower bound shows that the appends did refer to bundles.
-        assert!((5..=25).contains(&added.as_millis()), "{added:?} with a delay of {delay:?}");
+        let delayed = time_purchases(Fixture::start().await, delay).await;
+        let added_ms = [0, 1].map(|index| delayed[index].saturating_sub(direct[index]).as_millis());
+        // The lower bound shows that all appends did refer to bundles.
+        assert!(added_ms[0] >= 5 && added_ms[1] <= 25, "{added_ms:?} with a delay of {delay:?}");
     }
 }

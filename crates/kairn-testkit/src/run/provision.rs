@@ -71,7 +71,13 @@ impl Authorities {
         let client = self.get_client(&command);
         let result = match sequence {
             Some(sequence) => client.execute_with_sequence(&command, sequence).await,
-            None => client.execute(&command).await,
+            None => loop {
+                match client.execute(&command).await {
+                    // A restore rejects a command that was in flight, and its sender repeats it.
+                    Err(ClientError::Rejected(Rejection::WrongHistoryEpoch)) => {}
+                    result => break result,
+                }
+            },
         };
         let outcome = match result {
             Err(ClientError::Rejected(rejection)) => Outcome::Rejected(rejection),

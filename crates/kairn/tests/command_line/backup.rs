@@ -145,6 +145,36 @@ fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
 }
 
 #[test]
+fn a_deposit_that_runs_across_a_restore_does_not_credit_the_new_owner_of_a_member_id() {
+    let bics = ["AAAADEFF", "BBBBDEFF"];
+    let mut workspace = Workspace::start_trading_network("");
+    workspace.get_text("backup backup");
+    let admit_member = |workspace: &Workspace, bic: &str| {
+        workspace.get_text(&format!("keygen {bic} --bic {bic}"));
+        workspace.get_text(&format!("operator admit-member {bic}/admission.toml"));
+    };
+    admit_member(&workspace, bics[0]);
+    // The command waits for this lock after it has resolved the BIC.
+    let journal = fs::File::create(workspace.get_path("journal")).unwrap();
+    journal.lock().unwrap();
+    let deposit = format!("deposit {} EUR 777 --journal journal --timeout-ms 60000", bics[0]);
+    let mut command = workspace.create_command(&deposit);
+    let process = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    wait_for_condition("the command does not open its journal", || {
+        let mut descriptors = fs::read_dir(format!("/proc/{}/fd", process.id())).unwrap().flatten();
+        descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|path| path.ends_with("journal")))
+    });
+    start_restored_cluster(&mut workspace);
+    workspace.wait_for_replicas(3);
+    admit_member(&workspace, bics[1]);
+    journal.unlock().unwrap();
+    let output = process.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8(output.stderr).unwrap().contains("restored"));
+    assert_eq!(workspace.get_json("supply")["assets"][0]["supply"], "10000");
+}
+
+#[test]
 fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
     let (bics, isins) = (["AAAADEFF", "BBBBDEFF"], ["US88160R1014", "US0231351067"]);
     let mut workspace = Workspace::start_trading_network_with_rules(3);

@@ -12,6 +12,7 @@ use std::{
 
 use kairn_platform::Environment;
 use kairn_protocol::TradeDate;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 pub const BUYER: &str = "BUYRDEFF";
@@ -150,6 +151,10 @@ impl Workspace {
         node.wait().unwrap();
     }
 
+    pub fn pause_node(&self, name: &str) {
+        kill_process(Pid::from_child(&self.nodes[name]), Signal::STOP).unwrap();
+    }
+
     pub fn start_replica(&mut self, id: usize) {
         self.start_node(&format!("replicas/{id}"), "replica");
     }
@@ -184,7 +189,7 @@ impl Workspace {
         Self::start_configured_network(|_| {})
     }
 
-    fn start_configured_network(configure: impl FnOnce(&Self)) -> Self {
+    pub fn start_configured_network(configure: impl FnOnce(&Self)) -> Self {
         let mut workspace = Self::new();
         workspace.create_network(3);
         configure(&workspace);

@@ -41,3 +41,16 @@ fn members_follow_the_admission_draining_and_removal_of_a_gateway() {
     workspace.wait_for_trade_status("direct", "settled");
     workspace.get_text("audit");
 }
+
+#[test]
+fn a_drain_does_not_undo_a_concurrent_removal() {
+    let workspace = Workspace::start_network();
+    let key = workspace.generate_key("gateway");
+    workspace.get_text(&format!("operator add-gateway --id 1 --public-key {key} --address a:1"));
+    // A silent replica delays any read that waits for all of them.
+    workspace.pause_node("replicas/3");
+    let mut drain = workspace.create_command("operator drain-gateway 1").spawn().unwrap();
+    workspace.wait_until("operator remove-gateway 1", |_| true);
+    drain.wait().unwrap();
+    workspace.expect_error("directory --key network/gateway/key.pem", 1, "not admitted");
+}

@@ -74,7 +74,7 @@ fn choose_default_role(
 async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()> {
     let file = args.file.as_deref().map(InputFile::load).transpose()?;
     let role = choose_default_role(&args, file.as_ref())?;
-    let client = args.session.create_client(role)?;
+    let client = args.session.create_client(role)?.bind_to_current_state().await?;
     let principal = client.get_principal().await?;
     let Principal::Issuer(issuer) = principal else {
         bail!("only an issuer can deposit, and the key is that of {principal}");
@@ -103,6 +103,7 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let create_client = args.session.load_client_factory(&key_file)?;
     let journal_file = args.journal.unwrap_or_else(|| key_file.with_file_name(journal_name));
     let mut sender = Sender::new(&client, directory.clone(), create_client, &journal_file).await?;
+    sender.is_identified_by_sequence = args.sequence.is_some() && !has_references;
     let command_count = deposits.len().div_ceil(sender.get_rows_per_command());
     let sequence = match args.sequence {
         Some(sequence) => sequence,
@@ -115,6 +116,13 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
                 "reference {:?} was already used with another member, asset or amount",
                 deposits[sender.finished_count + *row as usize].reference
             ),
+            Some(ClientError::Rejected(rejection @ Rejection::SequenceReused { .. })) => format!(
+                "{rejection}; if the first run preceded a restore or an upgrade, it may have \
+                 applied, so repeat it without --sequence"
+            ),
+            Some(ClientError::Rejected(Rejection::WrongHistoryEpoch)) => {
+                return Err(error.context("the network was restored while the command ran"));
+            }
             Some(ClientError::Rejected(rejection)) => {
                 rejection.describe(|asset| directory.get_asset_name(asset), None)
             }

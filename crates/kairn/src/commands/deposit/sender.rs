@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use anyhow::Context;
 use kairn_client::{Client, ClientError, Directory};
 use kairn_protocol::{
-    Command, RULES_4, Receipt, ReferencedDeposit, Rejection,
+    Command, Outcome, RULES_4, Receipt, ReferencedDeposit, Rejection,
     limits::{MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_DEPOSIT_REFERENCE_BYTES},
 };
 
@@ -22,6 +22,8 @@ pub(super) struct Sender<'a> {
     journal: Option<Journal>,
     /// No command from this sequence on had applied before this run.
     first_free_sequence: u64,
+    /// Whether only `--sequence` says which earlier deposit this one repeats.
+    pub(super) is_identified_by_sequence: bool,
     /// The number of leading rows that are known to be credited, now or earlier.
     pub(super) finished_count: usize,
     /// The indexes of the rows that had been credited earlier.
@@ -49,6 +51,7 @@ impl<'a> Sender<'a> {
             has_ledger_references,
             journal,
             first_free_sequence: client.get_identity().await?.next_sequence,
+            is_identified_by_sequence: false,
             finished_count: 0,
             duplicate_indexes: Vec::new(),
         })
@@ -72,6 +75,16 @@ impl<'a> Sender<'a> {
             self.finished_count += chunk.len();
         }
         Ok(())
+    }
+
+    /// The ledger's references make a new sequence safe.
+    fn may_change_sequence(&self, rejection: &Rejection) -> bool {
+        self.has_ledger_references
+            && match rejection {
+                Rejection::SequenceOutsideWindow { .. } => true,
+                Rejection::SequenceReused { .. } => !self.is_identified_by_sequence,
+                _ => false,
+            }
     }
 
     /// Returns the indexes of the rows that a command with another sequence had credited.
@@ -99,7 +112,12 @@ impl<'a> Sender<'a> {
             }
             None => Command::DepositOnce(rows),
         };
-        let mut result = self.client.execute_with_sequence(&command, sequence).await;
+        let mut result = match self.client.submit_with_sequence(&command, sequence).await? {
+            Outcome::Rejected(rejection) if self.may_change_sequence(&rejection) => {
+                self.client.execute(&command).await
+            }
+            outcome => Client::convert_outcome(outcome, sequence),
+        };
         if let Err(ClientError::Rejected(Rejection::ReferenceReused { row })) = &mut result {
             *row = indexes[*row as usize] as u32;
         }

@@ -6,11 +6,13 @@ use anyhow::{Context, bail, ensure};
 use kairn_api::load_toml;
 use kairn_client::{Client, Directory, DirectoryCache};
 use kairn_protocol::{
-    AuditorId, Command, IssuerId, Receipt, limits::MAX_COMMAND_ITEMS, normalize_bic, parse_isin,
+    AuditorId, BatchId, Command, IssuerId, RULES_4, Receipt, limits::MAX_COMMAND_ITEMS,
+    normalize_bic, parse_isin,
 };
 use kairn_table::Row;
 use serde_json::json;
 
+use super::rules::find_last_activation;
 use crate::{
     commands::keygen::AdmissionRequest,
     input::{FileArgs, InputFile, Record, Terms},
@@ -138,6 +140,21 @@ impl Record for Listing {
     fn get_terms(&self) -> Terms<'_> {
         Terms { asset: Some(&self.isin), issuer: Some(self.issuer), ..Terms::default() }
     }
+}
+
+/// An activation does not wait for a suspended member, and a node stops at an event of newer rules.
+pub async fn check_member_rules(client: &Client, bic: &str) -> anyhow::Result<()> {
+    let Some((BatchId(1..), version)) = find_last_activation(client).await? else { return Ok(()) };
+    let directory = DirectoryCache::default().refresh(client).await?;
+    let member = resolve_member(&directory, bic)?;
+    ensure!(
+        version < RULES_4
+            || !directory.is_suspended(member)
+            || client.get_node(member).await?.reported_rules >= version,
+        "{bic} has not reported rules {version}, and an older node stops under them; upgrade and \
+         start its node first, or pass --force"
+    );
+    Ok(())
 }
 
 pub async fn set_suspended(

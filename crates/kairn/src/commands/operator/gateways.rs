@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
-use futures::future::join_all;
+use anyhow::{Context, bail};
+use futures::future::{join_all, select_ok};
 use kairn_api::validate_address;
 use kairn_client::Client;
 use kairn_protocol::{Answer, Command, GatewayId, GatewayInfo, GatewayView, PublicKey, Query};
@@ -43,7 +43,8 @@ pub async fn run(client: &Client, command: GatewayCommand, output: Output) -> an
             (id, "admitted", Command::SetGateway(info))
         }
         GatewayCommand::Drain { id } => {
-            let gateway = list_gateways(client).await.into_iter().find(|it| it.info.id.0 == id);
+            let gateway =
+                list_current_gateways(client).await?.into_iter().find(|it| it.info.id.0 == id);
             let info = gateway.with_context(|| format!("no replica lists gateway {id}"))?.info;
             (id, "draining", Command::SetGateway(GatewayInfo { is_draining: true, ..info }))
         }
@@ -54,6 +55,21 @@ pub async fn run(client: &Client, command: GatewayCommand, output: Output) -> an
     super::rules::require_rules_4(client, |_| false).await?;
     client.execute(&command).await?;
     output.print(&json!({ "id": id }), || format!("{verb} gateway {id}"))
+}
+
+/// Unlike [`list_gateways`], it is linearizable. Draining a gateway that was removed would admit it again.
+async fn list_current_gateways(client: &Client) -> anyhow::Result<Vec<GatewayView>> {
+    let queries = client.list_replicas().into_iter().map(|replica| {
+        Box::pin(async move {
+            let client = client.with_replica(replica.id);
+            client.get_identity().await?;
+            match client.query(&Query::Gateways).await? {
+                Answer::Gateways(views) => Ok(views),
+                _ => bail!("the replica answered another query"),
+            }
+        })
+    });
+    Ok(select_ok(queries).await?.0)
 }
 
 /// Returns the gateways that any replica lists, each with a status if any replica has one.

@@ -53,7 +53,12 @@ enum OnlineCommand {
     /// Reject a member's new trades, and keep its pending ones out of the batches
     Suspend { bic: String },
     /// End a member's suspension
-    Reinstate { bic: String },
+    Reinstate {
+        bic: String,
+        /// Proceed even if the member's node has not reported the newest activated rules
+        #[arg(long)]
+        force: bool,
+    },
     /// Show the network's parameters, or change those that are given
     Parameters(rules::ParametersArgs),
     /// Start or move the batch schedule. No batch closes before the first such command
@@ -93,7 +98,7 @@ async fn run_online(
     output: Output,
 ) -> anyhow::Result<()> {
     use OnlineCommand::*;
-    let client: &Client = &session.create_client("operator")?;
+    let client: &Client = &session.create_client("operator")?.bind_to_current_state().await?;
     let principal = client.get_principal().await?;
     let is_read = matches!(&command, Backlog | ExportNetwork { .. } | Parameters(_));
     ensure!(
@@ -112,7 +117,12 @@ async fn run_online(
         ListInstruments(args) => admission::list_instruments(client, args, output).await,
         Backlog => backlog::show_backlog(client, output).await,
         Suspend { bic } => admission::set_suspended(client, &bic, true, output).await,
-        Reinstate { bic } => admission::set_suspended(client, &bic, false, output).await,
+        Reinstate { bic, force } => {
+            if !force {
+                admission::check_member_rules(client, &bic).await?;
+            }
+            admission::set_suspended(client, &bic, false, output).await
+        }
         Parameters(args) => rules::update_parameters(client, args, output).await,
         Schedule(args) => rules::set_schedule(client, args, output).await,
         Pause => rules::set_paused(client, true, output).await,

@@ -3,18 +3,23 @@
 use anyhow::{bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::{Client, ClientError};
+use kairn_ledger::validate_parameters;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Command, MemberId, NetworkView, Parameters, RULES_4};
+use kairn_protocol::{
+    Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4, RULES_VERSION,
+    Rejection,
+};
 use serde_json::json;
 
 use crate::{
+    exit::DefiniteFailure,
     output::{Output, format_fields, format_time},
     session::find_network_view,
 };
 
 const MAX_CONCURRENT_QUERIES: usize = 32;
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, PartialEq, clap::Args)]
 pub struct ParametersArgs {
     /// The time between the closes of two batches
     #[arg(long, value_name = "MS")]
@@ -38,7 +43,8 @@ pub struct ParametersArgs {
     /// The age of the oldest trade date that is accepted
     #[arg(long, value_name = "DAYS")]
     retention_days: Option<u16>,
-    /// The most by which one batch advances the ledger's clock
+    /// The most by which one batch advances the ledger's clock. It is at least twice the interval, and
+    /// is raised to that if only the interval is given
     #[arg(long, value_name = "MS")]
     max_clock_step_ms: Option<u64>,
 }
@@ -70,6 +76,7 @@ pub async fn update_parameters(
     output: Output,
 ) -> anyhow::Result<()> {
     let current = get_parameters(client).await?;
+    let min_clock_step_ms = args.batch_interval_ms.unwrap_or(0).saturating_mul(2);
     let parameters = Parameters {
         batch_interval_ms: args.batch_interval_ms.unwrap_or(current.batch_interval_ms),
         funding_timeout_ms: args.funding_timeout_ms.unwrap_or(current.funding_timeout_ms),
@@ -78,10 +85,20 @@ pub async fn update_parameters(
         max_retry_trades: args.max_retry_trades.unwrap_or(current.max_retry_trades),
         max_pending_trades: args.max_pending_trades.unwrap_or(current.max_pending_trades),
         retention_days: args.retention_days.unwrap_or(current.retention_days),
-        max_clock_step_ms: args.max_clock_step_ms.unwrap_or(current.max_clock_step_ms),
+        max_clock_step_ms: args
+            .max_clock_step_ms
+            .unwrap_or(current.max_clock_step_ms.max(min_clock_step_ms)),
     };
-    if parameters != current {
-        client.execute(&Command::SetParameters(parameters.clone())).await?;
+    // Unchanged values are sent too, because that keeps a delayed change from applying.
+    if args != ParametersArgs::default() {
+        validate_parameters(&parameters, RULES_VERSION).map_err(anyhow::Error::msg)?;
+        // The command has every parameter, so it would undo any change since they were read.
+        match client.execute_exclusively(&Command::SetParameters(parameters.clone())).await {
+            Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => {
+                bail!("rejected: another command of the operator applied first; repeat this one")
+            }
+            result => result?,
+        };
     }
     let fields = serde_json::to_value(&parameters)?;
     output.print(&parameters, || {
@@ -159,11 +176,21 @@ async fn list_outdated_members(client: &Client, version: u32) -> Result<Vec<Stri
         .await
 }
 
+/// Returns the first batch and the version of the newest rules, active or not, if the replica tells them.
+pub async fn find_last_activation(client: &Client) -> Result<Option<(BatchId, u32)>, ClientError> {
+    match client.query(&Query::Activations).await {
+        Ok(Answer::Activations(activations)) => Ok(activations.last().copied()),
+        Ok(_) | Err(ClientError::InvalidRequest(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
 pub async fn activate_rules(
     client: &Client,
     ActivateRulesArgs { version, first_batch }: ActivateRulesArgs,
     output: Output,
 ) -> anyhow::Result<()> {
+    let has_explicit_batch = first_batch.is_some();
     let first_batch = match first_batch {
         Some(batch_id) => BatchId(batch_id),
         None => client.get_status().await?.pipeline.collecting_batch().next(),
@@ -181,6 +208,19 @@ pub async fn activate_rules(
         );
     }
     result?;
+    // The ledger keeps an earlier activation of the same version.
+    let activation = find_last_activation(client).await?.filter(|(_, it)| *it == version);
+    let (requested_batch, first_batch) = (first_batch, activation.map_or(first_batch, |it| it.0));
+    if has_explicit_batch && first_batch < requested_batch {
+        let active_version = client.get_network().await?.rules_version;
+        ensure!(
+            version <= active_version,
+            DefiniteFailure(format!(
+                "rules version {version} already applies from batch {first_batch}; to postpone \
+                 it, first run `activate-rules {active_version} --first-batch {first_batch}`"
+            ))
+        );
+    }
     output.print(&json!({ "version": version, "first_batch": first_batch }), || {
         format!("rules version {version} applies from batch {first_batch}")
     })

@@ -1,6 +1,6 @@
 //! The operator pauses settlement, rewinds the clock and activates rules 4.
 
-use std::time::Duration;
+use std::{process::Stdio, time::Duration};
 
 use kairn_api::NetworkConfig;
 use kairn_protocol::DAY_MS;
@@ -8,12 +8,20 @@ use kairn_protocol::DAY_MS;
 use crate::fixture::*;
 
 impl Workspace {
+    fn set_genesis_rules(&self, rules_version: u32) {
+        let path = self.get_path("network/network.toml");
+        let mut network = NetworkConfig::load(&path).unwrap();
+        network.genesis.rules_version = rules_version;
+        network.save(&path).unwrap();
+    }
+
+    pub fn start_network_with_rules(rules_version: u32) -> Self {
+        Self::start_configured_network(|workspace| workspace.set_genesis_rules(rules_version))
+    }
+
     pub fn start_trading_network_with_rules(rules_version: u32) -> Self {
         Self::start_configured_trading_network(|workspace| {
-            let path = workspace.get_path("network/network.toml");
-            let mut network = NetworkConfig::load(&path).unwrap();
-            network.genesis.rules_version = rules_version;
-            network.save(&path).unwrap();
+            workspace.set_genesis_rules(rules_version)
         })
     }
 }
@@ -91,4 +99,55 @@ fn activate_rules_names_the_members_that_have_not_reported() {
         workspace.get_text(&format!("operator suspend {bic}"));
     }
     workspace.get_text("operator activate-rules 4");
+}
+
+#[test]
+fn an_activation_reports_its_true_batch_and_keeps_an_outdated_member_suspended() {
+    let mut workspace = Workspace::start_network_with_rules(3);
+    workspace.start_member(BUYER);
+    workspace.get_text(&format!("operator suspend {SELLER}"));
+    workspace.wait_until("operator activate-rules 4 --first-batch 5", |_| true);
+    let postponement = "operator activate-rules 4 --first-batch 9";
+    workspace.expect_error(postponement, 1, "activate-rules 3 --first-batch 5");
+    workspace.get_text("operator activate-rules 3 --first-batch 5");
+    assert_eq!(workspace.get_json(postponement)["first_batch"], 9);
+    let first_batch = workspace.get_json("operator activate-rules 4")["first_batch"].clone();
+    workspace.start_batches();
+    workspace.wait_until("batch", |batch| batch["certificate"]["result"]["rules_version"] == 4);
+    assert_eq!(workspace.get_json("operator activate-rules 4")["first_batch"], first_batch);
+
+    let reinstatement = format!("operator reinstate {SELLER}");
+    workspace.expect_error(&reinstatement, 1, "has not reported rules 4");
+    workspace.start_member(SELLER);
+    workspace.wait_until(&reinstatement, |_| true);
+}
+
+#[test]
+fn the_clock_step_stays_at_twice_the_interval_under_earlier_rules() {
+    let workspace = Workspace::start_network_with_rules(3);
+    let change = "operator parameters --batch-interval-ms 3600000";
+    workspace.expect_error(&format!("{change} --max-clock-step-ms 3600000"), 1, "7200000");
+    assert_eq!(workspace.get_json(change)["max_clock_step_ms"], 7_200_000);
+}
+
+#[test]
+fn a_change_of_parameters_is_always_sent_and_undoes_no_concurrent_one() {
+    let workspace = Workspace::start_trading_network("");
+    let days = &workspace.get_json("operator parameters --as auditor")["retention_days"];
+    let unchanged = format!("operator parameters --retention-days {days} --as auditor");
+    assert_eq!(workspace.run_command(&unchanged).status.code(), Some(1));
+    for trial in 0..20 {
+        let changes = [("retention_days", 10 + trial), ("funding_timeout_ms", 3_000 + trial)];
+        let processes = changes.map(|(name, value)| {
+            let arguments = format!("operator parameters --{} {value}", name.replace('_', "-"));
+            let mut command = workspace.create_command(&arguments);
+            command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+        });
+        let successes = processes.map(|mut process| process.wait().unwrap().success());
+        assert!(successes.contains(&true));
+        let parameters = workspace.get_json("operator parameters");
+        for ((name, value), is_success) in changes.into_iter().zip(successes) {
+            assert_eq!(parameters[name] == value, is_success, "{name} in trial {trial}");
+        }
+    }
 }
