@@ -299,7 +299,7 @@ pub struct BatchTimings {
 pub struct BatchView {
     pub batch_id: BatchId,
     pub positions_digest: Digest,
-    /// Present once funding has closed.
+    /// Present once the batch has settled. Release 0.5.0 also sends its own, uncertified result.
     pub settlement_digest: Option<Digest>,
     /// Present once the batch has settled.
     pub certificate: Option<Certificate>,

@@ -5,14 +5,22 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kairn_protocol::{LogIndex, Principal, PublicKey, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::to_unavailable;
+use super::{
+    page_budget::{PageBudget, PageReservation},
+    to_unavailable,
+    trade_status::UnfinishedSearches,
+};
 use crate::node::Node;
 
 /// An auditor may follow every member's stream; a member needs a few.
 const MAX_AUDITOR_CALLS: usize = 4096;
 const MAX_CALLS: usize = 256;
+/// The sum, over one principal's streams, of each one's largest page.
+const MAX_AUDITOR_PAGE_BYTES: usize = 256 << 20;
+const MAX_PAGE_BYTES: usize = 16 << 20;
 /// A submit stream can hold an incomplete message of 4 MiB, so it counts as this many calls.
 const SUBMIT_STREAM_CALLS: u32 = 8;
 /// The reads of the disk or of a stage that one principal, and all together, may run at a time.
@@ -20,11 +28,16 @@ const MAX_READS_PER_PRINCIPAL: usize = 2;
 const MAX_READS: usize = 32;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// One principal's permits for open calls, and for reads.
-type PrincipalLimits = (Arc<Semaphore>, Arc<Semaphore>);
+/// What one principal's calls share.
+struct PrincipalLimits {
+    calls: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+    pages: Arc<PageBudget>,
+    searches: UnfinishedSearches,
+}
 
 pub(super) struct CallLimits {
-    principals: Mutex<BTreeMap<Principal, PrincipalLimits>>,
+    principals: Mutex<BTreeMap<Principal, Arc<PrincipalLimits>>>,
     reads: Arc<Semaphore>,
 }
 
@@ -39,7 +52,9 @@ pub(super) struct Access {
     pub node: Arc<Node>,
     pub principal: Principal,
     pub key: PublicKey,
-    read_limits: [Arc<Semaphore>; 2],
+    pub pages: PageReservation,
+    own_limits: Arc<PrincipalLimits>,
+    shared_reads: Arc<Semaphore>,
     call_permit: OwnedSemaphorePermit,
 }
 
@@ -85,21 +100,32 @@ impl Access {
             pass_read_barrier(node).await?;
         }
         let principal = find_principal().ok_or_else(|| reject_key(key))?;
-        let max_calls =
-            if matches!(principal, Principal::Auditor(_)) { MAX_AUDITOR_CALLS } else { MAX_CALLS };
-        let create_limits = || {
-            (Arc::new(Semaphore::new(max_calls)), Arc::new(Semaphore::new(MAX_READS_PER_PRINCIPAL)))
+        let (max_calls, max_page_bytes) = match principal {
+            Principal::Auditor(_) => (MAX_AUDITOR_CALLS, MAX_AUDITOR_PAGE_BYTES),
+            _ => (MAX_CALLS, MAX_PAGE_BYTES),
         };
-        let (calls, reads) =
+        let create_limits = || {
+            Arc::new(PrincipalLimits {
+                calls: Arc::new(Semaphore::new(max_calls)),
+                reads: Arc::new(Semaphore::new(MAX_READS_PER_PRINCIPAL)),
+                pages: Arc::new(PageBudget::new(max_page_bytes)),
+                searches: UnfinishedSearches::default(),
+            })
+        };
+        let own_limits =
             limits.principals.lock().entry(principal).or_insert_with(create_limits).clone();
-        let call_permit = calls
+        let call_permit = own_limits
+            .calls
+            .clone()
             .try_acquire_owned()
             .map_err(|_| to_unavailable(format!("{principal} has {max_calls} calls open")))?;
         Ok(Self {
             node: node.clone(),
             principal,
             key,
-            read_limits: [reads, limits.reads.clone()],
+            pages: PageReservation::new(own_limits.pages.clone()),
+            own_limits,
+            shared_reads: limits.reads.clone(),
             call_permit,
         })
     }
@@ -123,6 +149,10 @@ impl Access {
     pub fn check_key(&self) -> Result<(), Status> {
         let is_key_current = self.node.directory.read().get_key(self.principal) == Some(self.key);
         if is_key_current { Ok(()) } else { Err(reject_key(self.key)) }
+    }
+
+    pub fn get_searches(&self) -> &UnfinishedSearches {
+        &self.own_limits.searches
     }
 
     pub fn is_auditor(&self) -> bool {
@@ -169,24 +199,36 @@ impl Access {
         read: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
         let accepted_trade_count = self.node.admission_progress.borrow().accepted_trade_count;
-        self.run_read_after(self.node.read_pacer.wait_for_budget(accepted_trade_count), read).await
+        let node = self.node.clone();
+        let delay = async move { node.read_pacer.wait_for_budget(accepted_trade_count).await };
+        self.run_read_after(delay, read).await
     }
 
     /// `delay` starts within the principal's own limit, so that one principal cannot fill its queue.
     async fn run_read_after<T: Send + 'static>(
         &self,
-        delay: impl Future<Output = ()>,
+        delay: impl Future<Output = ()> + Send + 'static,
         read: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
-        let [own_limit, shared_limit] = self.read_limits.clone();
-        let own_permit = own_limit.acquire_owned().await;
-        delay.await;
-        let permits = (own_permit, shared_limit.acquire_owned().await);
-        self.node
-            .run_blocking(move |node| {
+        let (node, own_limit, shared_limit) =
+            (self.node.clone(), self.own_limits.reads.clone(), self.shared_reads.clone());
+        // A task, because a response that its client does not read is not polled, and would keep
+        // its turn in the shared queues.
+        let task = tokio::spawn(async move {
+            let own_permit = own_limit.acquire_owned().await;
+            delay.await;
+            let permits = (own_permit, shared_limit.acquire_owned().await);
+            let read_with_permits = move |node: &Node| {
                 let _permits = permits;
                 read(node)
-            })
-            .await
+            };
+            node.run_blocking(read_with_permits).await
+        });
+        match AbortOnDropHandle::new(task).await.map_err(|error| error.try_into_panic()) {
+            Ok(value) => value,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and will drop this future.
+            Err(Err(_)) => std::future::pending().await,
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Reads of settled history: whole chunks for auditors, and single events for queries.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use futures::StreamExt;
 use kairn_api::proto::HistoryPage;
@@ -10,7 +10,7 @@ use kairn_protocol::{
 };
 use tonic::Status;
 
-use super::{ResponseStream, access::Access, subscribe::PAGE_BYTES, to_unavailable};
+use super::{ResponseStream, access::Access, page_budget::PAGE_BYTES, to_unavailable};
 use crate::node::Node;
 
 /// Streams every stream of one settled batch's chunk.
@@ -35,18 +35,21 @@ pub(super) async fn stream_chunk(
         .map_err(to_unavailable)?;
     let cursors: VecDeque<_> =
         chunk.list_streams().into_iter().map(|stream| (stream, chunk.get_after_index())).collect();
+    let access = Arc::new(access);
     let pages = futures::stream::try_unfold(
         (access, chunk, cursors),
         async |(access, chunk, mut cursors)| {
             let Some((stream, after_index)) = cursors.pop_front() else { return Ok(None) };
-            let reader = chunk.clone();
-            let page = access
-                .run_history_read(move |node| {
-                    node.history.read_chunk(&reader, stream, after_index, PAGE_BYTES)
-                })
-                .await
-                .map_err(to_unavailable)?;
-            access.node.read_pacer.charge_bytes(page.frames.len());
+            let (reader, caller) = (chunk.clone(), access.clone());
+            // The page is counted at once, because the client may have stopped reading.
+            let read = move |node: &Node| {
+                let max_bytes = caller.pages.get_page_bytes();
+                let page = node.history.read_chunk(&reader, stream, after_index, max_bytes);
+                let page = page.map_err(to_unavailable)?;
+                node.read_pacer.charge_bytes(page.frames.len());
+                caller.pages.reserve_page(page.frames.len()).map(|()| page)
+            };
+            let page = access.run_history_read(read).await?;
             access.check_key()?;
             if page.through_index < chunk.get_through_index() {
                 cursors.push_front((stream, page.through_index));

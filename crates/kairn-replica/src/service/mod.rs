@@ -6,9 +6,11 @@ mod checkpoints;
 mod gateway;
 mod guard;
 mod history;
+mod page_budget;
 mod query;
 mod submit;
 mod subscribe;
+mod trade_status;
 
 use std::{fmt::Display, sync::Arc};
 

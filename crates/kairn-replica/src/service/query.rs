@@ -5,12 +5,13 @@ mod issuer;
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
     Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
-    ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeNumber, TradeStatus,
-    TradeView,
+    ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
 };
 use tonic::Status;
 
-use super::{access::Access, history, to_invalid_argument, to_unavailable};
+use super::{
+    access::Access, history, to_invalid_argument, to_unavailable, trade_status::find_trade_status,
+};
 use crate::{durability, node::Node, readiness};
 
 pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer, Status> {
@@ -191,7 +192,12 @@ async fn find_batch(access: &Access, batch_id: BatchId) -> Result<Option<BatchVi
     }
     // A report names the excluded members and their shortfalls.
     let may_read_report = may_read_reports(access);
-    Ok(view.map(|view| BatchView { report: view.report.filter(|_| may_read_report), ..view }))
+    Ok(view.map(|view| BatchView {
+        // Until a majority has signed it, the digest is only this replica's result.
+        settlement_digest: view.settlement_digest.filter(|_| view.certificate.is_some()),
+        report: view.report.filter(|_| may_read_report),
+        ..view
+    }))
 }
 
 async fn find_request(access: &Access, key: Digest) -> Result<Option<RequestView>, Status> {
@@ -236,36 +242,11 @@ async fn find_trade(
     };
     // After the lookup, so that `Settlement` has seen the trade that it found.
     access.synchronize_settlement().await?;
-    let status =
-        access.run_history_read(move |node| find_trade_status(node, party, record.number)).await?;
+    let status = find_trade_status(access, party, record.number).await?;
     Ok(Some(TradeView {
         number: record.number,
         buyer: record.buyer,
         seller: record.seller,
         status,
     }))
-}
-
-/// Follows a trade through `party`'s statements, from the batch that acknowledged it.
-fn find_trade_status(
-    node: &Node,
-    party: MemberId,
-    number: TradeNumber,
-) -> Result<TradeStatus, Status> {
-    if node.settlement.lock().is_trade_pending(number) {
-        return Ok(TradeStatus::Pending);
-    }
-    let mut batch_id = number.batch_id();
-    while let Some(certified) = history::find_statement(node, party, batch_id)? {
-        let statement = certified.open_statement(party).map_err(to_unavailable)?;
-        if statement.cancelled.contains(number) {
-            return Ok(TradeStatus::Cancelled(batch_id));
-        }
-        let is_in_batch = batch_id == number.batch_id() || statement.retried.contains(number);
-        if is_in_batch && !statement.rolled.iter().any(|(_, numbers)| numbers.contains(number)) {
-            return Ok(TradeStatus::Settled(batch_id));
-        }
-        batch_id = batch_id.next();
-    }
-    Err(to_unavailable(format!("this replica's history has no outcome of trade {number}")))
 }

@@ -17,7 +17,6 @@ use crate::node::Node;
 /// delayed.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-pub(super) const PAGE_BYTES: usize = 1 << 20;
 
 struct Subscription {
     access: Arc<Access>,
@@ -59,17 +58,21 @@ pub(super) fn open_stream(
 impl Subscription {
     /// Returns an empty page if a heartbeat is due first. The read then keeps its turn in the pacer.
     async fn read_next_page(&mut self) -> Result<HistoryPage, Status> {
-        let (stream, cursor) = (self.stream, self.cursor);
+        let (stream, cursor, max_bytes) =
+            (self.stream, self.cursor, self.access.pages.get_page_bytes());
         if self.disk_read.is_none()
-            && let Some(page) = self.access.node.history.read_recent(stream, cursor, PAGE_BYTES)
+            && let Some(page) = self.access.node.history.read_recent(stream, cursor, max_bytes)
         {
-            return Ok(page);
+            return self.access.pages.reserve_page(page.frames.len()).map(|()| page);
         }
         let disk_read = self.disk_read.get_or_insert_with(|| {
             let access = self.access.clone();
-            let read = move |node: &Node| read_page(node, stream, cursor, PAGE_BYTES);
-            // A task, because a client that stops reading must not block the pacer's queue.
-            AbortOnDropHandle::new(tokio::spawn(async move { access.run_history_read(read).await }))
+            // A task, so that the page is counted even if the client has stopped reading.
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let read = move |node: &Node| read_page(node, stream, cursor, max_bytes);
+                let page = access.run_history_read(read).await?;
+                access.pages.reserve_page(page.frames.len()).map(|()| page)
+            }))
         });
         let Ok(result) = tokio::time::timeout(HEARTBEAT_INTERVAL, disk_read).await else {
             return Ok(HistoryPage { frames: Vec::new(), through_index: cursor });

@@ -108,7 +108,7 @@ fn open_trade_index(
     Ok(TradeIndex::open(
         environment,
         store,
-        TradeIndexOptions { run_bits: tuning.index_run_bits },
+        TradeIndexOptions { run_bits: tuning.index_run_bits, ..TradeIndexOptions::default() },
         files,
     )?)
 }

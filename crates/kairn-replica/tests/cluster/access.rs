@@ -193,3 +193,76 @@ async fn operator_reads_only_the_reported_rules_of_a_node() {
     let answer = fixture.members[1].get_node(member).await;
     assert!(matches!(answer, Err(ClientError::PermissionDenied(_))), "{answer:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_history_call_blocks_no_other_reader() {
+    let mut fixture = Fixture::start().await;
+    // Each member has a page in each batch, and 256 pages fill the window.
+    let admissions = (0..300u32).map(|index| {
+        let letters = [index / 26, index % 26].map(|it| char::from(b'A' + it as u8));
+        let bic = format!("ZZ{}DEFF", String::from_iter(letters));
+        let [key, recovery_key] =
+            ["key", "recovery"].map(|it| derive_key(&format!("{bic}-{it}")).public_key());
+        MemberAdmission { bic, key, recovery_key }
+    });
+    fixture.operator.execute(&Command::AdmitMembers(admissions.collect())).await.unwrap();
+    let batch_id = fixture.purchase("first").await.batch_id();
+    fixture.wait_for_batch(ReplicaId(1), batch_id).await;
+    let mut client = create_settlement_client(create_channel(&fixture, "auditor"));
+    let request = proto::ReadHistoryRequest { batch_id: batch_id.0 };
+    let _unread = client.read_history(request).await.unwrap();
+    // Reads are paced only while trades arrive.
+    for index in 0..40 {
+        fixture.purchase(&format!("T{index}")).await;
+        sleep_ms(100).await;
+    }
+    let member = fixture.members[0].with_replica(ReplicaId(1));
+    assert!(member.get_statement(batch_id, MemberId(0)).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_one_party_are_limited_in_bytes() {
+    let mut fixture = Fixture::start().await;
+    for group in 0..6 {
+        let ids: Vec<_> = (0..4_000).map(|index| format!("{group}{index:040}")).collect();
+        fixture.members[0].execute(&build_purchases(&ids)).await.unwrap();
+    }
+    let batch_id = fixture.purchase("last").await.batch_id();
+    fixture.wait_for_batch(ReplicaId(1), batch_id).await;
+    let mut client = create_settlement_client(create_channel(&fixture, "BBBBDEFF"));
+    let request =
+        proto::SubscribeRequest { stream: StreamId::from(MemberId(1)).0, ..Default::default() };
+    let (mut streams, mut byte_count) = (Vec::new(), 0);
+    for _ in 0..150 {
+        let mut stream = client.subscribe(request.clone()).await.unwrap().into_inner();
+        let mut max_page_bytes = 0;
+        while max_page_bytes < 100_000
+            && let Ok(Some(page)) = stream.message().await
+        {
+            max_page_bytes = max_page_bytes.max(page.frames.len());
+        }
+        byte_count += if max_page_bytes < 100_000 { 0 } else { max_page_bytes };
+        streams.push(stream);
+    }
+    assert!((8 << 20..18 << 20).contains(&byte_count), "{byte_count}");
+    let member = fixture.members[0].with_replica(ReplicaId(1));
+    member.subscribe(MemberId(0).into(), 0).next_page().await.unwrap();
+    drop(streams);
+    sleep_ms(2_000).await;
+    let page = client.subscribe(request).await.unwrap().into_inner().message().await;
+    assert!(page.unwrap().unwrap().frames.len() > 100_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_has_no_settlement_digest_before_its_certificate() {
+    let (mut fixture, replica) = (Fixture::start().await, ReplicaId(1));
+    let faults = kairn_replica::Faults { delay_settle: true, ..Default::default() };
+    fixture.cluster.set_faults(fixture.find_leader().await, &faults);
+    sleep_ms(100).await;
+    let status = fixture
+        .wait_for_status(replica, |it| it.pipeline.last_closed > it.pipeline.last_settled)
+        .await;
+    let batch = fixture.operator.with_replica(replica).get_batch(status.pipeline.last_closed).await;
+    let batch = batch.unwrap().unwrap();
+    assert_eq!((batch.settlement_digest, batch.certificate), (None, None));
+}

@@ -201,3 +201,14 @@ async fn quarantine_is_removed_once_the_replica_is_rebuilt() {
     sleep_ms(2_000).await;
     assert!(list_files_named(&disk, "quarantine").is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K34")]
+async fn loss_of_every_disk_and_marker_starts_no_new_network() {
+    let mut fixture = Fixture::start().await;
+    fixture.wait_for_batch(ReplicaId(1), BatchId(2)).await;
+    (1..=5).for_each(|id| fixture.cluster.replace_disk(ReplicaId(id), None));
+    fixture.cluster.start_all();
+    let operator = create_client(&mut fixture.cluster, "operator");
+    assert!(operator.get_identity().await.is_err(), "known issue K34: an empty network serves");
+}

@@ -277,18 +277,48 @@ impl DateIndex {
         }
     }
 
-    pub(super) fn compute_checksum(&self) -> Result<IndexChecksum> {
-        let _deltas = self.deltas.lock();
-        let mut checksum = IndexChecksum::default();
-        let mut add_entry =
-            |entry: &Entry| checksum.add_record(decode_key(entry), &decode_record(entry));
+    /// Passes all entries to `consume`, those of one run or memtable at a time.
+    fn scan_entries(&self, mut consume: impl FnMut(&[Entry]) -> Result<()>) -> Result<()> {
+        let (_deltas, mut entries) = (self.deltas.lock(), Vec::new());
         for run in &self.runs.read().runs {
-            run.scan_entries(&mut add_entry)?;
+            entries.clear();
+            run.scan_entries(|entry| entries.push(*entry))?;
+            consume(&entries)?;
         }
-        for memtable in self.memtables.read().iter() {
-            memtable.read().entries.iter().for_each(&mut add_entry);
-        }
+        self.memtables.read().iter().try_for_each(|memtable| consume(&memtable.read().entries))
+    }
+
+    pub(super) fn compute_checksum(&self) -> Result<IndexChecksum> {
+        let mut checksum = IndexChecksum::default();
+        self.scan_entries(|entries| {
+            entries.iter().for_each(|it| checksum.add_record(decode_key(it), &decode_record(it)));
+            Ok(())
+        })?;
         Ok(checksum)
+    }
+
+    pub(super) fn get_run_bits(&self) -> u32 {
+        self.layout.run_bits
+    }
+
+    pub(super) fn count_runs(&self) -> usize {
+        self.runs.read().runs.len()
+    }
+
+    /// Returns an index of the same entries, whose runs have `2^run_bits` of them.
+    pub(super) fn rewrite_runs(
+        &self,
+        run_bits: u32,
+        store: &SnapshotStore,
+        spare: &SpareBuffers,
+    ) -> Result<Self> {
+        let index = Self::new(self.date, Layout { run_bits, ..self.layout });
+        self.scan_entries(|entries| {
+            let records = entries.iter().map(|it| (self.date, decode_key(it), decode_record(it)));
+            index.insert(&records.collect::<Vec<_>>(), spare);
+            index.write_next_run(store, spare)
+        })?;
+        Ok(index)
     }
 
     pub(super) fn checkpoint(self: &Arc<Self>) -> DateCheckpoint {

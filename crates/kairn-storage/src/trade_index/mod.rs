@@ -45,6 +45,9 @@ const MAX_FULL_MEMTABLES: usize = 8;
 const MAX_OPEN_THREADS: usize = 3;
 /// Nearly all new trades have one of the newest two dates.
 const ACTIVE_DATE_COUNT: usize = 2;
+/// Smaller runs are rewritten as their date grows. With this size, 25 million trades take 381 files.
+const MIN_LARGE_RUN_BITS: u32 = 16;
+const RUN_BITS_INCREMENT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TradeIndexOptions {
@@ -52,11 +55,13 @@ pub struct TradeIndexOptions {
     /// 20 halves the files, and needs about 200 MiB more than the default of 19 for a window of seven
     /// dates (`journal/deduplication.md`).
     pub run_bits: u32,
+    /// A date with this many small runs is rewritten with larger ones, because each run keeps a file open.
+    pub max_small_runs: usize,
 }
 
 impl Default for TradeIndexOptions {
     fn default() -> Self {
-        Self { run_bits: 19 }
+        Self { run_bits: 19, max_small_runs: 128 }
     }
 }
 
@@ -221,6 +226,7 @@ impl TradeIndex {
         for records in records.chunk_by(|left, right| left.0 == right.0) {
             let date = records[0].0;
             let index = self.shared.get_date(date).unwrap_or_else(|| self.create_date(date));
+            let index = self.enlarge_runs(date, index)?;
             index.insert(records, &self.shared.spare);
             if index.count_full_memtables() > 0 || self.shared.spare.is_refill_due() {
                 self.worker.wake();
@@ -230,6 +236,26 @@ impl TradeIndex {
             }
         }
         Ok(())
+    }
+
+    /// Rewrites a date with small runs if it has too many, or if another setting of `run_bits`, on
+    /// this node or on the source of its snapshot, has chosen them.
+    fn enlarge_runs(&self, date: TradeDate, index: Arc<DateIndex>) -> Result<Arc<DateIndex>> {
+        let (old_bits, shared) = (index.get_run_bits(), &self.shared);
+        let has_too_many_runs =
+            old_bits < MIN_LARGE_RUN_BITS && index.count_runs() >= self.options.max_small_runs;
+        let run_bits =
+            self.options.run_bits.max(old_bits + u32::from(has_too_many_runs) * RUN_BITS_INCREMENT);
+        if old_bits >= MIN_LARGE_RUN_BITS.min(run_bits) {
+            return Ok(index);
+        }
+        let index = Arc::new(
+            shared.failure.run(|| index.rewrite_runs(run_bits, &shared.store, &shared.spare))?,
+        );
+        let previous = shared.dates.write().insert(date, Arc::clone(&index));
+        shared.dropped_dates.lock().extend(previous);
+        self.worker.wake();
+        Ok(index)
     }
 
     fn create_date(&self, date: TradeDate) -> Arc<DateIndex> {

@@ -11,7 +11,7 @@ use crate::{
     snapshot::{build_snapshot, open_store, run_download},
 };
 
-const SMALL_RUNS: TradeIndexOptions = TradeIndexOptions { run_bits: 6 };
+const SMALL_RUNS: TradeIndexOptions = TradeIndexOptions { run_bits: 6, max_small_runs: usize::MAX };
 
 /// The keys differ in few bits, like keys that a member has searched for, and each is used on both
 /// dates.
@@ -72,7 +72,7 @@ async fn lookups_are_exact_across_memtables_runs_and_locators() {
     for (run_bits, trade_count) in [(6, 70_000), (7, 140_000), (9, 100_000), (17, 400_000)] {
         let environment = create_environment(0).1;
         let store = open_store(&environment).unwrap();
-        let options = TradeIndexOptions { run_bits };
+        let options = TradeIndexOptions { run_bits, ..SMALL_RUNS };
         let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
         for start in (0..trade_count).step_by(1000) {
             // The first date has format 1, and the second format 2.
@@ -259,7 +259,7 @@ async fn no_key_is_missed_while_other_threads_write_runs_and_checkpoints() {
     let directory = tempfile::tempdir().unwrap();
     let environment = Environment::from_system();
     let store = SnapshotStore::open(&environment, directory.path()).unwrap();
-    let options = TradeIndexOptions { run_bits: 13 };
+    let options = TradeIndexOptions { run_bits: 13, ..SMALL_RUNS };
     let mut index = TradeIndex::open(&environment, &store, options, &[]).unwrap();
     std::thread::scope(|scope| {
         for start in (0..200_000u64).step_by(5000) {
@@ -297,4 +297,31 @@ async fn dates_opened_on_threads_stay_exact_after_they_release_memory() {
     index.checkpoint().persist().unwrap();
     insert_trades(&mut index, 300..600).unwrap();
     check_lookups(&index, 0..800, 600).unwrap();
+}
+
+#[tokio::test]
+async fn small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger() {
+    for (run_bits, max_file_count) in [(6, 128), (19, 2)] {
+        let environment = create_environment(0).1;
+        let (store, mut index, _) = open_latest(&environment).unwrap();
+        insert_trades(&mut index, 0..1000).unwrap();
+        publish_checkpoint(&store, index.checkpoint(), 1000).unwrap();
+        let options = TradeIndexOptions { run_bits, ..TradeIndexOptions::default() };
+        let files = store.get_latest().unwrap().index_files;
+        let mut index = TradeIndex::open(&environment, &store, options, &files).unwrap();
+        let (earlier_checkpoint, keys) =
+            (index.checkpoint(), [build_trade(5)].map(|it| (it.0, it.1)));
+        let partial = index.get_reader().start_lookup(&keys).unwrap();
+        (1..60)
+            .for_each(|step| insert_trades(&mut index, step * 1000..step * 1000 + 1000).unwrap());
+        check_contents(&index, 60_000).unwrap();
+        assert_eq!(index.finish_lookup(&keys, partial).unwrap(), [Some(build_trade(5).2)]);
+        let files = earlier_checkpoint.persist().unwrap();
+        check_contents(&TradeIndex::open(&environment, &store, options, &files).unwrap(), 1000)
+            .unwrap();
+        publish_checkpoint(&store, index.checkpoint(), 60_000).unwrap();
+        let file_count = store.get_latest().unwrap().index_files.len();
+        assert!(file_count <= max_file_count, "{file_count} files");
+        check_contents(&open_latest(&environment).unwrap().1, 60_000).unwrap();
+    }
 }

@@ -31,16 +31,18 @@ struct BatchOutput {
 pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
     crate::block_on(async {
         let client = args.session.create_client("operator")?;
-        let view = get_batch(&client, &args).await?;
+        let replica = args.replica.map_or(client.clone(), |id| client.with_replica(ReplicaId(id)));
+        let mut view = get_batch(&replica, &args).await?;
         let has_exclusions = view.report.as_ref().is_some_and(|it| !it.exclusions.is_empty());
         let names = DirectoryCache::default();
         if has_exclusions && !output.is_json {
             names.refresh(&client).await?;
         }
-        let phase = match (&view.settlement_digest, &view.certificate) {
-            (_, Some(_)) => "settled",
-            (Some(_), None) => "settling",
-            (None, None) => "funding",
+        view.settlement_digest = view.certificate.as_ref().map(|it| it.result.compute_digest());
+        let phase = match view.certificate {
+            Some(_) => "settled",
+            None if replica.get_status().await?.pipeline.last_closed >= view.batch_id => "settling",
+            None => "funding",
         };
         let batch = BatchOutput { phase, view };
         output.print(&batch, || format_batch(&batch, &names.get()))
@@ -48,11 +50,11 @@ pub fn run(args: BatchArgs, output: Output) -> anyhow::Result<()> {
 }
 
 async fn get_batch(client: &Client, args: &BatchArgs) -> anyhow::Result<BatchView> {
-    let client = args.replica.map_or(client.clone(), |id| client.with_replica(ReplicaId(id)));
     let batch_id = match args.batch_id {
         Some(batch_id) => BatchId(batch_id),
         None => {
-            let last_settled = client.get_status().await?.pipeline.last_settled;
+            // Unlike the status, the identity is linearizable.
+            let last_settled = client.get_identity().await?.settled_batch;
             ensure!(last_settled >= BatchId::FIRST, "no batch has settled yet");
             last_settled
         }

@@ -139,3 +139,28 @@ fn a_replica_restarts_itself_after_its_executable_was_replaced() {
         workspace.read_file("network/replicas/3/log").matches("startup: started").count() > 1
     });
 }
+
+#[test]
+fn the_last_batch_of_a_slow_replica_is_never_behind_an_earlier_read() {
+    let workspace = start_settling_network(&format!(
+        "fault_injection = {{ control_file = 'faults.toml' }}\n{SMALL_FILE_TUNING}"
+    ));
+    let status =
+        workspace.wait_until("status", |it| it["replicas"][0]["status"]["leader"].is_u64());
+    let leader = status["replicas"][0]["status"]["leader"].as_u64().unwrap();
+    let follower = leader % 3 + 1;
+    let read_last_batch = |id| {
+        let output =
+            workspace.run_command(&format!("batch --replica {id} --json --timeout-ms 2000"));
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).ok()?["batch_id"].as_u64()
+    };
+    // The follower falls behind, and answers until it notices that.
+    let faults = format!("blocked_peers = [{leader}]");
+    workspace.write_file(&format!("network/replicas/{follower}/faults.toml"), &faults);
+    for _ in 0..100 {
+        let (earlier, Some(later)) = (read_last_batch(leader), read_last_batch(follower)) else {
+            return;
+        };
+        assert!(earlier <= Some(later), "batch {later} was read after batch {earlier:?}");
+    }
+}

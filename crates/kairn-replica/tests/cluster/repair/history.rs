@@ -742,3 +742,32 @@ async fn batch_that_the_peers_have_yet_to_verify_is_not_lost() {
     sleep_ms(20_000).await;
     assert!(read_events(&get_disk(&mut fixture, replica), 4) == expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn lookup_of_a_trade_that_waited_needs_none_of_the_batches_between() {
+    let (mut fixture, replica) = (Fixture::start().await, REPLICAS[0]);
+    fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let trade = fixture.purchase("held").await;
+    fixture.members[0].execute(&Command::Hold { trade }).await.unwrap();
+    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    for batch in [20, 40] {
+        fixture.wait_for_batch(replica, BatchId(batch)).await;
+    }
+    fixture.members[0].execute(&Command::Release { trade }).await.unwrap();
+    for batch in [60, 80] {
+        fixture.wait_for_batch(replica, BatchId(batch)).await;
+    }
+    let member = fixture.members[0].with_replica(replica);
+    let get_status = async || {
+        let view = member.get_trade(get_trade_date(), TradeId::new(b"held").unwrap()).await;
+        view.unwrap().unwrap().status
+    };
+    // This search takes two steps.
+    let expected = get_status().await;
+    assert!(matches!(expected, TradeStatus::Settled(BatchId(41..=43))), "{expected:?}");
+    for batch in [10, 36] {
+        REPLICAS.into_iter().for_each(|replica| remove_chunk(&mut fixture, replica, batch));
+    }
+    sleep_ms(2_000).await;
+    assert_eq!(get_status().await, expected);
+}
