@@ -9,7 +9,8 @@ A model testing the clients found it. A row named yesterday's settled trade 1001
 **Fix.** The node also searches the retention window, and fails a row whose id exists on two dates (`api/trade_references.rs`). If the file states any term, the
 command first reads the pending trades, and refuses the file if a column contradicts one. A row without a pending trade is then reported as failed, and not sent.
 
-**Rejected.** Using a `date` column as the trade date, which guesses. Searching the node's archive, which may be pruned.
+**Rejected.** Using a `date` column as the trade date, which guesses. Searching the node's archive, which may be pruned. A `Trade` query for each id and
+date: 100,000 ids took over 60 s on a loaded machine. It remains only for replicas that do not know the new query `TradeDates`, which makes 8,192 look-ups at once.
 
 **Cost.** Queries to the replicas for ids without a date, and one pass over the pending trades for a file with terms.
 

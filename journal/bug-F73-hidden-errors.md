@@ -13,3 +13,13 @@ On a full disk the node stopped with "first_index is 17, expected 0", and no log
 **Fix.** The outbox keeps its first failure, and wakes the periodic flush, which stops the node with that error.
 
 **Test.** `periodic_flush_reports_the_cause_of_an_earlier_failed_write`.
+
+## A failed replay (fixed)
+
+After a malformed row in `events.csv` or `balances.csv`, `replay` exited with 1 and left the previous run's `report.json`.
+
+**Cause.** It loaded the scenario before it prepared the output directory. So did `simulate`.
+
+**Fix.** Both remove the old report first.
+
+**Test.** `malformed_file_is_refused_with_its_name_line_and_cause` now replays into the directory of an earlier run.

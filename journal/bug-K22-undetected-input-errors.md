@@ -13,4 +13,4 @@ The model that wrote the checks of input files recorded four cases in `input-fil
 
 **Cost.** A file with another harmless future date needs `--ignore-column`.
 
-**Test.** `a_column_that_contradicts_its_trade_refuses_the_file`.
+**Tests.** `a_column_that_contradicts_its_trade_refuses_the_file`, and `a_file_that_is_cut_inside_its_last_amount_is_refused_without_a_control_total`, which is expected to fail.

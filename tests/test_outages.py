@@ -73,14 +73,23 @@ class Network(LocalNetwork):
 
 
 @pytest.fixture
-def network(tmp_path):
-    """A provisioned network whose nodes do not run yet."""
+def create_network(tmp_path):
+    """Provisions a network whose nodes do not run yet."""
     network = Network(tmp_path, KAIRN)
-    options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
-    network.provision_ledger()
-    yield network
+
+    def create(replica_count):
+        options = [f"--replicas={replica_count}", "--members=2", "--batch-interval-ms=500"]
+        network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+        network.provision_ledger()
+        return network
+
+    yield create
     network.kill_nodes()
+
+
+@pytest.fixture
+def network(create_network):
+    return create_network(3)
 
 
 def expect_outage(page, text):
@@ -218,6 +227,104 @@ def test_console_says_when_a_default_has_ended(network, page):
     for bic in [BUYER, SELLER]:
         network.run_command("cancel", TRADE_ID, "--as", bic)
     expect(page.locator("#cascade")).to_contain_text("Ended")
+
+
+def record_default_states(page):
+    """Makes the page append each text of the default's badge to `window.defaultStates`."""
+    page.evaluate("""() => {
+        window.defaultStates = [];
+        const record = () => defaultStates.push(document.querySelector("#cascade p").textContent);
+        new MutationObserver(record).observe(document.getElementById("cascade"), {childList: true});
+    }""")
+
+
+def start_overlapping_default(network, page):
+    """Returns the first batch of a default, whose funding outlasts the next batch's freeze."""
+    network.start_nodes()
+    network.open_page(page, CONSOLE)
+    record_default_states(page)
+    network.run_command("operator", "parameters", "--funding-timeout-ms=1200")
+    network.run_command("funding", "stop", "--as", BUYER)
+    network.submit_trade()
+    network.wait_for_batches(8)
+    return network.run_command("trade", TRADE_ID, "--as", BUYER)["acknowledged_batch"]
+
+
+def test_default_has_one_start_and_no_end_while_its_trade_is_unpaid(network, page):
+    first_batch = start_overlapping_default(network, page)
+    network.run_command("operator", "suspend", BUYER)
+    expect(page.locator("#cascade")).to_contain_text(f"{BUYER} is suspended with unsettled trades")
+    states = page.evaluate("defaultStates")
+    # The console lists only the last 60 batches.
+    pattern = f"(Ongoing|Unresolved) since (batch {first_batch} |at least)"
+    assert states[0].startswith(f"Ongoing since batch {first_batch} ")
+    assert all(re.match(pattern, state) for state in states), states
+
+
+def test_start_of_a_default_survives_a_restart_of_the_replica(network, page):
+    for node in REPLICAS:
+        network.set_option(node, "snapshot_interval_batches", "2")
+    first_batch = start_overlapping_default(network, page)
+    banner = page.locator("#problems p", has_text="does not fund").locator("strong")
+    heading = banner.inner_text()
+    network.run_command("operator", "pause")
+    network.stop_node(CONSOLE)
+    network.start_node(CONSOLE, KAIRN)
+    network.wait_for_check(lambda: network.run_command("batch", "--replica=1"))
+    page.reload()
+    expect(page.locator("#cascade")).to_contain_text(f"Ongoing since batch {first_batch} ")
+    network.run_command("operator", "resume")
+    expect(banner).to_have_text(heading)
+
+
+def test_pages_stay_current_during_a_pause(network, page):
+    network.start_nodes()
+    network.submit_trade(amount=2**62, trade_id="two  spaces")
+    network.open_page(page, CONSOLE)
+    expect(page.locator("#member-backlog tbody tr")).to_have_count(2)
+    network.run_command("operator", "pause")
+    expect_outage(page, "settlement is paused")
+    for action, badge_count in [("suspend", 1), ("reinstate", 0)]:
+        network.run_command("operator", action, BUYER)
+        expect(page.locator("#member-backlog .badge")).to_have_count(badge_count)
+    network.open_page(page, MEMBER)
+    expect(page.locator("#projection")).to_contain_text("closes once settlement resumes")
+    for width in [1280, 375]:
+        page.set_viewport_size({"width": width, "height": 700})
+        assert page.locator("#pending td.trade-id").inner_text() == "two  spaces"
+
+
+def test_title_of_a_hidden_tab_follows_an_outage(network, page):
+    network.start_nodes()
+    network.open_page(page, CONSOLE)
+    page.evaluate("Object.defineProperty(document, 'hidden', {value: true})")
+    network.run_command("operator", "pause")
+    expect(page).to_have_title(re.compile("OUTAGE"))
+    expect(page.locator("body")).to_have_class("stale")
+    assert "OUTAGE" in page.title()
+
+
+def test_no_majority_names_the_replicas_that_cannot_vote_yet(create_network, page):
+    network = create_network(5)
+    others = ["replicas/4", "replicas/5"]
+    for node in others:
+        network.start_node(node, KAIRN)
+    network.start_nodes()
+    network.wait_for_replicas(5)
+    network.open_page(page, CONSOLE)
+    for node in [*others, REPLICAS[2]]:
+        network.stop_node(node)
+    network.start_node(REPLICAS[2], KAIRN)
+    expect_outage(page, "reaches 3 of 5 replicas, but 1 of its peers cannot vote")
+
+
+def test_cash_has_the_minor_units_of_iso_4217(network, page):
+    network.start_nodes()
+    network.open_page(page, MEMBER)
+    script = "async (code) => (await import('/assets/format.js')).formatCash('125000', code)"
+    expected = {"HUF": "1,250.00", "IDR": "1,250.00", "IQD": "125.000", "JPY": "125,000"}
+    actual = {code: re.search(r"[\d.,]+", page.evaluate(script, code))[0] for code in expected}
+    assert actual == expected
 
 
 def test_outage_lasts_until_a_trade_settles(network, page):

@@ -101,6 +101,19 @@ impl Client {
         Ok(send_typed_query!(self, Trade { trade_date, trade_id }))
     }
 
+    /// See [`Query::TradeDates`]. Linearizable.
+    pub async fn find_trade_dates(
+        &self,
+        trade_ids: &[TradeId],
+        trade_dates: &[TradeDate],
+    ) -> Result<Vec<Vec<TradeDate>>, ClientError> {
+        let id_count = trade_ids.len();
+        let (trade_ids, trade_dates) = (trade_ids.to_vec(), trade_dates.to_vec());
+        let found = send_typed_query!(self, TradeDates { trade_ids, trade_dates });
+        let wrong_length = || ClientError::InvalidResponse(format!("expected {id_count} lists"));
+        (found.len() == id_count).then_some(found).ok_or_else(wrong_length)
+    }
+
     /// Returns `None` if the answering replica has not frozen the batch.
     pub async fn get_batch(&self, batch_id: BatchId) -> Result<Option<BatchView>, ClientError> {
         Ok(send_typed_query!(self, Batch { batch_id }).map(|view| *view))

@@ -1,5 +1,7 @@
 // Formats numbers. Amounts arrive as decimal strings, which Intl formats without rounding.
 
+import { DEFAULT_MINOR_UNIT_DIGITS, OTHER_MINOR_UNIT_DIGITS } from "./currencies.js";
+
 const LOCALE = "en-GB";
 const integerFormat = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const compactFormat = new Intl.NumberFormat("en", {
@@ -35,7 +37,10 @@ export function formatCount(count, noun) {
 export function formatCash(minorUnits, currency) {
   if (minorUnits == null) return ABSENT;
   if (!currencyFormats.has(currency)) {
-    currencyFormats.set(currency, new Intl.NumberFormat(LOCALE, { style: "currency", currency }));
+    // A browser's own digits follow local custom, and differ from ISO 4217 for currencies such as HUF.
+    const [digits] = OTHER_MINOR_UNIT_DIGITS.find(([, codes]) => codes.includes(currency)) ?? [DEFAULT_MINOR_UNIT_DIGITS];
+    const options = { style: "currency", currency, minimumFractionDigits: digits, maximumFractionDigits: digits };
+    currencyFormats.set(currency, new Intl.NumberFormat(LOCALE, options));
   }
   const format = currencyFormats.get(currency);
   return format.format(`${minorUnits}e-${format.resolvedOptions().maximumFractionDigits}`);

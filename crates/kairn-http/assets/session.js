@@ -7,6 +7,8 @@ const TOKEN_KEY = "kairn-token";
 const REQUEST_TIMEOUT_MS = 10_000;
 /** Figures count as out of date once their refresh is this late. */
 const MAX_REFRESH_DELAY_MS = 5000;
+/** A hidden tab shows only its title. */
+const HIDDEN_REFRESH_INTERVAL_MS = 10_000;
 const PAGE_TITLE = document.title;
 
 class AuthenticationError extends Error {}
@@ -73,7 +75,7 @@ function showProblems({ problems, isLive }) {
   document.title = problems.some(({ is_outage }) => is_outage) ? `OUTAGE: ${PAGE_TITLE}` : PAGE_TITLE;
 }
 
-/** Calls `refresh`, which returns the argument of `showProblems`, every `intervalMs` while the tab is visible. */
+/** Calls `refresh`, which returns the argument of `showProblems`, every `intervalMs`, or less often in a hidden tab. */
 export async function runPage(refresh, intervalMs, tokenSetting) {
   const main = document.querySelector("main");
   let refreshTimeMs, staleTimer;
@@ -82,11 +84,12 @@ export async function runPage(refresh, intervalMs, tokenSetting) {
     const message = `${cause}. ${main.hidden ? "" : "The figures below are out of date. "}Retrying.`;
     showProblems({ problems: [{ heading: "No data", is_outage: true, since_ms: refreshTimeMs, message }] });
   };
-  const showDelay = () => (document.hidden ? showProblems({ problems: [] }) : showFailure("This node does not answer"));
+  const showDelay = () =>
+    document.hidden ? document.body.classList.add("stale") : showFailure("This node does not answer");
   for (;;) {
     takeTokenFromFragment();
     try {
-      if (!document.hidden || main.hidden) {
+      if (!document.hidden || main.hidden || Date.now() - refreshTimeMs >= HIDDEN_REFRESH_INTERVAL_MS) {
         showProblems(await refresh());
         main.hidden = false;
         refreshTimeMs = Date.now();

@@ -1,6 +1,6 @@
 //! What the tasks of one member node share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use kairn_client::{Client, DirectoryCache};
 use kairn_protocol::{BatchId, HistoryEpochId, Identity, LogIndex, MemberId};
@@ -85,6 +85,8 @@ pub(crate) struct Context {
     pub back_office_lock: Arc<RwLock<()>>,
     /// Serialises the requests with an idempotency key before rules 4.
     pub fence_lock: tokio::sync::Mutex<()>,
+    /// The number of answered back-office requests whose commands the books do not show yet.
+    pub late_command_count: AtomicUsize,
 }
 
 impl Context {

@@ -176,6 +176,7 @@ impl MemberNode {
             funding_switch,
             back_office_lock: Arc::default(),
             fence_lock: Default::default(),
+            late_command_count: Default::default(),
         });
         check_identity(&identity, &progress, context.outbox.read(|it| it.applied_sequence()))?;
         if let Some(epoch) = checkpoint_epoch {

@@ -29,3 +29,5 @@ pub const MAX_BATCHES_IN_FLIGHT: u64 = 3;
 pub const MAX_BATCH_TRADES: u32 = 1 << 27;
 /// The longest reference of a deposit.
 pub const MAX_DEPOSIT_REFERENCE_BYTES: usize = 128;
+/// The most pairs of an id and a date in one `TradeDates` query. It exceeds two retention windows.
+pub const MAX_TRADE_LOOKUPS: usize = 8192;

@@ -53,6 +53,9 @@ pub enum Query {
     ReplicaSet,
     /// The first batch of each version of the rules, past and future, in order. Linearizable.
     Activations,
+    /// For each of `trade_ids`, those of `trade_dates` on which the calling member has a trade with it.
+    /// The product of both lengths is at most [`crate::limits::MAX_TRADE_LOOKUPS`]. Linearizable.
+    TradeDates { trade_ids: Vec<TradeId>, trade_dates: Vec<TradeDate> },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -84,6 +87,7 @@ pub enum Answer {
     },
     ReplicaSet(ReplicaSetView),
     Activations(Vec<(BatchId, u32)>),
+    TradeDates(Vec<Vec<TradeDate>>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use super::{
     ApiState,
     cursor::Cursor,
     error::ApiResult,
+    freshness::is_node_ready,
     names::Names,
     problems::list_problems,
     types::{Balances, FundingCallView, HoldingView, NodeRoleView, NodeStatus, U64, U128},
@@ -22,6 +23,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
     let node = state.get_node()?;
     let bic = state.convert(&node, (), |names, ()| names.get_bic(names.member)).await?;
     let network = state.probe_network(&node).await;
+    let is_ready = is_node_ready(&node, network.identity).await;
     let problems = list_problems(&state, &node, &network).await;
     let books = node.context().books.read().await;
     let cursor = Cursor::from_books(&node, &books);
@@ -30,7 +32,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> ApiResult<
         member_id: node.member_id().0,
         currency: state.genesis.currency.clone(),
         network_id: node.client().network_id().to_string(),
-        is_ready: node.is_ready(),
+        is_ready,
         is_suspended: books.is_suspended(),
         is_funding_enabled: state.is_funding_enabled(&node),
         settled_batch: books.settled_batch().0,

@@ -13,6 +13,7 @@ use super::{
     ApiState,
     agreements::resolve_agreements,
     error::{ApiError, ApiResult, JsonBody},
+    freshness::{CATCH_UP_TIMEOUT, wait_for_own_commands},
     names::Names,
     projection::find_shortfall,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
@@ -30,7 +31,6 @@ use crate::{
 pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 /// Short, so that whoever stops funding during an outage learns soon that the stop applies.
 const FUNDING_SETTING_TIMEOUT: Duration = Duration::from_secs(5);
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Signs and sends one command, and waits for its outcome.
 ///
@@ -68,11 +68,6 @@ pub(super) async fn execute_command(
         }
         _ => CommandResult::default(),
     }))
-}
-
-/// Lets the books catch up, so that the caller's next read shows the effect of its commands.
-pub(super) async fn wait_for_own_commands(node: &MemberNode) {
-    drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_books()).await);
 }
 
 /// Names the asset or the trade of a rejection as `request` does.

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::{
     ApiState,
-    commands::wait_for_own_commands,
     error::{ApiError, ApiResult, JsonBody},
+    freshness::wait_for_own_commands,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     state::NETWORK_TIMEOUT,
     trade_references::resolve_references,

@@ -10,6 +10,7 @@ mod cursor;
 mod earlier_spelling;
 mod error;
 mod events;
+mod freshness;
 mod instructions;
 mod monitoring;
 pub(crate) mod names;

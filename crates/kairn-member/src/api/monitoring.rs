@@ -9,7 +9,13 @@ use prometheus_client::metrics::{
     gauge::{ConstGauge, Gauge},
 };
 
-use super::{ApiState, error::ApiError, problems::list_problems, types::NetworkState};
+use super::{
+    ApiState,
+    error::ApiError,
+    freshness::{is_node_ready, wait_for_network},
+    problems::list_problems,
+    types::NetworkState,
+};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/livez", security(()),
@@ -24,10 +30,13 @@ pub(super) async fn check_liveness() -> &'static str {
 pub(super) async fn check_readiness(
     State(state): State<Arc<ApiState>>,
 ) -> Result<&'static str, ApiError> {
-    match state.probe_network(&state.get_ready_node()?).await.state {
+    let node = state.get_ready_node()?;
+    let probe = state.probe_network(&node).await;
+    match probe.identity.filter(|_| probe.state != NetworkState::Unreachable) {
         // The route needs no token, so it does not pass on the cause, which names replicas.
-        NetworkState::Unreachable => Err(ApiError::unavailable("the cluster does not answer")),
-        NetworkState::Running | NetworkState::Paused => Ok("ok\n"),
+        None => Err(ApiError::unavailable("the cluster does not answer")),
+        Some(identity) if wait_for_network(&node, &identity).await => Ok("ok\n"),
+        Some(_) => Err(ApiError::unavailable("the member node is behind the network")),
     }
 }
 
@@ -38,7 +47,9 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
     let node = state.get_node()?;
     let mut registry = node.context().metrics.create_registry();
     let start_times = Family::<[(&str, String); 1], Gauge>::default();
-    let problems = list_problems(&state, &node, &state.probe_network(&node).await).await;
+    let probe = state.probe_network(&node).await;
+    let is_ready = is_node_ready(&node, probe.identity).await;
+    let problems = list_problems(&state, &node, &probe).await;
     for outage in problems.into_iter().filter(|problem| problem.is_outage) {
         let start_seconds = outage.since_ms.map_or(1, |since_ms| since_ms / 1000);
         start_times.get_or_create(&[("reason", outage.code)]).set(start_seconds as i64);
@@ -46,7 +57,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
     registry.register("outage_start_time_seconds", "When each current outage began", start_times);
     let books = node.context().books.read().await;
     let gauges = [
-        ("ready", "1 once the books have caught up", u64::from(node.is_ready())),
+        ("ready", "1 while the books are current", u64::from(is_ready)),
         (
             "funding_enabled",
             "1 while the policy answers funding calls",

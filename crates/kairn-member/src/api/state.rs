@@ -6,11 +6,14 @@ use std::{
 };
 
 use kairn_client::{ClientError, Directory};
-use kairn_protocol::{Answer, Genesis, Problem, PublicKey, Query};
+use kairn_protocol::{Answer, Genesis, Identity, Problem, PublicKey, Query};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::{error::ApiError, names::Names, responses::ResponseLimit, types::NetworkState};
+use super::{
+    error::ApiError, freshness::are_books_readable, names::Names, responses::ResponseLimit,
+    types::NetworkState,
+};
 use crate::{FundingPolicy, MemberError, MemberNode, request_order::RequestOrder};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
@@ -28,6 +31,8 @@ pub(super) struct NetworkProbe {
     pub state: NetworkState,
     pub outages: Vec<Problem>,
     pub next_close_ms: Option<u64>,
+    /// The end of the log, unless no majority answered.
+    pub identity: Option<Identity>,
     /// The last one that the network gave.
     pub directory: Arc<Directory>,
 }
@@ -90,17 +95,19 @@ impl ApiState {
 
     /// Books that are still catching up would show old balances as current.
     pub(super) fn get_ready_node(&self) -> Result<MemberNode, ApiError> {
-        let node = Some(self.get_node()?).filter(MemberNode::is_ready);
+        let node = Some(self.get_node()?).filter(are_books_readable);
         node.ok_or_else(|| ApiError::unavailable("the member node is reading its event stream"))
     }
 
     /// Returns the node once its books show all that the network had applied before this call.
     pub(super) async fn get_current_node(&self) -> Result<MemberNode, ApiError> {
-        let node = self.get_ready_node()?;
+        let node = self.get_node()?;
+        let not_current = || ApiError::unavailable("the member node is reading its event stream");
+        node.is_ready().then_some(()).ok_or_else(not_current)?;
         let log_index = node.client().with_timeout(PROBE_TIMEOUT).get_identity().await?.log_index;
         let caught_up = node.context().wait_for_progress(|progress| progress.cursor >= log_index);
         let result = tokio::time::timeout(NETWORK_TIMEOUT, caught_up).await;
-        result.map_err(|_| ApiError::unavailable("the member node is reading its event stream"))?;
+        result.map_err(|_| not_current())?;
         Ok(node)
     }
 
@@ -134,8 +141,9 @@ impl ApiState {
             return probe.clone();
         }
         let client = node.client().with_timeout(PROBE_TIMEOUT);
-        let (network, problems, status, _) = tokio::join!(
+        let (network, identity, problems, status, _) = tokio::join!(
             client.get_network(),
+            client.get_identity(),
             client.query(&Query::Problems),
             client.get_status(),
             tokio::time::timeout(PROBE_TIMEOUT, node.context().directory.refresh(&client)),
@@ -144,9 +152,7 @@ impl ApiState {
             Ok(network) if network.is_paused => NetworkState::Paused,
             Ok(_) => NetworkState::Running,
             // A replica that does not know the query cannot be paused.
-            Err(ClientError::InvalidRequest(_)) if client.get_identity().await.is_ok() => {
-                NetworkState::Running
-            }
+            Err(ClientError::InvalidRequest(_)) if identity.is_ok() => NetworkState::Running,
             Err(_) => NetworkState::Unreachable,
         };
         let mut outages = if let Ok(Answer::Problems(it)) = problems { it } else { Vec::new() };
@@ -157,6 +163,7 @@ impl ApiState {
             state,
             outages,
             next_close_ms,
+            identity: identity.ok(),
             directory: node.context().directory.get(),
         };
         last_probe.insert((Instant::now(), probe)).1.clone()

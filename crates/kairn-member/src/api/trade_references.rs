@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kairn_protocol::{TradeDate, TradeId, TradeNumber, parse_trade_date};
+use kairn_client::ClientError;
+use kairn_protocol::{
+    TradeDate, TradeId, TradeNumber, limits::MAX_TRADE_LOOKUPS, parse_trade_date,
+};
 use rustc_hash::FxHashMap;
 
 use super::{ApiState, error::ApiError, trades::list_retained_dates, types::TradeReference};
@@ -11,7 +14,8 @@ use crate::{Books, MemberNode};
 
 const NOT_PENDING: &str = "the member has no such pending trade";
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
-const MAX_CONCURRENT_QUERIES: usize = 64;
+const MAX_CONCURRENT_SEARCHES: usize = 2;
+const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -79,14 +83,34 @@ async fn find_reused_ids(
     trades: Vec<(usize, TradeId, TradeDate)>,
     dates: Vec<TradeDate>,
 ) -> Result<Vec<usize>, ApiError> {
+    let chunks = trades.chunks((MAX_TRADE_LOOKUPS / dates.len()).max(1)).map(<[_]>::to_vec);
     let dates = &dates;
-    let searches = stream::iter(trades).map(|(index, trade_id, pending_date)| async move {
-        for &date in dates {
-            if date != pending_date && node.client().get_trade(date, trade_id).await?.is_some() {
-                return Ok(vec![index]);
-            }
-        }
-        Ok(Vec::new())
+    let searches = stream::iter(Vec::from_iter(chunks)).map(|trades| async move {
+        let trade_ids: Vec<_> = trades.iter().map(|(_, trade_id, _)| *trade_id).collect();
+        let found = match node.client().find_trade_dates(&trade_ids, dates).await {
+            // A replica of release 0.5.0 does not know the query.
+            Err(ClientError::InvalidRequest(_)) => query_each_trade(node, trade_ids, dates).await,
+            result => result,
+        };
+        let reused = (trades.into_iter().zip(found?))
+            .filter(|((.., pending_date), dates)| dates.iter().any(|date| date != pending_date));
+        Ok(reused.map(|((index, ..), _)| index).collect::<Vec<_>>())
     });
-    searches.buffer_unordered(MAX_CONCURRENT_QUERIES).try_concat().await
+    searches.buffer_unordered(MAX_CONCURRENT_SEARCHES).try_concat().await
+}
+
+/// Gives the result of [`kairn_client::Client::find_trade_dates`], with a query for each id and date.
+async fn query_each_trade(
+    node: &MemberNode,
+    trade_ids: Vec<TradeId>,
+    dates: &[TradeDate],
+) -> Result<Vec<Vec<TradeDate>>, ClientError> {
+    let searches = stream::iter(trade_ids).map(|trade_id| async move {
+        let mut found = Vec::new();
+        for &date in dates {
+            found.extend(node.client().get_trade(date, trade_id).await?.map(|_| date));
+        }
+        Ok(found)
+    });
+    searches.buffered(MAX_CONCURRENT_QUERIES).try_collect().await
 }

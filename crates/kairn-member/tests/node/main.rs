@@ -6,6 +6,7 @@ mod complete_statements;
 mod earlier_spelling;
 mod exactly_once;
 mod fixture;
+mod freshness;
 mod funding;
 mod gateways;
 mod lost_disk;

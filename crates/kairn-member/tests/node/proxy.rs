@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use kairn_api::{
     Channel, Connector, Listener, TlsConnector, create_settlement_client, create_settlement_server,
     proto::{settlement_server::Settlement, *},
@@ -33,7 +33,11 @@ struct Proxy {
     falsify: Falsifier,
     falsify_answer: AnswerFalsifier,
     subscribe_delay: Duration,
+    page_gate: PageGate,
 }
+
+/// No page of events passes while a test holds its write lock.
+pub type PageGate = Arc<tokio::sync::RwLock<()>>;
 
 pub type AnswerFalsifier = fn(&mut kairn_protocol::Answer);
 
@@ -85,8 +89,11 @@ impl Settlement for Proxy {
             wrong_replicas.insert(self.replica);
         }
         let falsify = if wrong_replicas.contains(&self.replica) { self.falsify } else { Some };
-        let convert = move |page| falsify_page(page, falsify);
-        Ok(Response::new(pages.into_inner().map_ok(convert).boxed()))
+        let page_gate = self.page_gate.clone();
+        let convert = move |page| {
+            page_gate.clone().read_owned().map(move |_| Ok(falsify_page(page, falsify)))
+        };
+        Ok(Response::new(pages.into_inner().and_then(convert).boxed()))
     }
 
     async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
@@ -135,6 +142,7 @@ fn insert_proxies(
             falsify,
             falsify_answer: |_| {},
             subscribe_delay,
+            page_gate: PageGate::default(),
         };
         replica.address = format!("proxy-{}:7400", replica.id);
         tokio::spawn(serve(
@@ -154,6 +162,16 @@ pub async fn falsify_answers(
     member: MemberId,
     falsify_answer: AnswerFalsifier,
 ) -> MemberConfig {
+    start_proxy(fixture, member, falsify_answer, PageGate::default()).await
+}
+
+/// Like [`falsify_answers`], with a `page_gate` that stalls the streams.
+pub async fn start_proxy(
+    fixture: &ProcessFixture,
+    member: MemberId,
+    falsify_answer: AnswerFalsifier,
+    page_gate: PageGate,
+) -> MemberConfig {
     let (mut network, mut config) = (fixture.network.clone(), fixture.create_config(member));
     let (network_id, replica) = (network.compute_network_id(), &mut network.replicas[0]);
     let connector = TlsConnector::new(network_id, &derive_key(&get_bic(member)));
@@ -165,6 +183,7 @@ pub async fn falsify_answers(
         falsify: Some,
         falsify_answer,
         subscribe_delay: Duration::ZERO,
+        page_gate,
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     replica.address = listener.local_addr().unwrap().to_string();

@@ -1,13 +1,14 @@
 //! `/metrics`. Most values are read from the node at each scrape; [`Metrics`] holds the rest.
 
 use std::{
+    sync::OnceLock,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use axum::{extract::State, response::Response};
 use kairn_http::{Histogram, encode_metrics};
-use kairn_protocol::{Problem, ReplicaRole};
+use kairn_protocol::{BatchReport, Problem, ReplicaRole};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -42,6 +43,8 @@ pub(crate) struct Metrics {
     recorded: Mutex<Recorded>,
     /// The last result of [`update_problems`].
     pub(super) problems: Mutex<Vec<Problem>>,
+    /// The reports from before this process's first, newest first. Only a console loads them.
+    pub(super) earlier_reports: OnceLock<Vec<BatchReport>>,
 }
 
 #[derive(Clone, Default)]

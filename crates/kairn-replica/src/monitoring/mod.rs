@@ -7,6 +7,7 @@ mod health;
 mod metrics;
 mod overview;
 mod problems;
+mod reports;
 mod samples;
 
 use std::sync::{Arc, OnceLock};
@@ -36,6 +37,7 @@ pub(crate) struct Console {
     /// How many times in a row the process has restarted itself to rebuild its state.
     repair_count: u32,
     samples: Mutex<Samples>,
+    runtime: tokio::runtime::Handle,
 }
 
 struct ConsoleError(StatusCode, &'static str, String);
@@ -59,6 +61,7 @@ impl Console {
             start_time_ms: environment.get_time_ms(),
             repair_count,
             samples: Mutex::default(),
+            runtime: runtime.handle().clone(),
         });
         runtime.spawn(samples::record_samples(console.clone()));
         let router = create_router(console.clone(), token);
@@ -72,6 +75,7 @@ impl Console {
 
     pub fn attach_node(&self, node: &Arc<Node>) {
         self.node.get_or_init(|| node.clone());
+        self.runtime.spawn(reports::load_reports_when_serving(node.clone()));
     }
 
     fn get_node(&self) -> Result<&Node, ConsoleError> {

@@ -8,7 +8,8 @@ use axum::{
     http::StatusCode,
 };
 use kairn_protocol::{
-    BatchId, BatchView, Exclusion, GatewayView, HistoryCopies, Problem, ReplicaId,
+    BatchId, BatchReport, BatchTimings, Exclusion, GatewayView, HistoryCopies, MemberId, Problem,
+    ReplicaId,
 };
 use serde::Serialize;
 
@@ -16,6 +17,7 @@ use super::{
     Console, ConsoleError,
     health::{ReplicaHealth, count_history_copies, list_replica_health},
     problems::update_problems,
+    reports::{get_report, select_reports},
     samples::Sample,
 };
 use crate::node::Node;
@@ -28,6 +30,7 @@ pub(super) struct Overview {
     network_id: String,
     currency: String,
     member_count: usize,
+    suspended_members: Vec<MemberId>,
     time_ms: u64,
     is_serving: bool,
     problems: Vec<Problem>,
@@ -52,6 +55,7 @@ struct BatchSummary {
     settled_count: u64,
     transfer_count: u64,
     excluded_count: u64,
+    excluded_members: Vec<MemberId>,
     backlog_count: u64,
     /// `None` if the batch has no trades.
     settled_value_share: Option<f64>,
@@ -66,23 +70,27 @@ pub(super) struct ExclusionView {
     shortfall: String,
 }
 
-fn summarise_batch(batch: &BatchView, start_time_ms: u64) -> Option<BatchSummary> {
-    let report = batch.report.as_ref()?;
+fn summarise_batch(
+    report: &BatchReport,
+    timings: Option<BatchTimings>,
+    start_time_ms: u64,
+) -> BatchSummary {
     let counts = &report.counts;
     let is_replayed = report.certificate.result.close_time_ms < start_time_ms;
-    Some(BatchSummary {
-        batch_id: batch.batch_id,
-        finality_ms: batch.timings.filter(|_| !is_replayed).map(|timings| timings.finality_ms),
+    BatchSummary {
+        batch_id: report.certificate.result.batch_id,
+        finality_ms: timings.filter(|_| !is_replayed).map(|timings| timings.finality_ms),
         close_time_ms: report.certificate.result.close_time_ms,
         rolled_value: counts.value.saturating_sub(counts.settled_value).to_string(),
         trade_count: counts.trade_count,
         settled_count: counts.settled_count,
         transfer_count: counts.transfer_count,
         excluded_count: counts.excluded_count,
+        excluded_members: report.exclusions.iter().map(|exclusion| exclusion.member).collect(),
         backlog_count: counts.backlog_count,
         settled_value_share: (counts.value > 0)
             .then(|| counts.settled_value as f64 / counts.value as f64),
-    })
+    }
 }
 
 pub(super) async fn get_overview(
@@ -97,6 +105,10 @@ pub(super) async fn get_overview(
         network_id: node.network_id.to_string(),
         currency: directory.currency().to_owned(),
         member_count: directory.member_count(),
+        suspended_members: (0..directory.member_count() as u16)
+            .map(MemberId)
+            .filter(|member| directory.is_suspended(*member))
+            .collect(),
         time_ms: node.environment.get_time_ms(),
         is_serving,
         problems: update_problems(node),
@@ -106,8 +118,8 @@ pub(super) async fn get_overview(
         replicas,
         gateways: node.relay.list_gateways(),
         samples: console.samples.lock().recent.iter().copied().collect(),
-        batches: node.batches.select_newest(LISTED_BATCH_COUNT, |batch| {
-            summarise_batch(batch, console.start_time_ms)
+        batches: select_reports(node, LISTED_BATCH_COUNT, |report, timings| {
+            summarise_batch(report, timings, console.start_time_ms)
         }),
     }))
 }
@@ -128,10 +140,9 @@ pub(super) async fn list_exclusions(
     Path(batch_id): Path<u64>,
 ) -> Result<Json<Vec<ExclusionView>>, ConsoleError> {
     let node = console.get_node()?;
-    let report = node.batches.get(BatchId(batch_id)).and_then(|batch| batch.report);
+    let report = get_report(node, BatchId(batch_id));
     let report = report.ok_or_else(|| {
-        let message =
-            format!("batch {batch_id} is not one of this process's recent settled batches");
+        let message = format!("batch {batch_id} is not one of the recent settled batches");
         ConsoleError(StatusCode::NOT_FOUND, "not_found", message)
     })?;
     Ok(Json(describe_exclusions(node, &report.exclusions)))
@@ -139,10 +150,10 @@ pub(super) async fn list_exclusions(
 
 #[derive(Serialize)]
 pub(super) struct BacklogView {
+    member_id: MemberId,
     bic: Option<String>,
     trade_count: u64,
     value: String,
-    is_suspended: bool,
 }
 
 pub(super) async fn list_backlogs(
@@ -153,10 +164,10 @@ pub(super) async fn list_backlogs(
         let backlogs = node.settlement.lock().list_member_backlogs();
         let directory = node.get_directory();
         let views = backlogs.iter().map(|backlog| BacklogView {
+            member_id: backlog.member,
             bic: directory.get_bic(backlog.member).map(str::to_owned),
             trade_count: backlog.trade_count,
             value: backlog.value.to_string(),
-            is_suspended: directory.is_suspended(backlog.member),
         });
         Ok(Json(views.collect()))
     };

@@ -6,7 +6,10 @@ use std::sync::atomic::Ordering;
 use kairn_coordinator::schedule::PipelineView;
 use kairn_protocol::{BatchCounts, DAY_MS, Problem, ReplicaId, TradeDate};
 
-use super::health::find_unready_reason;
+use super::{
+    health::find_unready_reason,
+    reports::{MAX_REPORT_COUNT, select_reports},
+};
 use crate::node::Node;
 
 /// The codes of the outages that concern the whole network.
@@ -25,8 +28,6 @@ pub(super) const NETWORK_OUTAGE_CODES: [&str; 9] = [
 const MAX_SCHEDULE_ERROR_MS: u64 = 30_000;
 /// This many batches that settle none of their trades are a problem.
 const MAX_UNSETTLED_BATCHES: usize = 3;
-/// The number of recent batches that are searched for those.
-const SEARCHED_BATCH_COUNT: usize = 512;
 
 /// Returns the current problems. The replica calls it periodically, which dates them.
 pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
@@ -37,9 +38,8 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
     if *node.is_serving.borrow() {
         let view = *node.pipeline.borrow();
         let has_trades = node.admission_progress.borrow().accepted_trade_count > 0;
-        let batches = node.batches.select_newest(SEARCHED_BATCH_COUNT, |batch| {
-            let report = batch.report.as_ref()?;
-            Some((report.certificate.result.close_time_ms, report.counts))
+        let batches = select_reports(node, MAX_REPORT_COUNT, |report, _| {
+            (report.certificate.result.close_time_ms, report.counts)
         });
         let retention_days = node.get_directory().parameters().retention_days;
         problems.extend(find_signer_problem(node));
@@ -56,8 +56,18 @@ pub(crate) fn update_problems(node: &Node) -> Vec<Problem> {
         }));
     }
     let mut known = node.metrics.problems.lock();
+    keep_start_of_default(&known, &mut problems);
     Problem::update_list(&mut known, problems, time_ms);
     known.clone()
+}
+
+/// A default can outlast the batches that [`find_funding_problem`] gets.
+fn keep_start_of_default(known: &[Problem], current: &mut [Problem]) {
+    let is_default = |it: &Problem| matches!(&*it.code, "nothing_settles" | "backlog_unfunded");
+    let known_since_ms = known.iter().find(|it| is_default(it)).and_then(|it| it.since_ms);
+    if let Some(problem) = current.iter_mut().find(|it| is_default(it)) {
+        problem.since_ms = problem.since_ms.into_iter().chain(known_since_ms).min();
+    }
 }
 
 fn find_replica_problems(node: &Node) -> Vec<Problem> {
@@ -70,7 +80,13 @@ fn find_replica_problems(node: &Node) -> Vec<Problem> {
         } else if reports.iter().any(|report| report.status.is_serving) {
             Problem::new_outage("not_serving", format!("Replica {id} refuses trades, and its figures are out of date: {reason}. Another replica serves."))
         } else {
-            Problem::new_outage("no_majority", format!("No majority: replica {id} reaches {} of {replica_count} replicas ({reason}). It refuses \
+            // A replica lists no voters while it rejoins.
+            let rejoining_count = reports.iter().filter(|it| it.status.voters.is_empty()).count();
+            let detail = match rejoining_count {
+                0 => String::new(),
+                count => format!(", but {count} of its peers cannot vote before rejoining"),
+            };
+            Problem::new_outage("no_majority", format!("No majority: replica {id} reaches {} of {replica_count} replicas{detail} ({reason}). It refuses \
                  trades, and nothing settles unless a majority runs without it.", reports.len() + 1))
         });
     }

@@ -39,6 +39,8 @@ use crate::node::Node;
 
 /// A faulty gateway can name any number of keys, so the cache is emptied at this size.
 const MAX_PAIR_KEYS: usize = 4 * MAX_MEMBERS;
+/// A gateway sends its status every second. Its link stays open much longer after it stops.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -61,7 +63,8 @@ pub(crate) struct LinkHandle {
     pub replies: mpsc::Sender<Vec<RelayedReply>>,
     /// Whether the gateway takes its replies from this replica.
     pub is_source: bool,
-    pub status: Option<GatewayStatus>,
+    /// With the time of its arrival.
+    pub status: Option<(GatewayStatus, Instant)>,
 }
 
 impl Relay {
@@ -79,7 +82,11 @@ impl Relay {
     pub fn list_gateways(&self) -> Vec<GatewayView> {
         let gateways = self.directory.borrow().gateways.clone();
         let links = self.links.lock();
-        let get_status = |id| links.get(&id).filter(|it| !it.replies.is_closed())?.status.clone();
+        let get_status = |id| {
+            let (status, time) =
+                links.get(&id).filter(|it| !it.replies.is_closed())?.status.as_ref()?;
+            (time.elapsed() < MAX_STATUS_AGE).then(|| status.clone())
+        };
         gateways.into_iter().map(|info| GatewayView { status: get_status(info.id), info }).collect()
     }
 }

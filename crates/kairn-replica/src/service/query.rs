@@ -6,6 +6,7 @@ use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
     Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
     ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
+    limits::MAX_TRADE_LOOKUPS,
 };
 use tonic::Status;
 
@@ -42,6 +43,9 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
                 _ => None,
             };
             Answer::Trade(find_trade(access, member, trade_date, trade_id).await?)
+        }
+        Query::TradeDates { trade_ids, trade_dates } => {
+            Answer::TradeDates(find_trade_dates(access, trade_ids, trade_dates).await?)
         }
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
@@ -214,6 +218,32 @@ async fn find_request(access: &Access, key: Digest) -> Result<Option<RequestView
         .run_history_read(move |node| history::read_request(node, signer, key, log_index))
         .await
         .map(Some)
+}
+
+async fn find_trade_dates(
+    access: &Access,
+    trade_ids: Vec<TradeId>,
+    trade_dates: Vec<TradeDate>,
+) -> Result<Vec<Vec<TradeDate>>, Status> {
+    let Principal::Member(member) = access.principal else {
+        return Err(Status::permission_denied("only a member may search for its trades"));
+    };
+    if trade_ids.len().saturating_mul(trade_dates.len().max(1)) > MAX_TRADE_LOOKUPS {
+        let message = format!("trade_ids and trade_dates form more than {MAX_TRADE_LOOKUPS} pairs");
+        return Err(to_invalid_argument(message));
+    }
+    access.synchronize_admission().await?;
+    let reader = access.node.trade_index.read().clone();
+    let find_dates = move |trade_id: &TradeId| {
+        let key = trade_id.compute_key();
+        let found = trade_dates.iter().filter_map(|&date| {
+            let record = find_member_trade(member, date, key, |date, key| reader.get(date, key));
+            record.map(|record| record.map(|_| date)).transpose()
+        });
+        found.collect::<Result<_, _>>()
+    };
+    let search = move |_: &Node| trade_ids.iter().map(find_dates).collect::<Result<_, _>>();
+    access.run_read(search).await.map_err(to_unavailable)
 }
 
 /// Without a `member`, it finds the first trade with this date and id.

@@ -1,5 +1,7 @@
 //! Compares a unit price with a trade's quantity and amount.
 
+use kairn_protocol::get_minor_unit_digits;
+
 /// The exact value `digits / denominator`, whose denominator shows how it was rounded.
 pub(super) struct Price {
     digits: u128,
@@ -32,17 +34,8 @@ impl Price {
             let cost = self.digits.checked_mul(quantity * scale);
             cost.is_some_and(|cost| cost.abs_diff(amount * denominator) <= tolerance)
         };
-        matches_at_scale(count_minor_units(currency)) || (denominator == 1 && matches_at_scale(1))
-    }
-}
-
-/// Returns the number of minor units in a major unit (ISO 4217).
-fn count_minor_units(currency: &str) -> u128 {
-    match currency {
-        "BIF" | "CLP" | "DJF" | "GNF" | "ISK" | "JPY" | "KMF" | "KRW" | "PYG" | "RWF" | "UGX"
-        | "VND" | "VUV" | "XAF" | "XOF" | "XPF" => 1,
-        "BHD" | "IQD" | "JOD" | "KWD" | "LYD" | "OMR" | "TND" => 1000,
-        _ => 100,
+        matches_at_scale(10u128.pow(get_minor_unit_digits(currency)))
+            || (denominator == 1 && matches_at_scale(1))
     }
 }
 

@@ -227,3 +227,13 @@ fn a_deposit_file_that_can_be_read_in_two_ways_credits_nothing() {
     assert_eq!(workspace.get_json("deposit --file a.csv")["total_amount"], "1200");
     assert!(workspace.get_text("movements").contains(BUYER));
 }
+
+#[test]
+#[should_panic(expected = "known issue K22")]
+fn a_file_that_is_cut_inside_its_last_amount_is_refused_without_a_control_total() {
+    let workspace = Workspace::start_network();
+    let text = format!("member,asset,amount\n{BUYER},EUR,125000\n");
+    workspace.write_file("a.csv", &text[..text.len() - 4]);
+    let is_credited = workspace.run_command("deposit --file a.csv").status.success();
+    assert!(!is_credited, "known issue K22: the deposit of 125000 credited 125");
+}

@@ -74,7 +74,13 @@ function createAmountColumn(heading, field, currency, tone) {
   return [heading, getCell, "number"];
 }
 
-function showProjection(projection, { currency }) {
+function describeClose(closeTimeMs, networkState) {
+  if (networkState === "paused") return ", and closes once settlement resumes";
+  if (!closeTimeMs) return "";
+  return `, and ${closeTimeMs < Date.now() ? "was" : "is"} due at ${format.formatSince(closeTimeMs)}`;
+}
+
+function showProjection(projection, { currency, network_state }) {
   if (!projection) {
     for (const id of ["projection", "limits"]) setContent(id, createNote("Unknown while the books are not current."));
     return;
@@ -93,7 +99,7 @@ function showProjection(projection, { currency }) {
   ];
   const summary =
     `Batch ${batch_id} has ${format.formatCount(trade_count, "trade")} in ${format.formatCount(asset_count, "asset")}` +
-    `${close_time_ms ? `, and is due at ${format.formatSince(close_time_ms)}` : ""}. ` +
+    `${describeClose(close_time_ms, network_state)}. ` +
     `Withheld trades: ${format.formatInteger(withheld_count)}.`;
   setContent("projection", createNote(summary), createTable(columns, assets));
   const limitColumns = [

@@ -8,12 +8,14 @@ import { fetchJson, runPage } from "./session.js";
 const REFRESH_INTERVAL_MS = 500;
 const PHASES = ["Collecting", "Funding", "Settling", "Final"];
 const SHOWN_BATCH_COUNT = 3;
+/** The most batches in a row that lack the rolled trades, because they froze while another carried those. */
+const MAX_UNCARRYING_BATCHES = 2;
 const STOPPING_CODES = ["no_majority", "paused", "schedule_ahead"];
 
 /** The batch whose cascade is shown, with its exclusions. */
 let shownCascade = {};
-/** The batch after which the backlog by member was read. */
-let backlogBatchId;
+/** The backlog by member, and the batch after which it was read. */
+let knownBacklog = {};
 
 function getSettledShare(batch) {
   return batch?.trade_count ? batch.settled_count / batch.trade_count : null;
@@ -125,7 +127,8 @@ function createRound([round, exclusions], currency) {
   return createElement("div", { class: "round" }, `Round ${round}`, count, createElement("div", {}, ...badges));
 }
 
-async function showCascade({ batches, currency }) {
+async function showCascade(overview, backlogs) {
+  const { batches, currency } = overview;
   const cascades = batches.filter((batch) => batch.excluded_count > 0).reverse();
   const select = document.getElementById("cascade-batch");
   const selected = cascades.find((batch) => String(batch.batch_id) === select.value);
@@ -149,7 +152,7 @@ async function showCascade({ batches, currency }) {
     `Batch ${formatBatch(batch)} excluded ${format.formatCount(exclusions.length, "member")} in ` +
     `${format.formatCount(rounds.length, "round")}. It settled ${format.formatPercent(getSettledShare(batch))} ` +
     `of its trades, and rolled ${format.formatCash(batch.rolled_value, currency)}.`;
-  const state = createElement("p", {}, describeDefault(batches, batches.indexOf(batch)));
+  const state = createElement("p", {}, describeDefault(overview, batches.indexOf(batch), backlogs));
   setContent("cascade", state, createNote(summary), ...rounds.map((round) => createRound(round, currency)));
 }
 
@@ -157,13 +160,34 @@ function formatBatch({ batch_id, close_time_ms }) {
   return `${batch_id} (${format.formatTime(close_time_ms)} UTC)`;
 }
 
-/** Says whether the series of batches with exclusions around `batches[index]` has ended. */
-function describeDefault(batches, index) {
-  const end = batches.slice(index).find((batch) => batch.excluded_count === 0);
-  if (end) return createBadge(`Ended: batch ${formatBatch(end)} excluded nobody`, "good");
-  const startIndex = batches.findLastIndex((batch) => batch.excluded_count === 0) + 1;
-  const bound = startIndex === 0 && batches[0].batch_id > 1 ? "at least " : "";
-  return createBadge(`Ongoing since ${bound}batch ${formatBatch(batches[startIndex])}`, "bad");
+/** Returns the index of the last batch, in the direction `step` from `index`, that excluded a member for the same default. */
+function findSeriesEnd(batches, index, step) {
+  let endIndex = index;
+  for (let next = index + step; batches[next] && Math.abs(next - endIndex) <= MAX_UNCARRYING_BATCHES + 1; next += step) {
+    if (batches[Math.min(next, next - step)].backlog_count === 0) break;
+    if (batches[next].excluded_count > 0) endIndex = next;
+  }
+  return endIndex;
+}
+
+/** Says whether the default that `batches[index]` is part of has ended. A batch without an exclusion does not end it. */
+function describeDefault({ batches, suspended_members }, index, backlogs) {
+  const [startIndex, endIndex] = [-1, 1].map((step) => findSeriesEnd(batches, index, step));
+  const excluded = new Set(batches.slice(startIndex, endIndex + 1).flatMap((batch) => batch.excluded_members));
+  const unpaid = backlogs.filter(({ member_id }) => excluded.has(member_id));
+  const later = batches.slice(endIndex + 1);
+  if (later.length > 0 && (unpaid.length === 0 || later.some((batch) => batch.backlog_count === 0))) {
+    return createBadge(`Ended: the last exclusion was in batch ${formatBatch(batches[endIndex])}`, "good");
+  }
+  const isStartKnown =
+    batches[0].batch_id === 1 ||
+    startIndex > MAX_UNCARRYING_BATCHES ||
+    batches.slice(0, startIndex).some((batch) => batch.backlog_count === 0);
+  const since = `since ${isStartKnown ? "" : "at least "}batch ${formatBatch(batches[startIndex])}`;
+  if (later.length <= MAX_UNCARRYING_BATCHES) return createBadge(`Ongoing ${since}`, "bad");
+  const { bic, member_id } = unpaid.find((it) => suspended_members.includes(it.member_id)) ?? unpaid[0];
+  const state = suspended_members.includes(member_id) ? "is suspended with" : "still has";
+  return createBadge(`Unresolved ${since}: ${bic} ${state} unsettled trades`, "warning");
 }
 
 function describeHealth({ status, is_disk_low }) {
@@ -224,16 +248,20 @@ function showGateways({ gateways }) {
   setContent("gateways", gateways.length > 0 ? createTable(columns, gateways) : note);
 }
 
-async function showBacklog({ currency }, { pipeline }) {
-  if (pipeline.last_settled === backlogBatchId) return;
+async function fetchBacklogs({ batches }) {
+  const batchId = batches.at(-1)?.batch_id ?? 0;
+  if (batchId !== knownBacklog.batchId) knownBacklog = { batchId, backlogs: await fetchJson("v1/backlog") };
+  return knownBacklog.backlogs;
+}
+
+function showBacklog({ currency, suspended_members }, backlogs) {
   const columns = [
     ["Member", ({ bic }) => bic, "code"],
     ["Trades", ({ trade_count }) => format.formatInteger(trade_count), "number"],
     ["Value", ({ value }) => format.formatCash(value, currency), "number"],
-    ["", ({ is_suspended }) => (is_suspended ? createBadge("suspended", "bad") : "")],
+    ["", ({ member_id }) => (suspended_members.includes(member_id) ? createBadge("suspended", "bad") : "")],
   ];
-  setContent("member-backlog", createTable(columns, await fetchJson("v1/backlog"), "No rolled trade is pending."));
-  backlogBatchId = pipeline.last_settled;
+  setContent("member-backlog", createTable(columns, backlogs, "No rolled trade is pending."));
 }
 
 async function refreshPage() {
@@ -244,7 +272,9 @@ async function refreshPage() {
   showCharts(overview);
   showReplicas(overview);
   showGateways(overview);
-  await Promise.all([showCascade(overview), showBacklog(overview, status)]);
+  const backlogs = await fetchBacklogs(overview);
+  showBacklog(overview, backlogs);
+  await showCascade(overview, backlogs);
   return { problems: overview.problems, isLive: overview.is_serving };
 }
 

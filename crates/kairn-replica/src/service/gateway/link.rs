@@ -98,7 +98,7 @@ fn handle_request(
         Some(Body::Broadcast(bundle)) => node.broadcast.cache_bundle(&bundle),
         Some(Body::SourceToken(token)) => _ = source_token.send_replace(token),
         Some(Body::Status(status)) if status.len() <= MAX_STATUS_BYTES => {
-            let status = decode(&status).ok();
+            let status = decode(&status).ok().map(|status| (status, Instant::now()));
             node.relay.links.lock().entry(gateway).and_modify(|link| link.status = status);
         }
         _ => {}

@@ -79,6 +79,21 @@ async fn two_bundles_with_one_id_delay_no_other_command() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn status_of_a_silent_gateway_expires_while_its_link_is_open() {
+    let fixture = start_without_gateway_process().await;
+    let status = encode(&GatewayStatus { is_serving: true, ..Default::default() });
+    let requests = stream::iter([LinkRequest { body: Some(Body::Status(status.into())) }]);
+    let mut client = fixture.create_relay_client("gateway", ReplicaId(1));
+    let _call = client.link(requests.chain(stream::pending())).await.unwrap();
+    let operator = fixture.network.operator.with_replica(ReplicaId(1));
+    for (delay_ms, expected) in [(1000, true), (4000, false)] {
+        sleep_ms(delay_ms).await;
+        let Ok(Answer::Gateways(views)) = operator.query(&Query::Gateways).await else { panic!() };
+        assert_eq!(views[0].status.is_some(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn gateways_forgeries_in_a_members_name_do_not_delay_its_own_commands() {
     let mut fixture = start_without_gateway_process().await;
     let (bodies, receiver) = tokio::sync::mpsc::unbounded_channel();
