@@ -50,6 +50,10 @@ pub enum FatalError {
          a memory image; start it again"
     )]
     RolledBack { witness: ReplicaId },
+    #[error(
+        "replica {witness} knows of a newer process of this replica; run each replica on one machine only"
+    )]
+    Superseded { witness: ReplicaId },
 }
 
 impl FatalError {

@@ -7,6 +7,7 @@
 //!
 //! - A replica may restart from an old, empty or corrupt disk. It follows
 //!   [`kairn_coordinator::rejoin`] before it votes.
+//! - Of two processes of one replica, the older is refused and stops.
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
 //! - The election timeout grows with the delays that a replica observes.
 //! - A leader whose disk is slower than a majority's hands over.
@@ -25,6 +26,7 @@ mod detector;
 mod entry;
 mod error;
 mod failover;
+mod fence;
 mod handle;
 mod incarnation;
 mod lifecycle;

@@ -74,7 +74,8 @@ impl Network {
     }
 
     fn encode_append(&self, request: AppendEntriesRequest<Types>) -> Envelope {
-        let append = encode_append(request, self.detector.is_fresh());
+        let generations = self.transport.fence.get_vector().0;
+        let append = Envelope { generations, ..encode_append(request, self.detector.is_fresh()) };
         self.reports.attach_to_append(append).encode_payloads(self.payload_codec.as_deref())
     }
 }
@@ -109,6 +110,7 @@ struct StreamState {
 
 impl Link {
     fn accept_reply(&self, reply: &Envelope) -> Result<AppendResult<Types>, Status> {
+        self.network.transport.fence.check_message(self.peer, &reply.generations)?;
         self.network.reports.record_reply(self.peer, reply);
         decode_append_result(reply)
     }

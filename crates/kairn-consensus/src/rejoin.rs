@@ -23,11 +23,18 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A replica with another history answers polls for this long, which the others may need to start.
+const EXIT_DELAY: Duration = Duration::from_secs(5);
 const NOTHING_TO_WRITE: PollOutcome = PollOutcome { must_write_genesis: false, copy_source: None };
 
 /// Returns the running Raft once this replica may vote and campaign.
 pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
-    let mut outcome = acquire_floors(node).await?;
+    let result = acquire_floors(node).await;
+    if let Err(error) = &result {
+        set_blocker(node, error.to_string());
+        sleep(EXIT_DELAY).await;
+    }
+    let mut outcome = result?;
     loop {
         let floors = node.rejoin.lock().get_floors().expect("floors were acquired");
         node.log.raise_vote(floors.vote).await?;
@@ -142,7 +149,10 @@ impl<'a> Poller<'a> {
     async fn request_leader_floors(&self) -> Floors {
         let request_floors = |peer, delay| async move {
             sleep(delay).await;
-            (peer, self.node.transport.call_control(peer, ControlMethod::GetFloors, &()).await)
+            let transport = &self.node.transport;
+            let generation = transport.fence.get_own_generation();
+            let floors = transport.call_control(peer, ControlMethod::GetFloors, &()).await.ok();
+            (peer, floors.filter(|_| transport.fence.accept_floors(generation)))
         };
         // Each peer is retried on its own, so that a silent one does not delay the others.
         let mut requests = FuturesUnordered::new();
@@ -151,27 +161,42 @@ impl<'a> Poller<'a> {
             let new_peers = self.list_peers().into_iter().filter(|&id| requested_peers.insert(id));
             requests.extend(new_peers.map(|peer| request_floors(peer, Duration::ZERO)));
             match requests.next().await {
-                Some((_, Ok(floors))) => return floors,
-                Some((peer, Err(_))) => requests.push(request_floors(peer, RETRY_INTERVAL)),
+                Some((_, Some(floors))) => return floors,
+                Some((peer, None)) => requests.push(request_floors(peer, RETRY_INTERVAL)),
                 None => sleep(RETRY_INTERVAL).await,
             }
         }
     }
 
     async fn poll_until_floors(&self) -> Result<PollOutcome, FatalError> {
-        let mut was_unconfirmed = false;
+        let (fence, mut was_unconfirmed) = (&self.node.transport.fence, false);
+        let mut generation = fence.get_own_generation();
         loop {
             let reports = self.poll_peers().await;
+            if generation != fence.get_own_generation() {
+                generation = fence.get_own_generation();
+                self.node.rejoin.lock().forget_polls();
+                continue;
+            }
             let (own_report, clock) = (build_report(self.node), &self.node.clock);
             if self.node.log.is_lost_majority_allowed {
                 let time = clock.get_majority_time();
                 let time_ms = time.map_or_else(|| clock.get_own_time_ms(), |time| time.time_ms);
                 self.node.rejoin.lock().allow_lost_majority(time_ms);
             }
-            let result = self.node.rejoin.lock().handle_poll(&own_report, &reports);
+            let mut rejoin = self.node.rejoin.lock().clone();
+            let result = rejoin.handle_poll(&own_report, &reports);
+            if result.is_ok() && !fence.accept_floors(generation) {
+                continue;
+            }
+            *self.node.rejoin.lock() = rejoin;
             match result {
                 Ok(outcome) => return Ok(outcome),
                 Err(Blocker::Forked(witness)) => return Err(FatalError::Forked { witness }),
+                Err(Blocker::AbandonedEpoch) => {
+                    let index = own_report.last_log_id.unwrap_or_default().index;
+                    return Err(FatalError::AbandonedHistory { index });
+                }
                 Err(Blocker::Unconfirmed) if !was_unconfirmed => was_unconfirmed = true,
                 Err(blocker) => {
                     was_unconfirmed = false;

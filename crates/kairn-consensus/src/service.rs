@@ -22,6 +22,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::{
     error::FatalError,
     failover::{self, StreamWatch},
+    fence::EncodedVector,
     node::Node,
     output::SnapshotPoint,
     poll::answer_poll,
@@ -49,6 +50,7 @@ struct Call<T> {
     node: Arc<Node>,
     key: PublicKey,
     caller: ReplicaId,
+    generations: EncodedVector,
     message: T,
 }
 
@@ -66,14 +68,21 @@ impl Service {
         let node = self.get_node()?;
         let Caller(key) = Caller::from_request(&request)?;
         let caller = node.transport.authorize_caller(&key)?;
-        Ok(Call { node, key, caller, message: request.into_inner() })
+        let generations = EncodedVector::from_metadata(request.metadata());
+        node.transport.fence.check_message(caller, &generations.0)?;
+        Ok(Call { node, key, caller, generations, message: request.into_inner() })
     }
 }
 
 impl<T> Call<T> {
+    /// The caller may have been removed or superseded while Raft handled its request.
     fn reply<R>(&self, message: R) -> Result<Response<R>, Status> {
-        self.node.transport.authorize_caller(&self.key)?;
-        Ok(Response::new(message))
+        let transport = &self.node.transport;
+        transport.authorize_caller(&self.key)?;
+        transport.fence.check_message(self.caller, &self.generations.0)?;
+        let mut response = Response::new(message);
+        transport.fence.get_vector().insert_header(response.metadata_mut());
+        Ok(response)
     }
 }
 
@@ -139,6 +148,7 @@ fn accept_append(
     envelope: Envelope,
 ) -> Result<AppendEntriesRequest<Types>, Status> {
     let caller = node.transport.authorize_caller(key)?;
+    node.transport.fence.check_message(caller, &envelope.generations)?;
     node.reports.record_append(&envelope);
     let (request, has_majority) = wire::decode_append(envelope, caller)?;
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
@@ -176,7 +186,8 @@ impl raft_server::Raft for Service {
         &self,
         request: Request<Streaming<Envelope>>,
     ) -> Result<Response<Self::AppendStream>, Status> {
-        let Call { node, key, caller, message: envelopes } = self.authorize(request)?;
+        let Call { node, key, caller, generations, message: envelopes } =
+            self.authorize(request)?;
         let raft = node.get_raft().map_err(to_refusal)?;
         let service = Self(self.0.clone());
         // One item per append in Raft's pipeline, which is bounded.
@@ -206,7 +217,10 @@ impl raft_server::Raft for Service {
         let replies = defer_replies(results).map(move |result| {
             let _ = &stream_watch;
             transport.authorize_caller(&key)?;
-            Ok(reports.attach_to_reply(wire::encode_append_result(result.map_err(to_refusal)?)))
+            transport.fence.check_message(caller, &generations.0)?;
+            let reply = wire::encode_append_result(result.map_err(to_refusal)?);
+            let generations = transport.fence.get_vector().0;
+            Ok(reports.attach_to_reply(Envelope { generations, ..reply }))
         });
         Ok(Response::new(replies.take_until(node.lifecycle.wait_until_stopped()).boxed()))
     }
@@ -275,6 +289,7 @@ impl raft_server::Raft for Service {
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollReply>, Status> {
         let call = self.authorize(request)?;
+        call.node.transport.fence.wait_until_saved().await.map_err(to_refusal)?;
         call.reply(answer_poll(&call.node, call.caller, &call.message).map_err(to_refusal)?)
     }
 

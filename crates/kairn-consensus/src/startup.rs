@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use kairn_api::Connector;
-use kairn_coordinator::rejoin::{Rejoin, RejoinConfig};
+use kairn_coordinator::{
+    generations::Generations,
+    rejoin::{Rejoin, RejoinConfig},
+};
 use kairn_platform::Environment;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -16,10 +19,11 @@ use crate::{
     detector::FailureDetector,
     error::FatalError,
     failover,
+    fence::Fence,
     handle::Consensus,
     incarnation::Incarnation,
     lifecycle::Lifecycle,
-    log::LogStore,
+    log::{LogStore, read_generations},
     maintenance,
     node::Node,
     output::{Output, SnapshotPoint},
@@ -60,16 +64,27 @@ impl Consensus {
             added_replicas: &config.seed_replicas - &config.genesis_voters,
             lost_replicas: config.lost_replicas.clone(),
         });
+        let arguments = (environment.clone(), config.directory.clone());
+        let read_stored = move || read_generations(&arguments.0, &arguments.1);
+        let stored = environment.run_blocking(read_stored).await?;
+        let (incarnation, time_ms) = (environment.generate_u64(), environment.get_time_ms());
+        let generations = Generations::new(config.replica_id, stored, time_ms, incarnation);
+        let fence = Fence::new(generations, log.clone(), lifecycle.clone());
         let (proposals, proposal_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (reads, read_queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let status = watch::Sender::new(Status { term: log.get_vote().term, ..Status::default() });
         let node = Arc::new(Node {
-            incarnation: Incarnation::new(environment.generate_u64()),
+            incarnation: Incarnation::new(incarnation),
             clock: Clock::new(config.replica_id, environment.wall_clock.clone()),
             lifecycle,
             delivery: Arc::new(Delivery::new(log.clone(), output, restored)),
             log,
-            transport: Arc::new(Transport::new(connector, peers, config.lost_replicas.clone())),
+            transport: Arc::new(Transport::new(
+                connector,
+                peers,
+                config.lost_replicas.clone(),
+                fence,
+            )),
             detector: Arc::new(FailureDetector::new(&config.tuning)),
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),

@@ -11,9 +11,12 @@ use kairn_protocol::{PublicKey, ReplicaId};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::Instant;
-use tonic::{Response, Status};
+use tonic::{Response, Status, service::interceptor::InterceptedService};
 
-use crate::wire::{Envelope, MAX_MESSAGE_BYTES, proto::raft_client::RaftClient};
+use crate::{
+    fence::{EncodedVector, Fence},
+    wire::{Envelope, MAX_MESSAGE_BYTES, proto::raft_client::RaftClient},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerEndpoint {
@@ -38,7 +41,7 @@ pub(crate) enum ConnectionKind {
     Bulk,
 }
 
-pub(crate) type Client = RaftClient<Channel>;
+pub(crate) type Client = RaftClient<InterceptedService<Channel, EncodedVector>>;
 
 /// The timeout of a call that involves at most a commit.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,6 +49,7 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Transport {
+    pub fence: Fence,
     connector: Arc<dyn Connector>,
     peers: Arc<dyn Peers>,
     lost_replicas: BTreeSet<ReplicaId>,
@@ -58,8 +62,10 @@ impl Transport {
         connector: Arc<dyn Connector>,
         peers: Arc<dyn Peers>,
         lost_replicas: BTreeSet<ReplicaId>,
+        fence: Fence,
     ) -> Self {
         Self {
+            fence,
             connector,
             peers,
             lost_replicas,
@@ -113,10 +119,20 @@ impl Transport {
     ) -> Result<T, Status> {
         let channel = self.get_channel(peer, kind)?;
         let response = channel.call_with_idle_timeout(idle_timeout, |channel| {
-            send_request(RaftClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+            let client = RaftClient::with_interceptor(channel, self.fence.get_vector());
+            send_request(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
         });
-        let response = response.await.ok_or_else(|| self.handle_timeout(peer, kind))??;
+        let response = response.await.ok_or_else(|| self.handle_timeout(peer, kind))?;
         self.get_endpoint(peer)?;
+        let response =
+            response.inspect_err(|status| _ = self.fence.check_message(peer, status.details()))?;
+        if let Err(status) =
+            self.fence.check_message(peer, &EncodedVector::from_metadata(response.metadata()).0)
+        {
+            // The connection leads to the older process, and a new one may not.
+            self.channels.lock().remove(&(peer, kind));
+            return Err(status);
+        }
         self.answer_times.lock().insert(peer, Instant::now());
         Ok(response.into_inner())
     }

@@ -4,5 +4,6 @@
 pub mod attestation;
 pub mod clock;
 pub mod flow;
+pub mod generations;
 pub mod rejoin;
 pub mod schedule;

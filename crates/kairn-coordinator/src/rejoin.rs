@@ -97,11 +97,28 @@ impl Report {
     /// Returns whether this log's only voter has continued it, in the epoch in which `other` shows
     /// that more voters had joined. Raft's order of logs does not hold between two such branches.
     fn is_fork_of(&self, other: &Self) -> bool {
-        let get_epoch = |it: &Self| it.last_log_id.map(|log_id| compute_epoch(log_id.ballot.term));
         self.count_voters() == Some(1)
             && other.count_voters() > Some(1)
             && self.last_log_id >= other.last_log_id
-            && get_epoch(self) == get_epoch(other)
+            && self.get_log_epoch() == other.get_log_epoch()
+    }
+
+    fn get_log_epoch(&self) -> u64 {
+        self.last_log_id.map_or(0, |log_id| compute_epoch(log_id.ballot.term))
+    }
+
+    /// Returns whether a majority of this log's voters has since been restored, with an earlier clock.
+    ///
+    /// A majority has stored the term of the log's last entry, and only a restore takes that back.
+    /// `reports` must have been read after the log had reached `epoch`.
+    fn is_abandoned(&self, epoch: u64, reports: &BTreeMap<ReplicaId, &Report>) -> bool {
+        let is_earlier = |id: &&ReplicaId| {
+            reports
+                .get(id)
+                .is_some_and(|it| !it.has_lost_disk && compute_epoch(it.vote.term) < epoch)
+        };
+        let voters = self.voter_sets.first();
+        voters.is_some_and(|voters| voters.iter().filter(is_earlier).count() > voters.len() / 2)
     }
 }
 
@@ -140,6 +157,8 @@ pub enum Blocker {
          data directory away, keep it as evidence, and start again"
     )]
     Forked(ReplicaId),
+    #[error("a majority has continued in an earlier history epoch than this replica's log")]
+    AbandonedEpoch,
 }
 
 /// What the caller must do after a poll that gave floors.
@@ -155,7 +174,8 @@ pub struct PollOutcome {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     config: RejoinConfig,
-    previous_incarnations: BTreeMap<ReplicaId, u64>,
+    /// The incarnation and the log's epoch in each answer to the previous poll.
+    previous_reports: BTreeMap<ReplicaId, (u64, u64)>,
     floors: Option<Floors>,
     is_rejoined: bool,
     /// The lowest epoch that a start after a lost majority would begin, if one is allowed.
@@ -167,7 +187,7 @@ impl Rejoin {
     pub fn new(config: RejoinConfig) -> Self {
         Self {
             config,
-            previous_incarnations: BTreeMap::new(),
+            previous_reports: BTreeMap::new(),
             floors: None,
             is_rejoined: false,
             allowed_epoch: None,
@@ -192,6 +212,11 @@ impl Rejoin {
     /// Returns whether the replica may campaign and answer members.
     pub fn is_rejoined(&self) -> bool {
         self.is_rejoined
+    }
+
+    /// Makes the next poll the first of two.
+    pub fn forget_polls(&mut self) {
+        self.previous_reports.clear();
     }
 
     /// Returns whether a request for `ballot` may be passed to Raft, which applies its own rules.
@@ -221,8 +246,9 @@ impl Rejoin {
         own_report: &Report,
         peer_reports: &BTreeMap<ReplicaId, Report>,
     ) -> Result<PollOutcome, Blocker> {
-        let incarnations = peer_reports.iter().map(|(&id, report)| (id, report.incarnation));
-        let previous = std::mem::replace(&mut self.previous_incarnations, incarnations.collect());
+        let summaries =
+            peer_reports.iter().map(|(&id, it)| (id, (it.incarnation, it.get_log_epoch())));
+        let previous = std::mem::replace(&mut self.previous_reports, summaries.collect());
         let own_id = self.config.replica_id;
         let mut reports: BTreeMap<_, _> =
             peer_reports.iter().map(|(&id, report)| (id, report)).collect();
@@ -230,10 +256,18 @@ impl Rejoin {
         if let Some((&witness, _)) = reports.iter().find(|(_, it)| own_report.is_fork_of(it)) {
             return Err(Blocker::Forked(witness));
         }
-        let is_forked = |report: &Report| reports.values().any(|other| report.is_fork_of(other));
-        let (&best_id, best) = (reports.iter().filter(|(_, report)| !is_forked(report)))
-            .max_by_key(|(_, report)| report.last_log_id)
-            .expect("the own report is not forked");
+        // Before the first floors, the own log has not changed since the poll was sent.
+        if self.floors.is_none() && own_report.is_abandoned(own_report.get_log_epoch(), &reports) {
+            return Err(Blocker::AbandonedEpoch);
+        }
+        let is_in_history = |(id, report): &(&ReplicaId, &&Report)| {
+            !reports.values().any(|other| report.is_fork_of(other))
+                && previous.get(id).is_none_or(|(_, epoch)| !report.is_abandoned(*epoch, &reports))
+        };
+        let sources: BTreeMap<_, _> =
+            reports.iter().filter(is_in_history).map(|(&id, &report)| (id, report)).collect();
+        let (&best_id, best) =
+            sources.iter().max_by_key(|(_, report)| report.last_log_id).expect("own report exists");
         let log_floor = best.last_log_id.unwrap_or(LogId::GENESIS);
         let voter_sets = match best.voter_sets.as_slice() {
             [] => std::slice::from_ref(&self.config.genesis_voters),
@@ -252,17 +286,18 @@ impl Rejoin {
         if !missing.is_empty() {
             return Err(Blocker::MissingReports(missing));
         }
-        if required.iter().any(|&id| previous.get(id) != Some(&reports[id].incarnation)) {
+        let is_unconfirmed = |id| previous.get(id).map(|it| it.0) != Some(reports[id].incarnation);
+        if required.into_iter().chain([&best_id]).filter(|id| **id != own_id).any(is_unconfirmed) {
             return Err(Blocker::Unconfirmed);
         }
         let is_new_cluster = log_floor == LogId::GENESIS
             && self.config.lost_replicas.is_empty()
             && !reports.values().any(|report| report.has_abandoned_log);
-        let mut vote = reports.values().map(|it| it.vote).fold(log_floor.ballot, Ballot::max);
+        let mut vote = sources.values().map(|it| it.vote).fold(log_floor.ballot, Ballot::max);
         if !is_new_cluster
             && !self.has_accepted_loss
             && let Err(blocker) =
-                voter_sets.iter().try_for_each(|it| check_lost_disks(it, &reports))
+                voter_sets.iter().try_for_each(|it| check_lost_disks(it, &sources))
         {
             let allowed_epoch = self.allowed_epoch.filter(|_| self.floors.is_none());
             // Higher terms keep a disk of the abandoned history from winning an election, and from
@@ -274,7 +309,7 @@ impl Rejoin {
 
         self.handle_floors(Floors { vote, log: log_floor });
         let must_write_genesis = log_floor == LogId::GENESIS && own_report.last_log_id.is_none();
-        let has_leader = reports.values().any(|report| report.is_active_leader);
+        let has_leader = sources.values().any(|report| report.is_active_leader);
         let must_copy =
             !must_write_genesis && !has_leader && !self.reaches_log_floor(own_report.last_log_id);
         Ok(PollOutcome { must_write_genesis, copy_source: must_copy.then_some(best_id) })

@@ -205,7 +205,7 @@ impl MemoryCluster {
         let machine = self.get_machine(id);
         machine.process = None;
         machine.disk = machine.disk.kill_process();
-        self.network.kill_process(&get_replica_host(id));
+        self.network.reset_connections(&get_replica_host(id));
     }
 
     /// Kills the process, and loses or tears its unsynced writes.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::FutureExt;
 use kairn_protocol::{NetworkId, PublicKey};
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::{
@@ -19,7 +18,6 @@ pub(super) struct MemoryConnector {
     pub host: String,
     pub network_id: NetworkId,
     pub key: PublicKey,
-    pub exit: CancellationToken,
 }
 
 impl Connector for MemoryConnector {
@@ -31,7 +29,6 @@ impl Connector for MemoryConnector {
             address: address.to_owned(),
             caller: Caller(self.key),
             server_key,
-            exit: self.exit.clone(),
             outbound: Link::new(&self.network, &self.host, server_host),
             inbound: Link::new(&self.network, server_host, &self.host),
         });
@@ -45,7 +42,6 @@ struct Route {
     address: String,
     caller: Caller,
     server_key: PublicKey,
-    exit: CancellationToken,
     outbound: Link,
     inbound: Link,
 }
@@ -55,9 +51,6 @@ type ResponseSender = oneshot::Sender<Result<HttpResponse, Status>>;
 impl Route {
     /// The call runs in its own task, because a request may arrive after its sender has given up.
     async fn send_request(self: Arc<Self>, request: HttpRequest) -> Result<HttpResponse, Status> {
-        if self.exit.is_cancelled() {
-            return Err(Status::unavailable("the calling process was killed"));
-        }
         let (sender, receiver) = oneshot::channel();
         let [client_reset, server_reset] =
             self.hosts.each_ref().map(|host| self.network.get_reset_token(host));

@@ -43,8 +43,6 @@ struct State {
     isolated_hosts: BTreeSet<String>,
     /// Cancelled to reset the calls from and to a host.
     host_resets: BTreeMap<String, CancellationToken>,
-    /// Cancelled to disable the present connectors of a host.
-    host_exits: BTreeMap<String, CancellationToken>,
 }
 
 #[derive(Clone)]
@@ -66,7 +64,6 @@ impl MemoryNetwork {
             blocked_links: BTreeSet::new(),
             isolated_hosts: BTreeSet::new(),
             host_resets: BTreeMap::new(),
-            host_exits: BTreeMap::new(),
         };
         Self { state: Arc::new(Mutex::new(state)), link_changes: Arc::default() }
     }
@@ -79,8 +76,7 @@ impl MemoryNetwork {
         key: &SecretKey,
     ) -> Arc<dyn Connector> {
         let (network, host, key) = (self.clone(), host.to_owned(), key.public_key());
-        let exit = self.state.lock().host_exits.entry(host.clone()).or_default().clone();
-        Arc::new(call::MemoryConnector { network, host, network_id, key, exit })
+        Arc::new(call::MemoryConnector { network, host, network_id, key })
     }
 
     /// Returns a listener for [`crate::serve`]. Calls are refused while no server runs on it.
@@ -129,13 +125,6 @@ impl MemoryNetwork {
     pub fn reset_connections(&self, host: &str) {
         let reset = self.state.lock().host_resets.remove(host);
         reset.inspect(|reset| reset.cancel());
-    }
-
-    /// Also fails every later call through the present connectors of `host`. The tasks of a killed
-    /// process end one by one, and must not reconnect meanwhile.
-    pub fn kill_process(&self, host: &str) {
-        self.state.lock().host_exits.remove(host).inspect(|exit| exit.cancel());
-        self.reset_connections(host);
     }
 
     /// Ends all blocking, isolation and link delays.

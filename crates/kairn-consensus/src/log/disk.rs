@@ -37,8 +37,8 @@ impl Metadata {
 }
 
 pub(crate) struct Disk {
-    environment: Environment,
-    directory: PathBuf,
+    pub(super) environment: Environment,
+    pub(super) directory: PathBuf,
     pub log: Log,
     pub metadata: Metadata,
     pub is_lost_majority_allowed: bool,

@@ -3,18 +3,25 @@
 
 mod adapter;
 mod disk;
+mod generations;
 mod view;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc};
 
-use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_coordinator::{
+    generations::GenerationVector,
+    rejoin::{Ballot, LogId},
+};
 use kairn_platform::Environment;
 use kairn_protocol::LogIndex;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub(crate) use self::disk::{Disk, PERMISSION_FILE_NAME};
+pub(crate) use self::{
+    disk::{Disk, PERMISSION_FILE_NAME},
+    generations::read_generations,
+};
 use self::{
     view::LogView,
     writer::{Callback, Operation, Writer},
@@ -206,6 +213,11 @@ impl LogStore {
             (state.vote, state.is_vote_committed) = (vote, is_committed);
         }
         self.execute(Operation::SaveVote { vote, is_committed }).await
+    }
+
+    /// Stores `vector` before any later change, and then calls `callback`.
+    pub fn save_generations(&self, vector: GenerationVector, callback: Callback) -> io::Result<()> {
+        self.enqueue(Operation::SaveGenerations(vector), callback)
     }
 
     /// Makes the vote at least `floor`. Raft must be stopped.

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use kairn_coordinator::rejoin::{Ballot, LogId};
+use kairn_coordinator::{
+    generations::GenerationVector,
+    rejoin::{Ballot, LogId},
+};
 use kairn_storage::StorageError;
 use tokio::sync::{mpsc, watch};
 
-use super::disk::Disk;
+use super::{disk::Disk, generations::write_generations};
 use crate::{
     entry::{Entry, get_next_index},
     lifecycle::Lifecycle,
@@ -22,6 +25,7 @@ pub(super) enum Operation {
         vote: Ballot,
         is_committed: bool,
     },
+    SaveGenerations(GenerationVector),
     MarkRejoined,
     /// Changes nothing; its callback runs when all earlier operations are durable.
     Flush,
@@ -84,6 +88,9 @@ impl Writer {
                 self.disk.update_metadata(|metadata| {
                     (metadata.vote, metadata.is_vote_committed) = (vote, is_committed);
                 })?;
+            }
+            Operation::SaveGenerations(vector) => {
+                write_generations(&self.disk.environment, &self.disk.directory, &vector)?;
             }
             Operation::MarkRejoined => self.disk.mark_rejoined()?,
             Operation::Flush => {}

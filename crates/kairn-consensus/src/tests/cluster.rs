@@ -289,6 +289,14 @@ impl Cluster {
         consensus.shutdown().await;
     }
 
+    /// Gives the replica a new machine with an empty disk, and returns the old process, which still runs.
+    pub fn detach_process(&mut self, id: u64) -> (Consensus, JoinSet<()>) {
+        let replica = self.get_replica(id);
+        (replica.disk, replica.machine, replica.peers) =
+            (MemoryFileSystem::new(id), Arc::default(), Arc::default());
+        replica.process.take().expect("the replica is not running")
+    }
+
     pub async fn cut_power(&mut self, id: u64) {
         self.kill(id).await;
         let replica = self.get_replica(id);
@@ -314,6 +322,11 @@ impl Cluster {
     pub fn allow_lost_majority(&self, id: u64) {
         let replica = &self.replicas[&id];
         allow_lost_majority(&replica.disk, &replica.config.directory).unwrap();
+    }
+
+    /// Lets a restored cluster deliver other entries at the same indexes.
+    pub fn forget_history(&self) {
+        self.history.lock().clear();
     }
 
     pub fn set_isolated(&self, id: u64, is_isolated: bool) {

@@ -10,7 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
-use kairn_coordinator::rejoin::{Ballot, Floors, LogId};
+use kairn_coordinator::{
+    generations::Generations,
+    rejoin::{Ballot, Floors, LogId},
+};
 use kairn_protocol::{PublicKey, ReplicaId, encode};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, VoteRequest, VoteResponse};
 use rand::{RngExt, SeedableRng};
@@ -20,9 +23,10 @@ use super::cluster::*;
 use crate::{
     ApplyPoint, Peers, SnapshotPoint,
     entry::{Entry, EntryHeader, EntryKind},
+    fence::{EncodedVector, Fence},
     raft_types::*,
-    transport::{Client, ConnectionKind, Transport},
-    wire::{Envelope, decode_append_result, encode_append},
+    transport::{Client, Transport},
+    wire::{Envelope, decode_append_result, encode_append, proto::raft_client::RaftClient},
 };
 
 const FOLLOWER: u64 = 1;
@@ -34,12 +38,17 @@ fn create_log_id(term: u64, index: u64) -> LogId {
 
 fn create_transport(cluster: &Cluster, id: u64) -> Transport {
     let connector = cluster.network.create_connector(&get_host(id), NETWORK_ID, &get_key(id));
-    Transport::new(connector, Arc::new(TestPeers::default()), [].into())
+    let node = &cluster.get_consensus(FOLLOWER).node;
+    let generations = Generations::new(ReplicaId(id), [].into(), u32::MAX.into(), 0);
+    let fence = Fence::new(generations, node.log.clone(), Default::default());
+    Transport::new(connector, Arc::new(TestPeers::default()), [].into(), fence)
 }
 
 fn create_client(cluster: &Cluster, id: u64) -> Client {
-    let transport = create_transport(cluster, id);
-    Client::new(transport.get_channel(ReplicaId(FOLLOWER), ConnectionKind::Control).unwrap())
+    let connector = cluster.network.create_connector(&get_host(id), NETWORK_ID, &get_key(id));
+    let endpoint = TestPeers::default().get_endpoint(ReplicaId(FOLLOWER)).unwrap();
+    let channel = connector.create_channel(&endpoint.address, endpoint.key);
+    RaftClient::with_interceptor(channel, EncodedVector::default())
 }
 
 /// Returns a cluster in which only the follower runs, and that follower's last entry.

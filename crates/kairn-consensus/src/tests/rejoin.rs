@@ -1,9 +1,14 @@
-use std::{path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use kairn_coordinator::rejoin::compute_epoch;
-use kairn_platform::FileSystem;
+use kairn_platform::{Environment, FileSystem};
 
 use super::cluster::*;
+use crate::{Consensus, FatalError};
 
 /// Returns the leader, and two followers that alone share its last acknowledged payloads. The other
 /// two followers are killed.
@@ -292,4 +297,81 @@ async fn replica_from_a_machine_image_waits_for_the_holder_of_later_entries() {
         cluster.write(1).await;
         cluster.check_convergence().await;
     }
+}
+
+async fn wait_for_fatal_error(consensus: &Consensus) -> FatalError {
+    let error = tokio::time::timeout(Duration::from_secs(30), consensus.wait_for_fatal_error());
+    error.await.expect("the process has not stopped")
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_of_two_processes_commits_nothing_and_stops() {
+    for is_leader_moved in [true, false] {
+        let mut cluster = Cluster::launch(3).await;
+        let leader = cluster.wait_for_leader().await;
+        let moved = if is_leader_moved { leader } else { cluster.list_followers(leader)[0] };
+        let (old_process, _tasks) = cluster.detach_process(moved);
+        cluster.start(moved).await;
+        let node = cluster.get_consensus(moved).node.clone();
+        wait_until("it has floors", || node.rejoin.lock().get_floors().is_some()).await;
+        assert!(old_process.propose(cluster.generate_payload()).await.is_err());
+        assert!(matches!(wait_for_fatal_error(&old_process).await, FatalError::Superseded { .. }));
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_process_stays_fenced_after_a_power_loss_on_all_other_machines() {
+    let mut cluster = Cluster::launch(3).await;
+    let old_peers = cluster.get_replica(1).peers.clone();
+    *old_peers.blocked.lock() = to_replica_ids(2..=3);
+    let (old_process, _tasks) = cluster.detach_process(1);
+    cluster.start(1).await;
+    cluster.check_convergence().await;
+    for id in 1..=3 {
+        cluster.cut_power(id).await;
+    }
+    cluster.start_all(2..=3).await;
+    old_peers.blocked.lock().clear();
+    assert!(matches!(wait_for_fatal_error(&old_process).await, FatalError::Superseded { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_of_a_later_epoch_that_a_second_restore_has_abandoned_is_not_copied() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.take_snapshot(1);
+    let backup = cluster.lock_machine(1).snapshot.clone();
+    // The first restore has the later clock, and the second leaves out replica 3.
+    for (ids, time_ms) in [(1..=3, 2_000_003_600_000), (1..=2, 2_000_000_000_000)] {
+        for id in 1..=3 {
+            cluster.kill(id).await;
+        }
+        cluster.acknowledged.truncate(5);
+        cluster.forget_history();
+        for id in ids.clone() {
+            cluster.erase_disk(id).await;
+            cluster.lock_machine(id).snapshot = backup.clone();
+            cluster.allow_lost_majority(id);
+            cluster.get_replica(id).config.lost_replicas = to_replica_ids(ids.end() + 1..=3);
+        }
+        for id in ids {
+            let seed = cluster.generate_number();
+            let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, seed);
+            environment.wall_clock = Arc::new(move || time_ms);
+            cluster.start_in(id, environment).await;
+        }
+        cluster.write(3).await;
+        cluster.check_convergence().await;
+    }
+    for id in 1..=2 {
+        cluster.kill(id).await;
+        cluster.get_replica(id).config.lost_replicas.clear();
+    }
+    cluster.start_all(1..=3).await;
+    let error = wait_for_fatal_error(cluster.get_consensus(3)).await;
+    assert!(matches!(error, FatalError::AbandonedHistory { .. }), "{error}");
+    cluster.kill(3).await;
+    cluster.write(1).await;
+    cluster.check_convergence().await;
 }

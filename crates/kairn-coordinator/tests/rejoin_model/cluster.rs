@@ -3,10 +3,16 @@
 //! A call and its reply are one step, but a candidate's grants and a leader's matched indexes
 //! outlive the replier's disk, as replies in transit do. A poll reads one peer per step. Snapshots
 //! and membership changes are not modelled.
+//!
+//! One replica can have two processes. Each step involves the one in [`Cluster::replicas`], and
+//! [`Step::SwapProcesses`] exchanges it with the other.
 
 use std::collections::BTreeMap;
 
-use kairn_coordinator::rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report};
+use kairn_coordinator::{
+    generations::Generations,
+    rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report},
+};
 use kairn_protocol::ReplicaId;
 
 /// A part of the rule that is removed, to show that it is necessary.
@@ -22,6 +28,7 @@ pub enum Mutation {
     /// A restart skips Rejoin if its disk covers a local record of its promises. A machine image
     /// restores the old record together with the old disk.
     TrustLocalRecord,
+    NoFence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +44,28 @@ pub enum Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Propose(usize),
-    Replicate { leader: usize, peer: usize },
+    Replicate {
+        leader: usize,
+        peer: usize,
+    },
     Campaign(usize),
-    RequestVote { candidate: usize, peer: usize },
+    RequestVote {
+        candidate: usize,
+        peer: usize,
+    },
     Restart(usize, Disk),
     RestartAll,
-    Poll { id: usize, peer: usize },
-    RequestFloors { id: usize, leader: usize },
+    /// A second process starts on a copy of the disk, and the first keeps running.
+    Duplicate(usize, Disk),
+    SwapProcesses,
+    Poll {
+        id: usize,
+        peer: usize,
+    },
+    RequestFloors {
+        id: usize,
+        leader: usize,
+    },
     ReceiveFloors(usize),
     CopyEntry(usize),
     AbortCopy(usize),
@@ -77,6 +99,9 @@ pub struct Replica {
     pub log: Log,
     pub role: Role,
     incarnation: u8,
+    /// `None` until a replica has had two processes, before which it refuses no message.
+    generations: Option<Box<Generations>>,
+    is_stopped: bool,
     /// `None` once rejoined.
     pub recovery: Option<Box<Recovery>>,
 }
@@ -84,6 +109,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cluster {
     pub replicas: Vec<Replica>,
+    pub other_process: Option<Box<(usize, Replica)>>,
     pub restart_count: u8,
     mutation: Option<Mutation>,
     pub committed: Log,
@@ -115,7 +141,15 @@ fn copy_next_entry(source: &Log, target: &mut Log) -> usize {
 impl Replica {
     fn new() -> Self {
         let log = vec![LogId::GENESIS.ballot];
-        Self { vote: FIRST_BALLOT, log, role: Role::Follower, incarnation: 0, recovery: None }
+        Self {
+            vote: FIRST_BALLOT,
+            log,
+            role: Role::Follower,
+            incarnation: 0,
+            generations: None,
+            is_stopped: false,
+            recovery: None,
+        }
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -144,6 +178,7 @@ impl Cluster {
         replicas[0].role = Role::Leader(vec![0; replica_count]);
         Self {
             replicas,
+            other_process: None,
             restart_count: 0,
             mutation,
             committed: Log::new(),
@@ -168,7 +203,15 @@ impl Cluster {
     }
 
     pub fn execute(&mut self, step: Step) {
+        if self.list_participants(step).is_some_and(|ids| !self.exchange_generations(ids)) {
+            return;
+        }
         match step {
+            Step::Duplicate(id, disk) => self.duplicate(id, disk),
+            Step::SwapProcesses => {
+                let (id, process) = &mut **self.other_process.as_mut().unwrap();
+                std::mem::swap(&mut self.replicas[*id], process);
+            }
             Step::Propose(leader) => self.append_entry(leader),
             Step::Replicate { leader, peer } => self.replicate(leader, peer),
             Step::Campaign(id) => {
@@ -204,6 +247,66 @@ impl Cluster {
         (0..self.replicas.len()).for_each(|id| self.check_log_floor(id));
     }
 
+    /// Returns the caller and the callee of `step`, if it is a call.
+    fn list_participants(&self, step: Step) -> Option<[usize; 2]> {
+        match step {
+            Step::Replicate { leader: id, peer }
+            | Step::RequestVote { candidate: id, peer }
+            | Step::Poll { id, peer }
+            | Step::RequestFloors { id, leader: peer } => Some([id, peer]),
+            Step::CopyEntry(id) => Some([id, self.replicas[id].recovery.as_ref()?.copy_source?]),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the request and its reply both pass the fence.
+    fn exchange_generations(&mut self, [caller, callee]: [usize; 2]) -> bool {
+        let mut is_accepted =
+            !self.replicas[caller].is_stopped && !self.replicas[callee].is_stopped;
+        for ids @ [sender_id, _] in [[caller, callee], [callee, caller]] {
+            let [sender, receiver] = self.replicas.get_disjoint_mut(ids).unwrap();
+            let (Some(sent), Some(known)) = (&sender.generations, &mut receiver.generations) else {
+                break;
+            };
+            if sender.is_stopped || receiver.is_stopped {
+                return false;
+            }
+            let own_generation = known.get_own();
+            receiver.is_stopped = known.merge(sent.get_vector()).is_err();
+            is_accepted &= !receiver.is_stopped
+                && known.is_current(to_replica_id(sender_id), sent.get_vector());
+            if let Some(recovery) =
+                receiver.recovery.as_mut().filter(|_| known.get_own() != own_generation)
+            {
+                (recovery.reports, recovery.requested_entry) = Default::default();
+                is_accepted = false;
+            }
+        }
+        is_accepted
+    }
+
+    /// The new process starts with a lower generation than the old one if its disk is empty.
+    fn duplicate(&mut self, id: usize, disk: Disk) {
+        self.restart_count += 1;
+        let has_fence = self.mutation != Some(Mutation::NoFence);
+        for (index, replica) in self.replicas.iter_mut().enumerate().filter(|_| has_fence) {
+            let mut generations = Generations::new(to_replica_id(index), [].into(), 1, 0);
+            generations.accept_floors(generations.get_own());
+            replica.generations = Some(Box::new(generations));
+        }
+        // Every process has exchanged messages with the others since it started.
+        for caller in 0..self.replicas.len() {
+            self.iter_peers(caller).for_each(|peer| _ = self.exchange_generations([caller, peer]));
+        }
+        self.other_process = Some(Box::new((id, self.replicas[id].clone())));
+        self.restart(id, disk);
+        if let Some(generations) = &mut self.replicas[id].generations {
+            let stored =
+                if disk == Disk::Empty { [].into() } else { generations.get_vector().clone() };
+            **generations = Generations::new(to_replica_id(id), stored, 0, 1);
+        }
+    }
+
     fn get_recovery(&mut self, id: usize) -> &mut Recovery {
         self.replicas[id].recovery.as_mut().unwrap()
     }
@@ -233,7 +336,9 @@ impl Cluster {
 
     fn commit(&mut self, log: Log, holders: &[usize]) {
         let last_log_id = get_last_log_id(&log).unwrap();
-        for recovery in self.replicas.iter_mut().filter_map(|replica| replica.recovery.as_mut()) {
+        let processes =
+            self.replicas.iter_mut().chain(self.other_process.as_mut().map(|it| &mut it.1));
+        for recovery in processes.filter_map(|replica| replica.recovery.as_mut()) {
             if let Some((log_id, is_committed)) = &mut recovery.requested_entry {
                 *is_committed |= log_id.ballot == last_log_id.ballot && *log_id <= last_log_id;
             }
@@ -355,6 +460,9 @@ impl Cluster {
     }
 
     fn persist_vote_floor(&mut self, id: usize) {
+        if let Some(generations) = &mut self.replicas[id].generations {
+            generations.accept_floors(generations.get_own());
+        }
         let floors = self.get_recovery(id).rejoin.get_floors().unwrap();
         self.get_recovery(id).requested_entry = None;
         if self.mutation != Some(Mutation::NoVoteFloor) {

@@ -17,6 +17,8 @@ struct RejoinModel {
     /// No proposal makes a log longer. A new leader's blank entry may.
     max_log_length: usize,
     max_restart_count: u8,
+    /// The only restart leaves the old process running.
+    has_two_processes: bool,
     mutation: Option<Mutation>,
 }
 
@@ -25,10 +27,12 @@ const ONE_RESTART: RejoinModel = RejoinModel {
     max_term: 2,
     max_log_length: 3,
     max_restart_count: 1,
+    has_two_processes: false,
     mutation: None,
 };
 const TWO_RESTARTS: RejoinModel =
     RejoinModel { max_term: 1, max_log_length: 2, max_restart_count: 2, ..ONE_RESTART };
+const TWO_PROCESSES: RejoinModel = RejoinModel { has_two_processes: true, ..ONE_RESTART };
 
 impl Model for RejoinModel {
     type State = Cluster;
@@ -44,13 +48,13 @@ impl Model for RejoinModel {
             matches!(replica.role, Role::Leader(_)) && replica.log.len() < self.max_log_length
         };
         let may_restart = cluster.restart_count < self.max_restart_count;
-        steps.extend(may_restart.then_some(Step::RestartAll));
+        let restart = if self.has_two_processes { Step::Duplicate } else { Step::Restart };
+        steps.extend((may_restart && !self.has_two_processes).then_some(Step::RestartAll));
+        steps.extend(cluster.other_process.is_some().then_some(Step::SwapProcesses));
         for (id, replica) in cluster.replicas.iter().enumerate() {
             let peers = || cluster.iter_peers(id);
             let disks = [Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty];
-            steps.extend(
-                disks.into_iter().filter(|_| may_restart).map(|disk| Step::Restart(id, disk)),
-            );
+            steps.extend(disks.into_iter().filter(|_| may_restart).map(|disk| restart(id, disk)));
             steps.extend(may_propose(id).then_some(Step::Propose(id)));
             match (&replica.role, &replica.recovery) {
                 (Role::Leader(_), _) => {
@@ -87,8 +91,13 @@ impl Model for RejoinModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let agreement = Property::always(AGREEMENT, |_, it: &Cluster| !it.has_conflicting_commit);
+        if self.has_two_processes {
+            // A fenced process neither keeps its successor's promises nor makes progress.
+            return vec![agreement];
+        }
         vec![
-            Property::always(AGREEMENT, |_, cluster: &Cluster| !cluster.has_conflicting_commit),
+            agreement,
             Property::always(PROMISES, |_, cluster: &Cluster| cluster.are_promises_kept()),
             Property::always(PROGRESS, |_, cluster: &Cluster| can_commit(cluster.clone())),
         ]
@@ -177,7 +186,7 @@ fn rule_holds_with_overlapping_restarts() {
         max_term: bounds[1].into(),
         max_log_length: bounds[2].into(),
         max_restart_count: bounds[3],
-        mutation: None,
+        ..ONE_RESTART
     });
 }
 
@@ -188,7 +197,7 @@ fn rule_holds_on_random_paths_with_five_replicas() {
         max_term: 4,
         max_log_length: 5,
         max_restart_count: 6,
-        mutation: None,
+        ..ONE_RESTART
     };
     let checker = model.checker().target_state_count(100_000);
     checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
@@ -232,4 +241,17 @@ fn without_the_log_copy_the_cluster_stalls() {
 #[test]
 fn with_a_trusted_local_record_leaders_commit_different_entries() {
     check_violation(ONE_RESTART, Mutation::TrustLocalRecord, AGREEMENT);
+}
+
+#[test]
+fn fence_holds_with_two_processes_of_one_replica() {
+    check_exhaustively(TWO_PROCESSES);
+    let model = RejoinModel { replica_count: 5, max_term: 4, max_log_length: 5, ..TWO_PROCESSES };
+    let checker = model.checker().target_state_count(100_000);
+    checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
+}
+
+#[test]
+fn without_the_fence_two_processes_commit_different_entries() {
+    check_violation(TWO_PROCESSES, Mutation::NoFence, AGREEMENT);
 }

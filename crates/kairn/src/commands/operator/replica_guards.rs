@@ -3,7 +3,8 @@
 use anyhow::{bail, ensure};
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
-    Answer, BatchId, Query, ReplicaId, ReplicaInfo, ReplicaSetView, count_copies, partition_batches,
+    Answer, BatchId, Query, ReplicaId, ReplicaInfo, ReplicaSetView, StorageStatus, count_copies,
+    partition_batches,
 };
 
 use crate::{
@@ -125,6 +126,15 @@ impl HistoryGuard {
         let Some(entry) = replicas.iter().find(|it| it.id == removed) else { return Ok(()) };
         let others = replicas.iter().filter(|it| it.id != removed && it.is_caught_up());
         let remaining: Vec<_> = others.flat_map(|it| &it.storage).collect();
+        let is_damaged = |storage: &StorageStatus| storage.snapshot_error.is_some();
+        ensure!(
+            self.allow_history_loss
+                || entry.storage.as_ref().is_some_and(is_damaged)
+                || remaining.is_empty()
+                || !remaining.iter().copied().all(is_damaged),
+            "without replica {removed}, every serving replica has a damaged snapshot, and none could \
+             rebuild its state; repair one first, or pass --allow-history-loss"
+        );
         let all: Vec<_> = replicas.iter().flat_map(|it| &it.storage).collect();
         let settled = replicas.iter().flat_map(|it| &it.status).map(|it| it.pipeline.last_settled);
         for batches in partition_batches(&all, settled.max().unwrap_or_default()) {

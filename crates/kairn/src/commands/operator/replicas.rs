@@ -21,7 +21,7 @@ const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug, clap::Args)]
 pub struct AddReplicaArgs {
     /// The new replica's id. The id of a removed replica cannot be used again
-    #[arg(long)]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     id: u64,
     /// The new replica's public key, as `kairn keygen` printed it
     #[arg(long)]

@@ -1,0 +1,108 @@
+//! The I/O around [`kairn_coordinator::generations`]: the vector in each message, and its file.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use kairn_coordinator::generations::{Generation, GenerationVector, Generations};
+use kairn_protocol::{ReplicaId, decode, encode};
+use parking_lot::Mutex;
+use tonic::{
+    Code, Request, Status,
+    metadata::{MetadataMap, MetadataValue},
+    service::Interceptor,
+};
+
+use crate::{error::FatalError, lifecycle::Lifecycle, log::LogStore};
+
+/// Carries the vector of a call and of its response. A refusal has it as its details.
+const HEADER_NAME: &str = "kairn-generations-bin";
+
+/// An encoded [`GenerationVector`]. It is empty if the sender runs release 0.5.0.
+#[derive(Clone, Default)]
+pub(crate) struct EncodedVector(pub Bytes);
+
+impl EncodedVector {
+    pub fn from_metadata(metadata: &MetadataMap) -> Self {
+        Self(metadata.get_bin(HEADER_NAME).and_then(|it| it.to_bytes().ok()).unwrap_or_default())
+    }
+
+    pub fn insert_header(&self, metadata: &mut MetadataMap) {
+        metadata.insert_bin(HEADER_NAME, MetadataValue::from_bytes(&self.0));
+    }
+}
+
+impl Interceptor for EncodedVector {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        self.insert_header(request.metadata_mut());
+        Ok(request)
+    }
+}
+
+pub(crate) struct Fence {
+    state: Mutex<(Generations, EncodedVector)>,
+    unsaved_count: Arc<AtomicUsize>,
+    log: LogStore,
+    lifecycle: Lifecycle,
+}
+
+impl Fence {
+    pub fn new(generations: Generations, log: LogStore, lifecycle: Lifecycle) -> Self {
+        let state = Mutex::new((generations, EncodedVector::default()));
+        let fence = Self { state, unsaved_count: Arc::default(), log, lifecycle };
+        fence.publish_change(&mut fence.state.lock());
+        fence
+    }
+
+    /// The log's writer stores the vector before any later entry or vote.
+    fn publish_change(&self, (generations, encoded): &mut (Generations, EncodedVector)) {
+        let bytes = encode(generations.get_vector());
+        if encoded.0 != bytes {
+            encoded.0 = bytes.into();
+            let unsaved_count = self.unsaved_count.clone();
+            unsaved_count.fetch_add(1, SeqCst);
+            let callback = Box::new(move || _ = unsaved_count.fetch_sub(1, SeqCst));
+            // A writer that has stopped also fails every later write and flush.
+            self.log.save_generations(generations.get_vector().clone(), callback).ok();
+        }
+    }
+
+    pub async fn wait_until_saved(&self) -> std::io::Result<()> {
+        if self.unsaved_count.load(SeqCst) > 0 { self.log.flush().await } else { Ok(()) }
+    }
+
+    pub fn get_vector(&self) -> EncodedVector {
+        self.state.lock().1.clone()
+    }
+
+    pub fn get_own_generation(&self) -> Generation {
+        self.state.lock().0.get_own()
+    }
+
+    /// See [`Generations::accept_floors`].
+    pub fn accept_floors(&self, generation: Generation) -> bool {
+        self.state.lock().0.accept_floors(generation)
+    }
+
+    /// Merges the `vector` of a message from `sender`. Fails if either process has been superseded.
+    pub fn check_message(&self, sender: ReplicaId, vector: &[u8]) -> Result<(), Status> {
+        let state = &mut *self.state.lock();
+        if vector.is_empty() || vector == state.1.0 {
+            return Ok(());
+        }
+        let vector: GenerationVector =
+            decode(vector).map_err(|error| Status::invalid_argument(error.to_string()))?;
+        if state.0.merge(&vector).is_err() {
+            self.lifecycle.fail(FatalError::Superseded { witness: sender });
+            return Err(Status::aborted("this process has been superseded"));
+        }
+        self.publish_change(state);
+        if state.0.is_current(sender, &vector) {
+            return Ok(());
+        }
+        let message = format!("a newer process of replica {sender} has started");
+        Err(Status::with_details(Code::FailedPrecondition, message, state.1.0.clone()))
+    }
+}

@@ -1,0 +1,90 @@
+//! Fences the older of two processes of one replica, such as one that a move has left running.
+//!
+//! Rejoin bounds what earlier processes *have* promised. One that still runs would go on promising.
+//! So each process has a [`Generation`] above those of its predecessors, and every message carries
+//! the highest generation that its sender knows of each replica. A receiver merges and stores that
+//! vector first, and discards the requests and replies of a lower generation.
+//!
+//! A process gets its floors from every other voter, or by an entry that a majority of them commits.
+//! All of those know its generation by then, so no majority can count an older process again.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::ReplicaId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Generation {
+    number: u64,
+    /// Orders two processes that chose the same number.
+    incarnation: u64,
+}
+
+pub type GenerationVector = BTreeMap<ReplicaId, Generation>;
+
+/// A newer process of this replica has started, and this one must stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Superseded;
+
+/// What one process knows of the generations.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Generations {
+    own_id: ReplicaId,
+    vector: GenerationVector,
+    /// Floors hold only for the generation under which they were requested.
+    has_floors: bool,
+}
+
+impl Generations {
+    /// Safety does not depend on `time_ms`, the Unix time. It keeps a process on an empty disk above
+    /// an aborted predecessor of which only a stopped peer knows.
+    pub fn new(
+        own_id: ReplicaId,
+        mut stored: GenerationVector,
+        time_ms: u64,
+        incarnation: u64,
+    ) -> Self {
+        let number = stored.get(&own_id).map_or(0, |it| it.number.saturating_add(1)).max(time_ms);
+        stored.insert(own_id, Generation { number, incarnation });
+        Self { own_id, vector: stored, has_floors: false }
+    }
+
+    pub fn get_vector(&self) -> &GenerationVector {
+        &self.vector
+    }
+
+    pub fn get_own(&self) -> Generation {
+        self.vector[&self.own_id]
+    }
+
+    /// Returns whether floors that were requested under `generation` may be used.
+    pub fn accept_floors(&mut self, generation: Generation) -> bool {
+        let is_current = generation == self.get_own();
+        self.has_floors |= is_current;
+        is_current
+    }
+
+    /// Takes the vector of a message. A process without floors moves above any rival.
+    pub fn merge(&mut self, other: &GenerationVector) -> Result<(), Superseded> {
+        let own = self.get_own();
+        let rival = other.get(&self.own_id).filter(|generation| **generation > own);
+        if rival.is_some() && self.has_floors {
+            return Err(Superseded);
+        }
+        for (&id, &generation) in other {
+            let known = self.vector.entry(id).or_insert(generation);
+            *known = generation.max(*known);
+        }
+        if let Some(rival) = rival {
+            let number = rival.number.saturating_add(1);
+            self.vector.insert(self.own_id, Generation { number, ..own });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the message with `vector` is from the newest known process of `sender`.
+    /// Release 0.5.0 sends no vector.
+    pub fn is_current(&self, sender: ReplicaId, vector: &GenerationVector) -> bool {
+        vector.get(&sender).is_none_or(|generation| Some(generation) >= self.vector.get(&sender))
+    }
+}
