@@ -6,8 +6,9 @@ A model testing recovery found it. The replica was in `lost_replicas`, and its s
 
 **Cause.** Each leader saw a peer with a far higher applied index, and handed over. That index was of another history.
 
-**Fix.** Only peers that have rejoined in the same history epoch count, and a replica in `lost_replicas` is not polled.
+**Fix.** Only peers that have rejoined in the same history epoch count, and a replica in `lost_replicas` is not polled. Whatever else moves the leadership, a replica
+now waits for at most three funding timeouts for one batch, summed over its terms.
 
 **Cost.** None.
 
-**Test.** `lost_replica_that_returns_after_a_restore_causes_no_change_of_leader`.
+**Tests.** `lost_replica_that_returns_after_a_restore_causes_no_change_of_leader` and `repeated_terms_do_not_keep_funding_open`.

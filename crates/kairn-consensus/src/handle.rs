@@ -105,6 +105,19 @@ impl Consensus {
         proposals::propose(&self.node, payload)
     }
 
+    /// Returns the index and the payload of the log's last proposal before `end_index`, which may not
+    /// be committed. Returns `None` if a snapshot has replaced it.
+    pub async fn read_last_payload(
+        &self,
+        end_index: LogIndex,
+    ) -> std::io::Result<Option<(LogIndex, Bytes)>> {
+        let Some(index) = self.node.log.lock_view().find_last_payload(end_index) else {
+            return Ok(None);
+        };
+        let entry = self.node.log.read_page(index..index + 1, 0).await?.pop();
+        Ok(entry.map(|entry| (index, entry.payload)))
+    }
+
     /// Returns an index at or above every entry that was committed before this call. A read is
     /// linearizable once the state machine has applied that index. It fails within a second.
     pub async fn get_read_index(&self) -> Result<LogIndex, ConsensusError> {

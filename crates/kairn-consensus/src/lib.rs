@@ -10,7 +10,7 @@
 //! - Of two processes of one replica, the older is refused and stops.
 //! - Followers elect at once when the leader's connection is reset and refuses to reopen.
 //! - The election timeout grows with the delays that a replica observes.
-//! - A leader whose disk is slower than a majority's hands over.
+//! - A leader whose disk is slower than a majority's hands over, and so does one that makes no progress.
 //! - Each replica knows the time by a majority's clocks.
 //! - The leader knows how far each owner has applied the log.
 //!
@@ -48,6 +48,7 @@ mod startup;
 mod status;
 mod status_publisher;
 mod transport;
+mod watchdog;
 mod wire;
 
 #[cfg(test)]

@@ -115,6 +115,11 @@ impl Link {
         decode_append_result(reply)
     }
 
+    fn fail_append(&self, status: Status) -> RPCError<Types> {
+        self.network.transport.record_append_failure(self.peer);
+        to_rpc_error(status)
+    }
+
     async fn send_heartbeat(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -144,12 +149,12 @@ impl Link {
         });
         let send_request = |client| start_append_call(client, requests.fuse());
         let replies = self.network.transport.call(self.peer, self.kind, PAGE_TIMEOUT, send_request);
-        let seed = (replies.await.map_err(to_rpc_error::<RPCError<Types>>)?, state);
+        let seed = (replies.await.map_err(|status| self.fail_append(status))?, state);
         let results = stream::try_unfold(seed, move |(mut replies, state)| async move {
             let result = self.receive_append_result(&mut replies, &state).await;
             result
                 .map(|result| result.map(|result| (result, (replies, state))))
-                .map_err(to_rpc_error)
+                .map_err(|status| self.fail_append(status))
         });
         Ok(results.boxed())
     }

@@ -54,6 +54,11 @@ impl Reports {
         reports.collect()
     }
 
+    /// Returns the last report of `follower`, however old it is.
+    pub fn get_report(&self, follower: ReplicaId) -> Option<ProgressReport> {
+        self.followers.lock().get(&follower)?.0
+    }
+
     pub fn attach_to_append(&self, append: Envelope) -> Envelope {
         Envelope { progress: encode(&self.compute_network_progress().majority).into(), ..append }
     }

@@ -70,6 +70,7 @@ impl Service {
         let caller = node.transport.authorize_caller(&key)?;
         let generations = EncodedVector::from_metadata(request.metadata());
         node.transport.fence.check_message(caller, &generations.0)?;
+        node.transport.record_call(caller);
         Ok(Call { node, key, caller, generations, message: request.into_inner() })
     }
 }

@@ -32,6 +32,7 @@ use crate::{
     status::Status,
     status_publisher,
     transport::{Peers, Transport},
+    watchdog,
 };
 
 /// More proposals than the leader's windows hold, and more reads than its callers have open.
@@ -129,6 +130,7 @@ impl Node {
             failover::elect_after_leader_loss(self, &raft),
             poll::poll_voters_during_silence(self, &raft),
             failover::hand_over_if_disk_is_slow(self, &raft),
+            watchdog::hand_over_if_stalled(self),
             maintenance::compact_log(self, &raft),
         )?;
         Ok(())

@@ -55,6 +55,8 @@ pub(crate) struct Transport {
     lost_replicas: BTreeSet<ReplicaId>,
     channels: Mutex<BTreeMap<(ReplicaId, ConnectionKind), (PeerEndpoint, Channel)>>,
     answer_times: Mutex<BTreeMap<ReplicaId, Instant>>,
+    call_times: Mutex<BTreeMap<ReplicaId, Instant>>,
+    append_failure_times: Mutex<BTreeMap<ReplicaId, Instant>>,
 }
 
 impl Transport {
@@ -71,6 +73,8 @@ impl Transport {
             lost_replicas,
             channels: Mutex::default(),
             answer_times: Mutex::default(),
+            call_times: Mutex::default(),
+            append_failure_times: Mutex::default(),
         }
     }
 
@@ -100,6 +104,22 @@ impl Transport {
     /// Returns whether `peer` has answered a call, on any connection, within [`PAGE_TIMEOUT`].
     pub fn is_responsive(&self, peer: ReplicaId) -> bool {
         self.answer_times.lock().get(&peer).is_some_and(|time| time.elapsed() < PAGE_TIMEOUT)
+    }
+
+    pub fn record_call(&self, caller: ReplicaId) {
+        self.call_times.lock().insert(caller, Instant::now());
+    }
+
+    pub fn has_called_since(&self, peer: ReplicaId, start: Instant) -> bool {
+        self.call_times.lock().get(&peer).is_some_and(|time| *time >= start)
+    }
+
+    pub fn record_append_failure(&self, peer: ReplicaId) {
+        self.append_failure_times.lock().insert(peer, Instant::now());
+    }
+
+    pub fn has_append_failed_since(&self, peer: ReplicaId, start: Instant) -> bool {
+        self.append_failure_times.lock().get(&peer).is_some_and(|time| *time >= start)
     }
 
     /// Returns the error for a timeout, and makes the next call use a new connection: after a

@@ -1,8 +1,8 @@
 //! The leader's batch timers: when to propose `Freeze`, `CloseFunding` and `Settle`.
 //!
 //! Safety does not depend on this module. The ledger ignores a control entry in the wrong phase, so
-//! a repeated proposal, or one from a deposed leader, changes nothing. A new leader starts a new
-//! [`Scheduler`], which restarts the funding timeout.
+//! a repeated proposal, or one from a deposed leader, changes nothing. Each term restarts the
+//! funding timeout, within a limit for the batch ([`Scheduler::start_term`]).
 
 use kairn_protocol::{BatchId, HistoryEpochId, PipelineState, limits::MAX_BATCHES_IN_FLIGHT};
 
@@ -17,6 +17,9 @@ const CERTIFICATE_TIMEOUT_MS: u64 = 10_000;
 const MAX_UNCONFIRMED_SKEW_MS: u64 = 60_000;
 /// The time for which a leader without any confirmed clock keeps leading.
 const CLOCK_TIMEOUT_MS: u64 = 2_000;
+
+/// One replica waits for a batch's funding for at most this many timeouts, however often they restart.
+const MAX_FUNDING_TIMEOUTS: u64 = 3;
 
 /// What the leader knows of the pipeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -100,6 +103,15 @@ impl Timer {
     }
 }
 
+/// How long one replica has waited for the funding of `batch_id` while it led.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct FundingWait {
+    batch_id: BatchId,
+    /// The time of the timeouts that have been restarted.
+    earlier_ms: u64,
+    current_ms: u64,
+}
+
 /// The timers of one leader in one term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Scheduler {
@@ -108,6 +120,7 @@ pub struct Scheduler {
     last_freeze: Timer,
     /// The start of funding, for even and odd batches: two can be frozen at one time.
     funding: [Timer; 2],
+    funding_wait: FundingWait,
     certification: Timer,
     freeze_proposal: Timer,
     close_proposal: Timer,
@@ -115,13 +128,33 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    /// Restarts every timer. Frequent changes of leader must not keep funding open, so the time that
+    /// this replica has already waited still counts towards [`MAX_FUNDING_TIMEOUTS`].
+    pub fn start_term(&mut self) {
+        self.restart_funding();
+        *self = Self { funding_wait: self.funding_wait, ..Self::default() };
+    }
+
+    /// Takes `duration_ms` since the last poll, in which the leader read no answer, out of the funding
+    /// timeouts.
+    pub fn exclude_stall(&mut self, duration_ms: u64) {
+        for (_, start_ms) in self.funding.iter_mut().flat_map(|timer| &mut timer.0) {
+            *start_ms += duration_ms;
+        }
+    }
+
+    fn restart_funding(&mut self) {
+        self.funding = Default::default();
+        self.funding_wait.earlier_ms += std::mem::take(&mut self.funding_wait.current_ms);
+    }
+
     /// Call this whenever `view` changes, and after [`Plan::wake_after_ms`].
     pub fn poll(&mut self, view: &PipelineView, now: Now) -> Plan {
         let mut plan = Plan { actions: Vec::new(), wake_after_ms: PROPOSAL_RETRY_MS };
         self.plan_settlement(view, now, &mut plan);
         if view.is_paused {
             // Members get a whole funding timeout after the resumption.
-            self.funding = Default::default();
+            (self.funding, self.funding_wait) = Default::default();
             return plan;
         }
         self.plan_funding(view, now, &mut plan);
@@ -170,7 +203,7 @@ impl Scheduler {
     fn plan_funding(&mut self, view: &PipelineView, now: Now, plan: &mut Plan) {
         let batch_id = view.pipeline.last_closed.next();
         if view.last_called < batch_id {
-            self.funding = Default::default();
+            self.restart_funding();
             return;
         }
         let mut observe = |batch: BatchId| self.funding[batch.to_index() % 2].observe(batch.0, now);
@@ -178,7 +211,12 @@ impl Scheduler {
         if view.pipeline.last_settled < view.pipeline.last_closed {
             return;
         }
-        let remaining_ms = view.funding_timeout_ms.saturating_sub(observe(batch_id));
+        let (current_ms, wait) = (observe(batch_id), &mut self.funding_wait);
+        let earlier_ms = if wait.batch_id == batch_id { wait.earlier_ms } else { 0 };
+        *wait = FundingWait { batch_id, earlier_ms, current_ms };
+        let max_wait_ms = view.funding_timeout_ms.saturating_mul(MAX_FUNDING_TIMEOUTS);
+        let timeout_ms = view.funding_timeout_ms.min(max_wait_ms.saturating_sub(earlier_ms));
+        let remaining_ms = timeout_ms.saturating_sub(current_ms);
         if view.last_funded < batch_id && remaining_ms > 0 {
             plan.wake_after_ms = plan.wake_after_ms.min(remaining_ms);
         } else if self.close_proposal.fire_periodically(batch_id.0, PROPOSAL_RETRY_MS, now) {
@@ -261,6 +299,16 @@ mod tests {
         assert_eq!(poll_at(&mut Scheduler::default(), &view, 2_000), []);
         let funded = PipelineView { last_funded: BatchId(1), ..view };
         assert_eq!(poll_at(&mut Scheduler::default(), &funded, 0), close);
+    }
+
+    #[test]
+    fn repeated_terms_do_not_keep_funding_open() {
+        let (mut scheduler, view) = (Scheduler::default(), make_view(1, 0, 0));
+        let closing_term = (1..100).find(|_| {
+            scheduler.start_term();
+            [0, 1_000].iter().any(|time_ms| !poll_at(&mut scheduler, &view, *time_ms).is_empty())
+        });
+        assert_eq!(closing_term, Some(6));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Structured logs, on standard error.
 
+mod writer;
+
 use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::EnvFilter;
@@ -21,7 +23,7 @@ pub fn start_logging(format: LogFormat, is_local_run: bool) {
     let filter = std::env::var("KAIRN_LOG").unwrap_or_else(|_| default_filter.to_owned());
     let builder = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter))
-        .with_writer(stderr)
+        .with_writer(writer::LogWriter::start(stderr()))
         .log_internal_errors(false);
     match format {
         LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),

@@ -73,6 +73,12 @@ impl LogView {
         })
     }
 
+    /// Returns the index of the last entry with a payload before `end_index`.
+    pub fn find_last_payload(&self, end_index: LogIndex) -> Option<LogIndex> {
+        let mut headers = self.slots.range(..self.to_position(end_index)).map(|slot| &slot.header);
+        headers.rfind(|header| header.kind == EntryKind::Payload).map(|header| header.log_id.index)
+    }
+
     /// Returns the last log id of each ballot, in ascending order.
     pub fn list_ballot_ends(&self) -> Vec<LogId> {
         let mut ends = Vec::from_iter(self.purged);

@@ -52,6 +52,7 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
 pub struct TestPeers {
     endpoints: BTreeMap<ReplicaId, PeerEndpoint>,
     pub blocked: Mutex<BTreeSet<ReplicaId>>,
+    pub is_refusing_calls: Mutex<bool>,
 }
 
 impl Default for TestPeers {
@@ -60,7 +61,11 @@ impl Default for TestPeers {
             let address = format!("{}:1", get_host(id));
             (ReplicaId(id), PeerEndpoint { address, key: get_key(id).public_key() })
         });
-        Self { endpoints: endpoints.collect(), blocked: Mutex::default() }
+        Self {
+            endpoints: endpoints.collect(),
+            blocked: Mutex::default(),
+            is_refusing_calls: Mutex::default(),
+        }
     }
 }
 
@@ -71,7 +76,7 @@ impl Peers for TestPeers {
 
     fn authorize_caller(&self, key: &PublicKey) -> Option<ReplicaId> {
         let (&id, _) = self.endpoints.iter().find(|(_, endpoint)| endpoint.key == *key)?;
-        self.get_endpoint(id).map(|_| id)
+        self.get_endpoint(id).filter(|_| !*self.is_refusing_calls.lock()).map(|_| id)
     }
 }
 

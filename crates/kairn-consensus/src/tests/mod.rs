@@ -8,3 +8,4 @@ mod rejoin;
 mod replication;
 mod slow_links;
 mod snapshots;
+mod stalled_leaders;

@@ -1,5 +1,6 @@
 //! What only the leader does: it proposes commands and control entries, and changes membership.
 
+mod closing;
 mod membership;
 mod proposal;
 
@@ -27,6 +28,8 @@ use crate::{
 const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the followers' reports are read while a batch awaits funding.
 const FUNDING_POLL_INTERVAL_MS: u64 = 20;
+/// A longer time between two of those reads is a stall of this process, and not the members' time.
+const MAX_FUNDING_POLL_GAP_MS: u64 = 100;
 /// After an outage all members reconnect at once. No funding timeout starts for this many of its length.
 const RECONNECTION_TIMEOUTS: u32 = 3;
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,7 +44,7 @@ fn get_leader_term(status: &Status) -> Option<u64> {
 }
 
 pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaError> {
-    let mut status = node.consensus.watch_status();
+    let (mut status, mut scheduler) = (node.consensus.watch_status(), Scheduler::default());
     loop {
         let elected = async {
             status.wait_for(|status| status.role == Role::Leader).await.map(|status| status.term)
@@ -58,18 +61,23 @@ pub(crate) async fn lead_when_elected(node: Arc<Node>) -> Result<(), ReplicaErro
         tokio::select! {
             biased;
             _ = status.wait_for(|status| get_leader_term(status) != Some(term)) => {}
-            result = lead_term(&node, term) => result?,
+            result = lead_term(&node, term, &mut scheduler) => result?,
         }
     }
 }
 
-async fn lead_term(node: &Arc<Node>, term: u64) -> Result<(), ReplicaError> {
+async fn lead_term(
+    node: &Arc<Node>,
+    term: u64,
+    scheduler: &mut Scheduler,
+) -> Result<(), ReplicaError> {
     begin_history_epoch(node, HistoryEpochId(compute_epoch(term))).await?;
+    closing::finish_announced_close(node).await?;
     let certified = watch::Sender::new(None);
     tokio::select! {
         biased;
         result = certify_batches(node, &certified) => result,
-        result = schedule_batches(node, &certified) => result,
+        result = schedule_batches(node, &certified, scheduler) => result,
         () = proposal::propose_commands(node) => Ok(()),
         () = membership::reconcile_membership(node) => Ok(()),
         () = hand_over_when_lagging(node) => Ok(()),
@@ -177,11 +185,13 @@ async fn certify_batches(
 async fn schedule_batches(
     node: &Arc<Node>,
     certified: &watch::Sender<Option<SettleEntry>>,
+    scheduler: &mut Scheduler,
 ) -> Result<(), ReplicaError> {
     // While the log replays, the view may show a close that a later `SetSchedule` has moved.
     wait_until(&node.is_serving, |is_serving| *is_serving).await;
     let (mut pipeline, mut certificates) = (node.pipeline.subscribe(), certified.subscribe());
-    let (mut scheduler, start) = (Scheduler::default(), Instant::now());
+    let (start, mut last_poll_ms) = (Instant::now(), 0);
+    scheduler.start_term();
     let mut last_settlement = None;
     loop {
         let last_certified = certificates
@@ -197,6 +207,8 @@ async fn schedule_batches(
             own_time_ms: node.consensus.get_own_time_ms(),
             majority_time: node.consensus.get_majority_time(),
         };
+        let gap_ms = now.monotonic_ms - std::mem::replace(&mut last_poll_ms, now.monotonic_ms);
+        scheduler.exclude_stall(gap_ms.saturating_sub(MAX_FUNDING_POLL_GAP_MS));
         let plan = scheduler.poll(&view, now);
         for action in plan.actions {
             match action {
@@ -209,9 +221,7 @@ async fn schedule_batches(
                         return Err(faults::crash(node));
                     }
                 }
-                Action::CloseFunding { batch_id } => {
-                    drop(propose_entry(node, &Entry::CloseFunding { batch_id }))
-                }
+                Action::CloseFunding { batch_id } => closing::close_funding(node, batch_id).await,
                 Action::Settle { .. } => {
                     let entry = certificates.borrow().clone();
                     let entry = entry.expect("the scheduler settles only a certified batch");

@@ -38,6 +38,8 @@ pub(crate) struct ProposalQueue {
     queues: Mutex<Queues>,
     /// Signals the first command, and the one that fills an entry.
     has_commands: Notify,
+    /// No command is proposed while another task holds this.
+    pub(super) gate: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -123,6 +125,7 @@ pub(super) async fn propose_commands(node: &Node) {
             let deadline = tick.find_next(Instant::now());
             let _ = tokio::time::timeout_at(deadline, queue.wait_for_bytes(ENTRY_BYTES)).await;
         }
+        let gate = queue.gate.lock().await;
         while let Some(Some((index, sum))) = proposals.next().now_or_never() {
             windows.record_commit(index, sum);
         }
@@ -138,6 +141,7 @@ pub(super) async fn propose_commands(node: &Node) {
         limit_to_batch_room(&mut credit, node, &windows, &progress);
         let (commands, bytes) = queue.take_entry(credit);
         if commands.is_empty() {
+            drop(gate);
             if is_window_full && last_message.elapsed() >= REPORT_INTERVAL {
                 last_message = Instant::now();
                 node.consensus.request_reports();
@@ -147,6 +151,7 @@ pub(super) async fn propose_commands(node: &Node) {
         }
         let sum = windows.record_proposal(bytes);
         let proposal = node.consensus.propose(node.broadcast.encode_entry(&commands));
+        drop(gate);
         proposals.push_back(proposal.map(move |it| (it.ok(), sum)));
         last_message = Instant::now();
         let _ = tokio::time::timeout(interval, queue.wait_for_bytes(ENTRY_BYTES)).await;

@@ -7,6 +7,7 @@ mod failover;
 mod fixture;
 mod flow_control;
 mod forks;
+mod funding_close;
 mod gateways;
 mod history_epochs;
 mod index_records;

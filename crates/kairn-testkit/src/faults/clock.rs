@@ -1,37 +1,22 @@
 //! Shifts a wall clock.
 
-use std::{collections::BTreeSet, time::Duration};
-
 use anyhow::Result;
-use kairn_protocol::{DAY_MS, ReplicaId};
-use tokio::time::Instant;
+use kairn_protocol::DAY_MS;
 
 use super::Fault;
 use crate::{Cluster, Exchange, Host, clock::sleep_ms, record::MAX_SKEW_MS};
 
-/// A replica polls the others' clocks every 500 ms, and two polls in a row may each take a second.
-const MAX_READING_AGE: Duration = Duration::from_millis(2_500);
-
 impl Cluster<'_> {
     pub fn set_clock_offset(&self, host: Host, offset_ms: i64) -> Result<()> {
         if let Host::Replica(replica) = host {
-            if offset_ms.abs() > MAX_SKEW_MS {
-                self.state.borrow_mut().wrong_clocks.insert(replica, None);
-            } else if let Some(time) = self.state.borrow_mut().wrong_clocks.get_mut(&replica) {
-                time.get_or_insert_with(Instant::now);
-            }
-            let is_majority = self.is_clock_majority_wrong(None, Duration::ZERO);
+            let wrong_clocks = &mut self.state.borrow_mut().wrong_clocks;
+            wrong_clocks.remove(&replica);
+            wrong_clocks.extend((offset_ms.abs() > MAX_SKEW_MS).then_some(replica));
+            let is_majority =
+                2 * wrong_clocks.len() >= self.monitor.endpoint.network.replicas.len();
             self.recorder.record_event(Exchange::ClockFault { offset_ms, is_majority });
         }
         self.driver.set_clock_offset(host, offset_ms)
-    }
-
-    /// Counts the clock of `added`, and those that were corrected less than `max_age` ago, as wrong.
-    fn is_clock_majority_wrong(&self, added: Option<ReplicaId>, max_age: Duration) -> bool {
-        let clocks = &self.state.borrow().wrong_clocks;
-        let wrong = clocks.iter().filter(|(_, time)| time.is_none_or(|it| it.elapsed() < max_age));
-        let wrong = BTreeSet::from_iter(wrong.map(|(replica, _)| *replica).chain(added));
-        2 * wrong.len() >= self.monitor.endpoint.network.replicas.len()
     }
 }
 
@@ -46,13 +31,6 @@ pub async fn shift_clock(fault: &Fault<'_>) -> Result<String> {
         if random.draw_bool(0.25) {
             host = fault.get_member_host(random.choose_item(fault.group.iter_traders()), 0);
         }
-    }
-    // The replicas would see a wrong majority, through old readings, that the record does not show.
-    let [is_majority, appears_as_majority] = [Duration::ZERO, MAX_READING_AGE]
-        .map(|it| fault.is_clock_majority_wrong(Some(replica), it));
-    let is_wrong = host == Host::Replica(replica) && offset_ms.abs() > MAX_SKEW_MS;
-    if is_wrong && appears_as_majority && !is_majority {
-        return Ok(String::new());
     }
     fault.record_start(&[replica]);
     fault.set_clock_offset(host, offset_ms)?;

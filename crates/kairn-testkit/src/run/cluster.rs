@@ -55,8 +55,7 @@ pub(crate) struct FaultState {
     pub claims: BTreeMap<ReplicaId, Option<ExitCause>>,
     /// The replicas that may have lost data or computed a wrong result, and are not yet repaired.
     pub damaged_replicas: BTreeSet<ReplicaId>,
-    /// The replicas whose clocks have been wrong, each with the time of its correction, if any.
-    pub wrong_clocks: BTreeMap<ReplicaId, Option<tokio::time::Instant>>,
+    pub wrong_clocks: BTreeSet<ReplicaId>,
     /// The members whose machines a fault owns.
     pub claimed_members: BTreeSet<MemberId>,
     /// The index of each member's current machine, unless that is 0.

@@ -5,7 +5,8 @@ mod format;
 use std::time::Duration;
 
 use anyhow::bail;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     Answer, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query,
@@ -22,6 +23,8 @@ use crate::{
 
 /// A replica that is slower than this is reported as unreachable.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
+/// The system's resolver takes 5 s for each name server that is down.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 
 #[derive(Debug, clap::Args)]
 pub struct StatusArgs {
@@ -44,7 +47,7 @@ pub struct NetworkStatus {
     gateways: Vec<GatewayView>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct ReplicaEntry {
     pub id: ReplicaId,
     pub address: String,
@@ -89,6 +92,11 @@ pub fn run(args: StatusArgs, output: Output) -> anyhow::Result<()> {
 }
 
 pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
+    let configured = client.list_replicas();
+    let lookups =
+        FuturesUnordered::from_iter(configured.iter().map(|it| resolve_address(&it.address)));
+    let _ =
+        tokio::time::timeout(LOOKUP_TIMEOUT, lookups.take(configured.len() / 2 + 1).count()).await;
     // Without a majority, the replicas of the network file are shown.
     let replicas = match fetch_replicas(&client.with_timeout(REPLICA_TIMEOUT)).await {
         Err(ClientError::Unavailable { .. }) => client.list_replicas(),

@@ -2,6 +2,8 @@
 
 use std::{
     fs,
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     path::PathBuf,
     process::{Child, Command},
 };
@@ -163,4 +165,23 @@ fn the_last_batch_of_a_slow_replica_is_never_behind_an_earlier_read() {
         };
         assert!(earlier <= Some(later), "batch {later} was read after batch {earlier:?}");
     }
+}
+
+#[test]
+fn replica_serves_although_its_log_is_not_read() {
+    let workspace = Workspace::new();
+    workspace.create_network(1);
+    let network_file = workspace.read_file("network/network.toml");
+    workspace.write_file("network/replicas/1/network.toml", &network_file);
+    let (_reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(&[0; 64]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut command = workspace.create_command("replica --config network/replicas/1/replica.toml");
+    let _replica = KillOnDrop(command.stderr(OwnedFd::from(log)).spawn().unwrap());
+    workspace.wait_for_replicas(1);
+    workspace.start_batches();
+    workspace.wait_until("status", |it| {
+        it["replicas"][0]["status"]["pipeline"]["last_settled"].as_u64() > Some(1)
+    });
 }

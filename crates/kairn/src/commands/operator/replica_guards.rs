@@ -152,3 +152,23 @@ impl HistoryGuard {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn last_replica_with_an_intact_snapshot_is_not_removed() {
+        let replicas = [1, 2, 3].map(|id| {
+            let mut entry = ReplicaEntry::default();
+            let snapshot_error = (id != 3).then(|| "a file is corrupt".to_owned());
+            entry.id = ReplicaId(id);
+            entry.storage =
+                Some(StorageStatus { is_caught_up: true, snapshot_error, ..Default::default() });
+            entry
+        });
+        let guard = HistoryGuard { allow_history_loss: false };
+        let is_allowed = [2, 3].map(|id| guard.check_removal(&replicas, ReplicaId(id), 3).is_ok());
+        assert_eq!(is_allowed, [true, false]);
+    }
+}

@@ -1,0 +1,44 @@
+//! Closes funding so that every history that shares the `CloseFunding` has closed the same state.
+//!
+//! After a lost majority, a deposed leader's `CloseFunding` may survive, and the batch then settles.
+//! The lost majority must not have confirmed a hold of its trades meanwhile. So a leader first commits
+//! an *announcement*, and neither it nor a successor proposes a command between that and the close.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_protocol::{BatchId, Entry, LogIndex, decode};
+
+use super::propose_entry;
+use crate::{ReplicaError, node::Node};
+
+/// An announcement is a `CloseFunding` with this bit in its batch id, which every release ignores.
+const ANNOUNCEMENT_BIT: u64 = 1 << 63;
+/// Only commands and `Settle` are larger.
+const MAX_CONTROL_ENTRY_BYTES: usize = 64;
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns once the close is committed. A failed proposal may commit too, so commands wait until then.
+pub(super) async fn close_funding(node: &Node, batch_id: BatchId) {
+    let _gate = node.proposals.gate.lock().await;
+    for batch_id in [BatchId(batch_id.0 | ANNOUNCEMENT_BIT), batch_id] {
+        while propose_entry(node, &Entry::CloseFunding { batch_id }).await.is_err() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Closes the batch, if any, that the log announces after its last command and close.
+pub(super) async fn finish_announced_close(node: &Arc<Node>) -> Result<(), ReplicaError> {
+    let mut end_index = LogIndex::MAX;
+    while let Some((index, payload)) = node.consensus.read_last_payload(end_index).await? {
+        match (payload.len() <= MAX_CONTROL_ENTRY_BYTES).then(|| decode(&payload)) {
+            Some(Ok(Entry::CloseFunding { batch_id })) if batch_id.0 & ANNOUNCEMENT_BIT != 0 => {
+                close_funding(node, BatchId(batch_id.0 & !ANNOUNCEMENT_BIT)).await;
+                break;
+            }
+            None | Some(Ok(Entry::Commands(_) | Entry::CloseFunding { .. })) => break,
+            Some(_) => end_index = index,
+        }
+    }
+    Ok(())
+}
