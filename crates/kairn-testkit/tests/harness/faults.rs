@@ -211,8 +211,13 @@ fn checker_detects_disks_that_lose_synced_writes() {
         sleep(Duration::from_secs(3)).await;
         try_join_all(replicas.iter().map(|it| cluster.save_disk_copy(*it))).await?;
         sleep(Duration::from_millis(60)).await;
-        let restore_copies =
-            async { try_join_all(replicas.iter().map(|it| cluster.restore_disk_copy(*it))).await };
+        let restore_copies = async {
+            // A member that detected the loss would end the run before the checker has its record.
+            for member in (0..settings.workload.member_count as u16).map(MemberId) {
+                cluster.driver.set_paused(Host::Member(member, 0), true)?;
+            }
+            try_join_all(replicas.iter().map(|it| cluster.restore_disk_copy(*it))).await
+        };
         cluster.restart_replicas(&replicas, Stop::PowerLoss, restore_copies).await??;
         let mut records = cluster.recorder.take_records();
         // A check reports only its first violation, which must be a lost acceptance.

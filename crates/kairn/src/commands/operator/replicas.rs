@@ -70,7 +70,7 @@ pub async fn add_replica(
 ) -> anyhow::Result<()> {
     let new = args.to_replica_info();
     args.guard.check_change(&ReplicaSet::fetch(client).await?, None, Some(&new))?;
-    client.execute(&Command::AddReplica(new)).await?;
+    client.execute_exclusively(&Command::AddReplica(new)).await?;
     print_replicas(client, output).await
 }
 
@@ -83,7 +83,7 @@ pub async fn remove_replica(
     if !set.is_removed(replica) {
         let resulting_count = args.guard.check_change(&set, Some(replica), None)?;
         args.history_guard.check_removal(&set.status.replicas, replica, resulting_count)?;
-        client.execute(&Command::RemoveReplica { replica }).await?;
+        client.execute_exclusively(&Command::RemoveReplica { replica }).await?;
     }
     wait_for_removal(client, replica).await?;
     print_replicas(client, output).await
@@ -136,9 +136,9 @@ pub async fn replace_replica(
             );
         }
         if let Some(replica) = removed {
-            client.execute(&Command::RemoveReplica { replica }).await?;
+            client.execute_exclusively(&Command::RemoveReplica { replica }).await?;
         }
-        let result = client.execute(&Command::AddReplica(new)).await;
+        let result = client.execute_exclusively(&Command::AddReplica(new)).await;
         result
             .with_context(|| format!("replica {old} was removed; repeat this command to finish"))?;
     }
