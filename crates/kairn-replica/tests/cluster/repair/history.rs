@@ -284,6 +284,19 @@ fn restore_without_the_last_replica(fixture: &mut Fixture, image: MemoryFileSyst
     fixture.operator = create_client(&mut fixture.cluster, "operator");
 }
 
+/// Settles through `batch_id`, and then restarts replicas 1 to 4 so that they accept replica 5.
+async fn resume_and_clear_lost_replicas(fixture: &mut Fixture, batch_id: BatchId) {
+    let [restored @ .., _] = REPLICAS;
+    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    for replica in restored {
+        fixture.wait_for_batch(restored[0], batch_id).await;
+        fixture.cluster.kill_replica(replica);
+        fixture.cluster.get_machine(replica).config.lost_replicas.clear();
+        fixture.cluster.start_replica(replica);
+        fixture.wait_for_batch(replica, batch_id).await;
+    }
+}
+
 /// Stops replica 5 after `last_batch`, and restores the others to batch 8. It starts again once they
 /// have purged their logs, and lack the chunks that could be compared with its own.
 async fn start_replica_that_missed_a_restore(last_batch: u64) -> Fixture {
@@ -299,14 +312,7 @@ async fn start_replica_that_missed_a_restore(last_batch: u64) -> Fixture {
         }
     }
     restore_without_the_last_replica(&mut fixture, images.swap_remove(0));
-    fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
-    for replica in restored {
-        fixture.wait_for_batch(restored[0], BatchId(25)).await;
-        fixture.cluster.kill_replica(replica);
-        fixture.cluster.get_machine(replica).config.lost_replicas.clear();
-        fixture.cluster.start_replica(replica);
-        fixture.wait_for_batch(replica, BatchId(25)).await;
-    }
+    resume_and_clear_lost_replicas(&mut fixture, BatchId(25)).await;
     for replica in restored {
         (1..=last_batch).for_each(|batch| remove_chunk(&mut fixture, replica, batch));
     }
@@ -689,14 +695,7 @@ async fn replica_that_missed_a_restore_keeps_the_chunks_of_the_abandoned_batches
         fixture.cluster.kill_replica(absent);
         let expected = read_chunk(&get_disk(&mut fixture, absent), HISTORY_DIRECTORY, 9).unwrap();
         restore_without_the_last_replica(&mut fixture, image);
-        fixture.operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
-        for replica in restored {
-            fixture.wait_for_batch(restored[0], BatchId(13)).await;
-            fixture.cluster.kill_replica(replica);
-            fixture.cluster.get_machine(replica).config.lost_replicas.clear();
-            fixture.cluster.start_replica(replica);
-            fixture.wait_for_batch(replica, BatchId(13)).await;
-        }
+        resume_and_clear_lost_replicas(&mut fixture, BatchId(13)).await;
         fixture.cluster.start_replica(absent);
         fixture.wait_for_batch(absent, BatchId(13)).await;
         sleep_ms(3_000).await;
