@@ -66,7 +66,7 @@ class LocalNetwork:
         check_equal(f"the occurrences of {key} in {path}", match_count, 1)
         path.write_text(config)
 
-    def _run_process(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+    def run_process(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
             [str(part) for part in (self.executable, *arguments)],
             cwd=self.directory,
@@ -78,7 +78,7 @@ class LocalNetwork:
 
     def run_command(self, *arguments: object) -> Any:
         """Return the command's JSON output."""
-        result = self._run_process(*arguments, "--json")
+        result = self.run_process(*arguments, "--json")
         if result.returncode != 0:
             raise CommandError(
                 f"{' '.join(result.args)} exited with {result.returncode}: {result.stderr.strip()}"
@@ -87,7 +87,7 @@ class LocalNetwork:
 
     def read_output(self, *arguments: object) -> str:
         """Return what the command prints on both streams, whatever its exit code."""
-        result = self._run_process(*arguments)
+        result = self.run_process(*arguments)
         return result.stdout + result.stderr
 
     def provision_ledger(self) -> None:
@@ -157,7 +157,7 @@ class LocalNetwork:
     def list_statuses(self) -> list[dict[str, Any]]:
         """Return the status of each replica that serves."""
         # The exit code is 1 during a pause too.
-        status = json.loads(self._run_process("status", "--json").stdout or '{"replicas": []}')
+        status = json.loads(self.run_process("status", "--json").stdout or '{"replicas": []}')
         statuses = [replica["status"] for replica in status["replicas"]]
         return [status for status in statuses if status and status["is_serving"]]
 

@@ -10,7 +10,7 @@ import re
 import shutil
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -300,6 +300,11 @@ class Rehearsal:
         config = f"network/replicas/{replica_id}/replica.toml"
         self.run_command(f"restore {backup} --config {config} --allow-lost-majority")
 
+    def restore_replicas(self, backup: str) -> None:
+        for replica_id in self.replica_ids:
+            self.remove_data(f"replicas/{replica_id}")
+            self.restore_replica(replica_id, backup)
+
     def stop_all_nodes(self) -> None:
         for bic in MEMBERS:
             self.network.stop_node(f"members/{bic}")
@@ -338,9 +343,7 @@ class Rehearsal:
         self.recover_member_key(SELLER)
         self.start_member(SELLER)
         self.stop_all_nodes()
-        for replica_id in self.replica_ids:
-            self.remove_data(f"replicas/{replica_id}")
-            self.restore_replica(replica_id, "backup")
+        self.restore_replicas("backup")
         (replaced_key,) = self.get_path("network/operator").glob("key.pem.replaced-*")
         replaced_key.replace(self.get_path("network/operator/key.pem"))
         self.start_paused_replicas()
@@ -355,35 +358,112 @@ class Rehearsal:
         time.sleep(2)
         settled_batch = self.run_command("backup complete-backup")["settled_batch"]
         self.stop_replicas(*self.replica_ids)
-        for replica_id in self.replica_ids:
-            self.remove_data(f"replicas/{replica_id}")
-            self.restore_replica(replica_id, "complete-backup")
+        self.restore_replicas("complete-backup")
         self.start_replicas(*self.replica_ids)
         for bic in MEMBERS:
             self.network.wait_for_failure(f"members/{bic}", "the cluster has gone back")
         self.wait_for_all_copies()
         self.continue_after_loss(settled_batch)
 
-    def continue_after_loss(self, settled_batch: int) -> None:
+    def check_failure(self, command_line: str, expected: str) -> None:
+        result = self.network.run_process(*command_line.split())
+        check_equal(f"the exit code of `{command_line}`", result.returncode, 1)
+        check_contains(result.stderr, expected)
+
+    def check_unsettled(self, *trade_ids: str) -> None:
+        self.network.wait_for_batches(4)
+        self.offices.check_pending(BUYER, [self.offices.trades[item] for item in trade_ids])
+
+    def cancel_trades(self, *trade_ids: str) -> None:
+        for trade_id in trade_ids:
+            trade = self.offices.trades[trade_id]
+            # The second request fails if the first has completed the cancellation.
+            for bic in (trade.buyer, trade.seller):
+                self.network.run_process("cancel", trade_id, "--as", bic)
+            self.offices.cancelled_ids.add(trade_id)
+            self.wait_for_trade(trade_id, "cancelled")
+
+    def restore_with_missed_steps(self) -> None:
+        """Each step that a party omits or does late delays a trade, and settles none."""
+        offices = self.offices
+        self.run_command(f"agreements {DEFAULTER} unlimited --mode trusted --as {BUYER}")
+        self.run_command(f"authorise {FUNDED_ISIN} 1000 --idempotency-key cap --as {DEFAULTER}")
+        self.run_command("operator pause")
+        held_id = self.submit_trade(BUYER, DEFAULTER, FUNDED_ISIN)
+        self.deposit_asset(SELLER, UNFUNDED_ISIN, 5)
+        settled_batch = self.run_command("backup missed-steps-backup")["settled_batch"]
+
+        self.run_command(f"hold {held_id} --as {DEFAULTER}")
+        self.run_command(f"revoke {FUNDED_ISIN} --as {DEFAULTER}")
+        self.run_command("operator resume")
+        proceeds_id = self.submit_trade(SELLER, SELLER, UNFUNDED_ISIN, 5)
+        self.wait_for_trade(proceeds_id, "settled")
+        withdrawal = f"withdraw {UNFUNDED_ISIN} 5 --idempotency-key proceeds --as {BUYER}"
+        self.run_command(withdrawal)
+        offices.record_deposit(BUYER, UNFUNDED_ISIN, -5)
+        self.run_command(f"agreements {SELLER} unlimited --mode matched --as {BUYER}")
+        cancelled_id, unmatched_id = (self.submit_trade(SELLER, SELLER, FUNDED_ISIN) for _ in "12")
+        cancellation = f"cancel {cancelled_id} --idempotency-key sole --as {SELLER}"
+        self.run_command(cancellation)
+        unmatched = offices.trades.pop(unmatched_id)
+
+        self.stop_all_nodes()
+        self.restore_replicas("missed-steps-backup")
+        self.start_paused_replicas()
+        self.rebuild_members(settled_batch)
+        self.check_failure(f"withdraw {CURRENCY} 1 --as {BUYER}", "until the operator allows")
+        self.run_command("operator allow-withdrawals")
+        self.check_failure(withdrawal, "once its trades have settled")
+        # The buyer grants trust too early, and both parties resubmit the cancelled trade.
+        self.run_command(f"agreements {SELLER} unlimited --mode trusted --as {BUYER}")
+        self.repeat_requests()
+        offices.submit_trades(SELLER, [unmatched])
+        self.run_command(cancellation)
+        # The third member repeats neither its hold nor its revocation, and confirms nothing.
+        self.resume_after_loss((BUYER, SELLER))
+        untrusted_id = self.submit_trade(DEFAULTER, DEFAULTER, FUNDED_ISIN)
+        self.check_unsettled(held_id, cancelled_id, unmatched_id, untrusted_id)
+        self.wait_for_trade(proceeds_id, "settled")
+        self.run_command(withdrawal)
+        self.cancel_trades(held_id)
+        self.run_command(f"funding resume --as {DEFAULTER}")
+        self.check_unsettled(untrusted_id)
+        self.cancel_trades(cancelled_id, unmatched_id, untrusted_id)
+
+    def rebuild_members(self, settled_batch: int) -> None:
         recovered_batch = self.network.get_settled_batch()
         check_equal("the recovered batch", min(recovered_batch, settled_batch), settled_batch)
         for bic in MEMBERS:
             self.remove_data(f"members/{bic}")
             self.start_member(bic)
         self.offices.forget_answers()
-        for bic in MEMBERS:
-            trades = [trade for trade in self.offices.trades.values() if trade.seller == bic]
-            self.offices.submit_trades(bic, trades)
-        self.offices.repeat_withdrawals()
-        self.run_command("operator resume")
+
+    def continue_after_loss(self, settled_batch: int) -> None:
+        self.rebuild_members(settled_batch)
+        self.run_command("operator allow-withdrawals")
+        self.repeat_requests()
+        self.resume_after_loss()
         self.run_command(f"backup backup-after-batch-{settled_batch}")
+
+    def repeat_requests(self) -> None:
+        for bic in MEMBERS:
+            trades = self.offices.trades.values()
+            self.offices.submit_trades(bic, [it for it in trades if bic in (it.buyer, it.seller)])
+        self.offices.repeat_withdrawals()
+
+    def resume_after_loss(self, members: Sequence[str] = MEMBERS) -> None:
+        self.run_command(f"agreements {SELLER} unlimited --mode trusted --as {BUYER}")
+        self.run_command(f"agreements {BUYER} unlimited --mode trusted --as {DEFAULTER}")
+        for bic in members:
+            self.run_command(f"funding resume --as {bic}")
+        self.run_command("operator resume")
 
     def check_results(self) -> None:
         for bic in MEMBERS:
             self.offices.check_books(bic)
         audit = self.run_command("audit")
         totals = [audit[name] for name in ("accepted", "cancelled", "pending", "restore_count")]
-        check_equal("the audit's totals", totals, [len(self.offices.trades), 1, 0, 3])
+        check_equal("the audit's totals", totals, [len(self.offices.trades), 5, 0, 4])
 
     def run_steps(self) -> None:
         start_time = time.monotonic()
@@ -402,6 +482,7 @@ class Rehearsal:
             self.recover_lost_majority,
             self.restore_backup,
             self.restore_with_running_members,
+            self.restore_with_missed_steps,
         ]
         for step in steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step.__name__}", file=sys.stderr)

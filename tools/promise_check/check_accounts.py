@@ -80,13 +80,16 @@ def check_cash_caps(history: History, report: Report) -> None:
     record, check = history.record, report.check_rule
     for bic, member in history.members.items():
         settings = record.members[bic]
-        drawn_amount, daily_debits = 0, Counter[int]()
+        baseline_time, baseline_batch = record.cap_baseline
+        drawn_amount, baseline_amount, daily_debits = 0, 0, Counter[int]()
         for batch_id, event in member.settlements.items():
             debit = -sum_transfers(event)[CURRENCY]
             if debit <= 0:
                 continue
             cap = sum_standing_caps(history, bic, history.settlement_times[batch_id])
             drawn_amount += max(0, debit - (settings.batch_cash_limit or 0))
+            if batch_id <= baseline_batch:
+                baseline_amount = drawn_amount
             evidence = (bic, batch_id, debit, drawn_amount, cap)
             check("Authorisation", "a debit within the caps", drawn_amount <= cap, evidence)
             if settings.daily_cash_limit is not None and batch_id in member.calls:
@@ -103,6 +106,8 @@ def check_cash_caps(history: History, report: Report) -> None:
             holdings = record.final_balances[bic].holdings
             actual = sum(item.standing_cap for item in holdings if item.asset == CURRENCY)
             expected = sum_standing_caps(history, bic, math.inf) - drawn_amount
+            if baseline_time:
+                expected -= sum_standing_caps(history, bic, baseline_time) - baseline_amount
             check("Authorisation", "the undrawn cap", actual == expected, bic, actual, expected)
 
 

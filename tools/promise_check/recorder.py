@@ -58,6 +58,7 @@ class Recorder:
         self._command_counter = itertools.count(1)
         # By thread: the time of each answer, and a function that repeats the request.
         self._requests: dict[int, list[tuple[float, Callable[[], object]]]] = defaultdict(list)
+        self._postponed_withdrawals: list[Command] = []
 
     def print_step(self, message: str) -> None:
         clock = f"{datetime.now(UTC):%H:%M:%S}"
@@ -99,8 +100,11 @@ class Recorder:
         if not threading.current_thread().name.startswith(REPLAY_THREAD_PREFIX):
             self.online_event.wait()
 
-    def repeat_requests(self, start: float) -> None:
-        """Repeat the requests that were answered from `start` on, in each thread's order."""
+    def repeat_requests(self, start: float) -> list[Command]:
+        """Repeat the requests that were answered from `start` on, in each thread's order.
+
+        Return the withdrawals that must wait until settlement has resumed.
+        """
 
         def repeat_sequence(requests: list[tuple[float, Callable[[], object]]]) -> None:
             for response_time, repeat_request in requests:
@@ -108,7 +112,17 @@ class Recorder:
                     repeat_request()
 
         sequences = [list(requests) for requests in list(self._requests.values())]
+        self._postponed_withdrawals = []
         map_concurrently(repeat_sequence, sequences, REPLAY_THREAD_PREFIX)
+        return self._postponed_withdrawals
+
+    def complete_cap_commands(self) -> None:
+        """Repeat the changes of standing caps that have no answer."""
+        attempts = [item for item in self.record.commands if item.action in ("authorise", "revoke")]
+        answered_keys = {item.key for item in attempts if item.outcome in ("applied", "rejected")}
+        for command in attempts:
+            if command.target == "active" and command.key not in answered_keys:
+                self.complete_command(command)
 
     def attempt_submission(self, bic: str, trades: list[Trade]) -> Submission:
         submission = Submission(bic, trades, self.record.get_time())
@@ -126,11 +140,22 @@ class Recorder:
             results = submission.results or []
             check_equal("rejected dates", sum(map(is_date_rejection, results)), 0)
             check_equal("suspended parties", sum(map(is_suspension_rejection, results)), 0)
-            repeat_request = partial(self.submit_trades, bic, trades)
+            repeat_request = partial(self._repeat_submission, bic, trades)
             self._requests[threading.get_ident()].append((submission.end, repeat_request))
             return results
 
         return self.retry_call(f"a submission of {bic}", get_final_results)
+
+    def _repeat_submission(self, bic: str, trades: list[Trade]) -> None:
+        """In the pause after a loss of data, a trade needs a submission by each party."""
+        results = self.submit_trades(bic, trades)
+        by_counterparty: dict[str, list[Trade]] = defaultdict(list)
+        for trade, result in zip(trades, results, strict=True):
+            counterparty = trade.seller if trade.buyer == bic else trade.buyer
+            if result.is_acknowledged and not MEMBERS[counterparty].requires_match:
+                by_counterparty[counterparty].append(trade)
+        for counterparty, matches in by_counterparty.items():
+            self.submit_trades(counterparty, matches)
 
     def build_command(self, bic: str, action: str, subject: str = "", amount: int = 0) -> Command:
         """Add the command's number to a non-zero `amount`, which must be a multiple of 100,000."""
@@ -153,9 +178,20 @@ class Recorder:
             self._requests[threading.get_ident()].append((attempt.end, repeat_request))
             return attempt
 
-        return self.retry_call(str(command), get_final_attempt)
+        attempt = self.retry_call(str(command), get_final_attempt)
+        is_incomplete = attempt.action == "cancel" and attempt.value is False
+        if is_incomplete and self.record.list_intervals("data_loss"):
+            # After a loss of data, an incomplete cancellation holds its trade.
+            self.send_command(command.member, "release", command.subject)
+        return attempt
 
     def _repeat_command(self, command: Command) -> None:
+        if command.action == "withdraw":
+            node = self.active_nodes[command.member]
+            attempt = self.attempt_command(replace(command, target="active"), node)
+            if attempt.outcome not in ("applied", "rejected"):
+                self._postponed_withdrawals.append(command)
+                return
         self.complete_command(command)
         if command.action == "release":
             # A repeated conflicting row holds its trade again; see docs/backup.md.

@@ -8,11 +8,12 @@ from contextlib import suppress
 
 from local_network import check_equal
 
-from .founding import MEMBERS, STANDBY_MEMBERS, list_member_nodes
+from .founding import MEMBERS, STANDBY_MEMBERS, STANDING_CAP_MEMBER, list_member_nodes
 from .injector import Injector, list_links_between
 from .network import RoutedNetwork, get_node_id
-from .record import Interval
-from .recorder import REQUEST_TIMEOUT_SECONDS, Recorder, map_concurrently
+from .record import CURRENCY, Interval
+from .recorder import REPLAY_THREAD_PREFIX, REQUEST_TIMEOUT_SECONDS, Recorder, map_concurrently
+from .workload import grant_permissions
 
 EXIT_TIMEOUT_SECONDS = 30
 # How long the load continues on the history that will be lost.
@@ -151,8 +152,21 @@ def recover_network(
     time.sleep(max(0.0, request_deadline - time.monotonic()))
     interval.end = record.get_time()
     recorder.print_step("repeating the requests that may be lost")
-    recorder.repeat_requests(interval.start)
+    network.run_operator_command("allow-withdrawals")
+    withdrawals = recorder.repeat_requests(interval.start)
+
+    def restart_account(bic: str) -> None:
+        grant_permissions(recorder, bic)
+        if bic == STANDING_CAP_MEMBER:
+            # The loss revoked an unknown amount, so the checker counts from a cap of 0.
+            recorder.complete_cap_commands()
+            recorder.send_command(bic, "revoke", CURRENCY)
+            record.cap_baseline = (record.get_time(), last_closed)
+        recorder.send_command(bic, "resume_funding")
+
+    map_concurrently(restart_account, MEMBERS, REPLAY_THREAD_PREFIX)
     subject = "last_frozen before `operator resume`"
     record.add_observation("Restore", subject, network.get_last_batch("last_frozen"), last_frozen)
     network.run_operator_command("resume")
     recorder.online_event.set()
+    map_concurrently(recorder.complete_command, withdrawals)

@@ -37,18 +37,23 @@ def list_counterparties(bic: str) -> list[str]:
     return [other for other in MEMBERS if other not in (bic, MEMBERS[bic].unrelated_member)]
 
 
-def open_account(recorder: Recorder, bic: str) -> None:
+def grant_permissions(recorder: Recorder, bic: str) -> None:
     set_agreements = partial(
         recorder.get_client(bic).set_agreements,
         dict.fromkeys(list_counterparties(bic), "unlimited"),
         mode="matched" if MEMBERS[bic].requires_match else "trusted",
     )
     recorder.retry_call(f"the agreements of {bic}", set_agreements)
-    for asset in (CURRENCY, *FUNDED_ISINS):
-        if bic != LOW_BALANCE_MEMBER:
+    if bic == STANDING_CAP_MEMBER:
+        for isin in FUNDED_ISINS:
+            recorder.send_command(bic, "authorise", isin, AMPLE_AMOUNT)
+
+
+def open_account(recorder: Recorder, bic: str) -> None:
+    grant_permissions(recorder, bic)
+    if bic != LOW_BALANCE_MEMBER:
+        for asset in (CURRENCY, *FUNDED_ISINS):
             recorder.send_command(bic, "deposit", asset, AMPLE_AMOUNT)
-        if bic == STANDING_CAP_MEMBER and asset != CURRENCY:
-            recorder.send_command(bic, "authorise", asset, AMPLE_AMOUNT)
 
 
 def end_shortages(recorder: Recorder) -> None:

@@ -102,6 +102,9 @@ def test_cursor_of_an_abandoned_history_gets_an_error(create_cluster, create_tra
         assert (status.network_state, status.history_epoch > 0) == ("paused", True)
         with pytest.raises(kairn.CursorAbandonedError):
             buyer.get_events(abandoned_cursor)
+        for bic in os.listdir(cluster.network / "members"):
+            cluster.run_command("agreements", BUYER, "unlimited", "--mode=trusted", f"--as={bic}")
+            cluster.run_command("funding", "resume", f"--as={bic}")
         cluster.run_command("operator", "resume")
         settle_amount(7000)
         settle_amount(40)

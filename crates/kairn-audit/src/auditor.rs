@@ -274,6 +274,7 @@ impl Auditor {
                     self.replay_close_funding(*batch_id, report, &mut streams)?;
                 }
                 InputKind::BeginEpoch(epoch) => self.replay_begin_epoch(*epoch, &mut streams)?,
+                InputKind::ReportDate(date) => self.replay_date_report(*date)?,
                 InputKind::Settle(early_report) => {
                     let batch_id = early_report.certificate.result.batch_id;
                     return Err(ViolationKind::WrongPhase { step: "Settle", batch_id });

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kairn_protocol::{
     BatchId, BatchReport, Command, Digest, Event, EventFrame, HistoryEpoch, HistoryEpochId,
     LogIndex, MemberId, Outcome, Principal, Receipt, RecordedCommand, RequestKey, StreamId,
-    TradeAcks, TradeGroup, decode, decode_sequence, encode_into,
+    TradeAcks, TradeDate, TradeGroup, decode, decode_sequence, encode_into,
 };
 
 use crate::{
@@ -34,6 +34,7 @@ pub(crate) enum InputKind {
     CloseFunding { batch_id: BatchId },
     Settle(Box<BatchReport>),
     BeginEpoch(HistoryEpoch),
+    ReportDate(TradeDate),
 }
 
 pub(crate) struct DecodedCommand {
@@ -121,6 +122,7 @@ fn split_stream<'a>(
                 (0, InputKind::CloseFunding { batch_id })
             }
             (Event::EpochBegan(epoch), StreamId::NETWORK) => (0, InputKind::BeginEpoch(epoch)),
+            (Event::DateReported(date), StreamId::NETWORK) => (0, InputKind::ReportDate(date)),
             (Event::BatchSettled(report), StreamId::NETWORK) => (0, InputKind::Settle(report)),
             _ => {
                 frames.push_back((log_index, Some(event)));

@@ -9,6 +9,8 @@ const DROP_DELAY_MS: u64 = 21_600_000;
 
 pub(crate) struct Clock {
     time_ms: u64,
+    /// The date of the last `ReportDate`.
+    pub(crate) reported_date: TradeDate,
     /// The oldest accepted trade date.
     retention_floor: TradeDate,
     /// No earlier date is ever accepted again.
@@ -26,6 +28,7 @@ impl Clock {
         let retention_floor = compute_window_start(genesis.time_ms, &genesis.parameters);
         Self {
             time_ms: genesis.time_ms,
+            reported_date: TradeDate(0),
             retention_floor,
             index_floor: if genesis.rules_version >= RULES_4 {
                 TradeDate(0)
@@ -78,7 +81,8 @@ impl Clock {
     }
 
     pub(crate) fn is_date_in_window(&self, date: TradeDate) -> bool {
-        let tomorrow = TradeDate::from_time_ms(self.time_ms).0.saturating_add(1);
+        let tomorrow =
+            TradeDate::from_time_ms(self.time_ms).max(self.reported_date).0.saturating_add(1);
         (self.retention_floor.0..=tomorrow).contains(&date.0)
     }
 }

@@ -225,6 +225,7 @@ impl Auditor {
             Command::RemoveGateway { gateway } => {
                 directory.remove_key(Principal::Gateway(*gateway))
             }
+            Command::AllowWithdrawals => self.schedule.are_withdrawals_blocked = false,
             Command::RewindClock => self.clock.is_rewind_due = true,
             Command::ActivateRules { version, first_batch } => {
                 self.schedule.activate_rules(*version, *first_batch)
@@ -248,7 +249,7 @@ impl Auditor {
         )
     }
 
-    fn revoke_all_authorisations(&mut self, member: MemberId) {
+    pub(crate) fn revoke_all_authorisations(&mut self, member: MemberId) {
         for holding in self.accounts[member.to_index()].holdings.values_mut() {
             holding.standing_cap = 0;
         }

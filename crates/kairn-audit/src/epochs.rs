@@ -1,12 +1,12 @@
 //! History epochs and pauses.
 
-use kairn_protocol::{Event, HistoryEpoch, RULES_4};
+use kairn_protocol::{Event, HistoryEpoch, RULES_4, RULES_5, TradeDate};
 
 use crate::{
     Auditor, ViolationKind,
     chunk::Streams,
     freeze::iter_member_ids,
-    violation::{Check, find_mismatch},
+    violation::{Check, find_mismatch, require},
 };
 
 impl Auditor {
@@ -25,11 +25,28 @@ impl Auditor {
         self.summary.history_epoch = epoch.id;
         self.summary.restore_count += 1;
         self.schedule.is_paused = true;
-        self.expect_broadcast("EpochBegan", &Event::EpochBegan(epoch), streams)
+        self.expect_broadcast("EpochBegan", &Event::EpochBegan(epoch), streams)?;
+        if self.get_active_rules() < RULES_5 {
+            return Ok(());
+        }
+        (self.schedule.is_recovering, self.schedule.are_withdrawals_blocked) = (true, true);
+        self.intake.end_trust();
+        for member in iter_member_ids(self.accounts.len()) {
+            self.accounts[member.to_index()].is_funding_enabled = false;
+            self.revoke_all_authorisations(member);
+        }
+        self.expect_broadcast("PermissionsReset", &Event::PermissionsReset, streams)
+    }
+
+    pub(crate) fn replay_date_report(&mut self, date: TradeDate) -> Check {
+        self.clock.reported_date = date;
+        require(self.get_active_rules() >= RULES_5, ViolationKind::EarlyDateReport)
     }
 
     pub(crate) fn replay_pause(&mut self, is_paused: bool, streams: &mut Streams) -> Check {
         self.schedule.is_paused = is_paused;
+        self.schedule.is_recovering &= is_paused;
+        self.schedule.are_withdrawals_blocked &= is_paused;
         self.expect_broadcast("PauseChanged", &Event::PauseChanged { is_paused }, streams)
     }
 

@@ -38,6 +38,11 @@ struct GroupEffects {
 }
 
 impl Intake {
+    /// Turns every trusted agreement into a matched one.
+    pub(crate) fn end_trust(&mut self) {
+        self.agreements.iter_mut().flatten().for_each(|it| it.limit = it.limit.to_matched());
+    }
+
     #[inline]
     pub(crate) fn get_agreement_mut(
         &mut self,
@@ -149,7 +154,8 @@ impl Auditor {
     fn accept_trade(&mut self, pending: PendingTrade, effects: &mut GroupEffects) {
         let agreement = self.intake.get_agreement_mut(pending.get_agreement());
         agreement.used_value += u128::from(pending.trade.amount);
-        if agreement.limit.get_mode() == Some(AgreementMode::Matched) {
+        if self.schedule.is_recovering || agreement.limit.get_mode() == Some(AgreementMode::Matched)
+        {
             self.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
             effects.unmatched.push(pending.trade);
         }

@@ -13,6 +13,9 @@ pub(crate) struct Schedule {
     /// Whether the operator set `next_close_ms`, and no batch has frozen since.
     is_close_from_operator: bool,
     pub(crate) is_paused: bool,
+    /// From rules 5, whether the pause is that of a `BeginEpoch`.
+    pub(crate) is_recovering: bool,
+    pub(crate) are_withdrawals_blocked: bool,
     /// Each rules version, by its first batch.
     rules_versions: BTreeMap<BatchId, u32>,
 }
@@ -23,6 +26,8 @@ impl Schedule {
             next_close_ms: None,
             is_close_from_operator: false,
             is_paused: false,
+            is_recovering: false,
+            are_withdrawals_blocked: false,
             rules_versions: [(BatchId(0), genesis.rules_version)].into(),
         }
     }

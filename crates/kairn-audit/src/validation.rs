@@ -38,6 +38,7 @@ impl Auditor {
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let required_rules = match command {
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
+            Command::AllowWithdrawals => RULES_5,
             _ if decoded.history_epoch.is_some() => RULES_4,
             Command::Fence | Command::RevokeAuditor { .. } => 2,
             Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,
@@ -55,6 +56,9 @@ impl Auditor {
         require(self.get_active_rules() >= required_rules, to_violation("it needs later rules"))?;
         let is_current = decoded.history_epoch.is_none_or(|id| id == self.summary.history_epoch);
         require(is_current, to_violation("it is for another history epoch"))?;
+        let is_blocked =
+            self.schedule.are_withdrawals_blocked && matches!(command, Command::Withdraw(_));
+        require(!is_blocked, to_violation("withdrawals were blocked"))?;
         Ok(command)
     }
 
@@ -183,6 +187,7 @@ impl Auditor {
             Command::RemoveReplica { .. }
             | Command::SetSchedule { .. }
             | Command::SetPaused { .. }
+            | Command::AllowWithdrawals
             | Command::RewindClock => Ok(()),
             _ => Err(WRONG_ROLE),
         }

@@ -128,6 +128,8 @@ pub enum ViolationKind {
     WrongReport(&'static str),
     #[error("the {0} of a history epoch does not follow from the history before it")]
     WrongHistoryEpoch(&'static str),
+    #[error("a ReportDate applied before rules 5")]
+    EarlyDateReport,
     #[error("stream {stream} lacks the expected {event} event, or has a different one")]
     MissingEvent { stream: StreamId, event: &'static str },
     #[error("stream {0} has an event that no command or control entry caused")]
@@ -175,6 +177,7 @@ impl ViolationKind {
             | Self::Statement(_)
             | Self::WrongReport(_)
             | Self::WrongHistoryEpoch(_)
+            | Self::EarlyDateReport
             | Self::MissingEvent { .. }
             | Self::UnexpectedEvent(_)
             | Self::OutOfOrder

@@ -3,7 +3,7 @@
 use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchContext, BatchId, Certificate, CertificateChain,
     Deposit, Digest, HistoryEpoch, Instruction, MemberId, Outcome, Principal, PublicKey, RULES_4,
-    ReplicaKey, SignedCommand, TradeAcks, TradeKey, TradeNumber,
+    ReplicaKey, SignedCommand, TradeAcks, TradeDate, TradeKey, TradeNumber,
 };
 
 use crate::prepare::PreparedGroup;
@@ -53,7 +53,8 @@ pub(crate) enum AdmittedBody {
     Freeze(AdmittedFreeze),
     CloseFunding(AdmittedClose),
     Settle(Box<AdmittedSettle>),
-    BeginEpoch { epoch: HistoryEpoch, notifies_members: bool },
+    BeginEpoch { epoch: HistoryEpoch, rules_version: u32 },
+    ReportDate(TradeDate),
 }
 
 #[derive(Debug)]

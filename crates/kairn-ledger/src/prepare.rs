@@ -51,6 +51,7 @@ pub(crate) enum PreparedBody {
     CloseFunding { batch_id: BatchId },
     Settle(Box<SettleEntry>),
     BeginEpoch { id: HistoryEpochId, first_index: LogIndex, last_settled: BatchId },
+    ReportDate(TradeDate),
 }
 
 #[derive(Debug)]
@@ -221,6 +222,7 @@ fn decode_entry(entry: Entry, directory: &Directory, check: SignatureCheck) -> P
         Entry::BeginEpoch { id, first_index, last_settled } => {
             PreparedBody::BeginEpoch { id, first_index, last_settled }
         }
+        Entry::ReportDate(date) => PreparedBody::ReportDate(date),
         Entry::Commands(commands) => {
             let groups = commands.iter().filter(|command| command.is_trade_group());
             let group_bytes: usize = groups.map(|command| command.payload.len()).sum();
@@ -269,7 +271,7 @@ fn decode_payload(
     {
         RULES_5
     } else if holds_conflicts || history_epoch.is_some() {
-        RULES_4
+        command.get_required_rules().max(RULES_4)
     } else {
         command.get_required_rules()
     };

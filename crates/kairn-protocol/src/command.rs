@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 pub use self::signed::{PayloadParts, RequestKey, SignedCommand};
 use crate::{
     AssetId, AuditorId, BatchId, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo, Instruction,
-    IssuerId, MemberId, NodeId, Parameters, PublicKey, RULES_4, ReplicaId, ReplicaInfo, TradeGroup,
-    TradeNumber,
+    IssuerId, MemberId, NodeId, Parameters, PublicKey, RULES_4, RULES_5, ReplicaId, ReplicaInfo,
+    TradeGroup, TradeNumber,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -97,6 +97,8 @@ pub enum Command {
     /// Member, from rules 4: a `Hold`, `Release` or `Cancel` of each of `trades`. It skips those for
     /// which that command would be rejected.
     Instruct { instruction: Instruction, trades: Vec<TradeNumber> },
+    /// Operator, from rules 5: lets members withdraw again during the pause after a loss of data.
+    AllowWithdrawals,
 }
 
 impl Command {
@@ -113,6 +115,7 @@ impl Command {
             | Self::SetGateway(_)
             | Self::RemoveGateway { .. }
             | Self::RewindClock => RULES_4,
+            Self::AllowWithdrawals => RULES_5,
             Self::Fence | Self::RevokeAuditor { .. } => 2,
             _ => FIRST_RULES_VERSION,
         }
@@ -184,6 +187,11 @@ impl AgreementLimit {
             AgreementMode::Matched => value.map_or(Self::MatchedUnlimited, Self::MatchedValue),
             AgreementMode::Trusted => value.map_or(Self::Unlimited, Self::Value),
         }
+    }
+
+    /// Returns the same limit in [`AgreementMode::Matched`]. A revoked agreement stays revoked.
+    pub fn to_matched(self) -> Self {
+        self.get_mode().map_or(self, |_| Self::new(AgreementMode::Matched, self.get_value()))
     }
 
     /// Returns `None` if the agreement is revoked.

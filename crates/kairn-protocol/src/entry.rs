@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Certificate, Digest, HistoryEpochId, LogIndex, MemberId, SignedCommand};
+use crate::{
+    BatchId, Certificate, Digest, HistoryEpochId, LogIndex, MemberId, SignedCommand, TradeDate,
+};
 
 /// One input of the state machine. A control entry in the wrong phase changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub enum Entry {
         first_index: LogIndex,
         last_settled: BatchId,
     },
+    /// From rules 5: the current UTC date by a majority of the replicas' clocks. Trades of that
+    /// date are accepted although no `Freeze` has moved the ledger's clock there, as in a pause.
+    ReportDate(TradeDate),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,6 +56,12 @@ pub enum Event {
     EpochBegan(HistoryEpoch),
     /// Network stream, from rules 4: a `Withdraw` of `member` applied.
     Redeemed { member: MemberId, withdrawal: AssetAmount },
+    /// Member stream, from rules 5, after `EpochBegan`: the member's agreements are now matched, its
+    /// funding switch is off, and its authorisations that are not reserved are revoked. Until
+    /// settlement resumes, every new trade is unmatched.
+    PermissionsReset,
+    /// Network stream, from rules 5: a `ReportDate` applied.
+    DateReported(TradeDate),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -182,6 +182,12 @@ pub enum Rejection {
     /// It does not use up the command's request key.
     #[error("the command was signed before a loss of data; repeat the request")]
     WrongHistoryEpoch,
+    /// It does not use up the command's request key.
+    #[error(
+        "after a loss of data, withdrawals are blocked until the operator allows them; repeat the \
+         request then, with the same idempotency key"
+    )]
+    WithdrawalsBlocked,
 }
 
 impl Rejection {

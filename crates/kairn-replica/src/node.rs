@@ -8,7 +8,7 @@ use kairn_gateway::{Intake, broadcast::BroadcastStore};
 use kairn_ledger::{Admission, Directory, Settlement, SettlementOptions};
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey,
+    Digest, HistoryEpochId, LogIndex, NetworkId, PipelineState, ReplicaId, SecretKey, TradeDate,
 };
 use kairn_storage::{HistoryHandle, TradeIndexReader};
 use parking_lot::{Mutex, RwLock};
@@ -83,6 +83,8 @@ pub(crate) struct AdmissionProgress {
     /// The digest of the result of `pipeline.last_settled`.
     pub settled_digest: Digest,
     pub history_epoch: HistoryEpochId,
+    /// `None` before rules 5, which lack `ReportDate`.
+    pub ledger_date: Option<TradeDate>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

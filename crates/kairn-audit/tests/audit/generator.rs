@@ -89,6 +89,10 @@ impl Generator {
             119 => self.claim_epoch(member),
             120 if self.rng.random_bool(0.2) => self.begin_epoch(),
             121 if self.network.member_count < MAX_MEMBER_COUNT => self.admit_member(),
+            122 if self.rng.random_bool(0.3) => self.report_date(),
+            123 if self.rng.random_bool(0.2) => {
+                self.send_command(Principal::Operator, &Command::AllowWithdrawals)
+            }
             120..127 => self.freeze_batch(),
             127..133 => self.network.close_funding(),
             _ => self.network.settle_batch(),
@@ -390,6 +394,12 @@ impl Generator {
         let shared_count = self.network.get_settled_chunks().iter().filter(is_shared).count();
         let last_settled = BatchId(shared_count as u64);
         self.network.apply_entry(Entry::BeginEpoch { id, first_index, last_settled });
+    }
+
+    fn report_date(&mut self) {
+        let date = self.network.ledger.admission().get_date().0;
+        let date = TradeDate(date.saturating_add_signed(self.draw_item(&[-2, 0, 1, 2])));
+        self.network.apply_entry(Entry::ReportDate(date));
     }
 
     fn freeze_batch(&mut self) {

@@ -21,7 +21,13 @@ pub fn fit_batch_to_memory(memory_bytes: u64) -> u64 {
 }
 
 /// Returns the trades of the largest batch that `core_count` cores close in time, up to `max_count`.
-pub fn compute_batch_limit(core_count: usize, max_count: u64) -> u64 {
+///
+/// No batch makes room during a pause, and a trade that is not accepted cannot be held. The limit by
+/// `core_count`, which only keeps batches punctual, does not apply then.
+pub fn compute_batch_limit(core_count: usize, max_count: u64, is_paused: bool) -> u64 {
+    if is_paused {
+        return max_count;
+    }
     max_count.min(TRADES_PER_CORE * core_count as u64 - RESERVED_TRADES)
 }
 
@@ -57,8 +63,13 @@ mod tests {
     #[test]
     fn the_scarcer_of_cores_and_memory_limits_a_batch() {
         let limits = [(1, 64), (8, 4), (8, 1)].map(|(core_count, memory_gib)| {
-            compute_batch_limit(core_count, fit_batch_to_memory(memory_gib << 30))
+            compute_batch_limit(core_count, fit_batch_to_memory(memory_gib << 30), false)
         });
         assert_eq!(limits, [3_000_000, 4_194_304, 2_000_000]);
+    }
+
+    #[test]
+    fn only_max_count_limits_a_paused_batch() {
+        assert_eq!(compute_batch_limit(1, 32_000_000, true), 32_000_000);
     }
 }

@@ -2,16 +2,16 @@
 
 use kairn_protocol::{Command, Refusal, SignedCommand, TradeDate};
 
-/// The ledger learns of an outage only from the first `Freeze` after it, and until then would
+/// The ledger learns of an outage only from the first `Freeze` or `ReportDate` after it, and until then would
 /// finally reject a group of today's date. This returns a refusal instead, which the member retries.
 ///
 /// `max_time_ms` is an upper bound of the current time, if one is known.
 pub(crate) fn find_date_refusal(
     command: &SignedCommand,
-    next_close_ms: Option<u64>,
+    known_time_ms: Option<u64>,
     max_time_ms: Option<u64>,
 ) -> Option<Refusal> {
-    let ledger_date = TradeDate::from_time_ms(next_close_ms?);
+    let ledger_date = TradeDate::from_time_ms(known_time_ms?);
     let current_date = TradeDate::from_time_ms(max_time_ms.unwrap_or(u64::MAX));
     if current_date <= ledger_date {
         return None;

@@ -24,7 +24,9 @@ use crate::{BundledCommand, ReplyMetrics};
 pub struct IntakeConditions {
     pub is_disk_full: bool,
     pub member_bytes_per_second: u64,
-    pub next_close_ms: Option<u64>,
+    /// A time on the latest date whose trades the ledger does not reject for being in the future.
+    /// Before rules 5 it is the next close.
+    pub known_time_ms: Option<u64>,
     /// An upper bound of the current time by the majority's clocks, if one is known.
     pub max_time_ms: Option<u64>,
 }
@@ -71,8 +73,8 @@ impl Intake {
         conditions: &IntakeConditions,
         stream: &ReplySender,
     ) -> Result<(), Refusal> {
-        let IntakeConditions { next_close_ms, max_time_ms, .. } = *conditions;
-        if let Some(refusal) = find_date_refusal(&command.command, next_close_ms, max_time_ms) {
+        let IntakeConditions { known_time_ms, max_time_ms, .. } = *conditions;
+        if let Some(refusal) = find_date_refusal(&command.command, known_time_ms, max_time_ms) {
             return Err(refusal);
         }
         self.window.lock().insert_command(command, id, conditions, stream, Instant::now())?;

@@ -210,6 +210,9 @@ impl Admission {
             }
             Command::SetPaused { is_paused } => {
                 self.history.is_paused = is_paused;
+                if !is_paused {
+                    self.recovery = Default::default();
+                }
                 if rules_version >= RULES_4 {
                     return Ok(decide_done(Effect::AnnouncePause { is_paused }));
                 }
@@ -218,6 +221,7 @@ impl Admission {
             Command::RemoveGateway { gateway } => {
                 self.get_directory_mut().remove_gateway(gateway)?
             }
+            Command::AllowWithdrawals => self.recovery.blocks_withdrawals = false,
             Command::RewindClock => self.clock.is_rewind_due = true,
             _ => return Err(Rejection::NotPermitted),
         }

@@ -30,6 +30,15 @@ impl Default for History {
     }
 }
 
+/// From rules 5, what holds between a `BeginEpoch` and the resumption. The lost commands may have
+/// ended a trust or replaced a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveryState {
+    /// Whether every new trade is unmatched.
+    pub requires_match: bool,
+    pub blocks_withdrawals: bool,
+}
+
 /// What lets the clock go back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ClockState {
@@ -212,9 +221,18 @@ impl Admission {
         let epoch = HistoryEpoch { id, first_index, last_settled };
         self.history.epochs.push(epoch);
         self.history.is_paused = true;
-        Some(AdmittedBody::BeginEpoch {
-            epoch,
-            notifies_members: self.get_active_rules() >= RULES_4,
+        let rules_version = self.get_active_rules();
+        if rules_version >= RULES_5 {
+            self.recovery = RecoveryState { requires_match: true, blocks_withdrawals: true };
+            self.exposures.iter_mut().for_each(|it| Arc::make_mut(it).end_trust());
+        }
+        Some(AdmittedBody::BeginEpoch { epoch, rules_version })
+    }
+
+    pub(super) fn report_date(&mut self, date: TradeDate) -> Option<AdmittedBody> {
+        (self.get_active_rules() >= RULES_5).then(|| {
+            self.reported_date = date;
+            AdmittedBody::ReportDate(date)
         })
     }
 

@@ -56,6 +56,11 @@ impl Exposure {
         *get_or_extend(&mut self.limits, counterparty) = limit;
     }
 
+    /// Turns every trusted agreement into a matched one.
+    pub fn end_trust(&mut self) {
+        self.limits.iter_mut().for_each(|limit| *limit = limit.to_matched());
+    }
+
     pub fn count_pending_trades(&self) -> u64 {
         self.iter_usages().map(|usage| usage.trade_count).fold(0, u64::saturating_add)
     }

@@ -23,7 +23,7 @@ use kairn_protocol::{
 };
 
 use self::{
-    control::{ClockState, History, IndexExpiry, Pipeline},
+    control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
     exposure::Exposure,
     nodes::MemberNode,
@@ -56,6 +56,9 @@ pub struct Admission {
     history: History,
     clock: ClockState,
     index_expiry: Option<IndexExpiry>,
+    recovery: RecoveryState,
+    /// The date of the last `ReportDate`.
+    reported_date: TradeDate,
 }
 
 #[derive(Debug)]
@@ -86,6 +89,8 @@ impl Admission {
                 is_rewind_due: false,
             },
             index_expiry: None,
+            recovery: RecoveryState::default(),
+            reported_date: TradeDate(0),
         })
     }
 
@@ -124,6 +129,7 @@ impl Admission {
             PreparedBody::BeginEpoch { id, first_index, last_settled } => {
                 self.begin_epoch(id, first_index.min(log_index), last_settled)
             }
+            PreparedBody::ReportDate(date) => self.report_date(date),
         };
         let admitted = AdmittedEntry(body.unwrap_or(AdmittedBody::Commands(Vec::new())));
         let (mut new_records, party_record_count) =
@@ -201,6 +207,12 @@ impl Admission {
             {
                 Err(Rejection::WrongHistoryEpoch)
             }
+            (Payload::Other(other), _)
+                if self.recovery.blocks_withdrawals
+                    && matches!(other.command, Command::Withdraw(_)) =>
+            {
+                Err(Rejection::WithdrawalsBlocked)
+            }
             (Payload::Trades(group), Principal::Member(submitter)) => {
                 Ok(self.admit_group(submitter, group, index))
             }
@@ -276,6 +288,11 @@ impl Admission {
         self.pipeline.time_ms
     }
 
+    /// Returns the ledger's date: that of its clock, or of the last `ReportDate` if that is later.
+    pub fn get_date(&self) -> TradeDate {
+        TradeDate::from_time_ms(self.time_ms()).max(self.reported_date)
+    }
+
     /// Returns how long after the last `Freeze` the next one is due, whatever the leader's clock
     /// said then. It is `None` while the collecting batch has a close that the operator set.
     pub fn get_max_collection_ms(&self) -> Option<u64> {
@@ -325,6 +342,8 @@ impl Admission {
         sections.insert("history", &self.history);
         sections.insert("clock", &self.clock);
         sections.insert("index_expiry", &self.index_expiry);
+        sections.insert("recovery", &self.recovery);
+        sections.insert("reported_date", &self.reported_date);
         let exposures = self.exposures.iter().enumerate();
         let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
         sections.insert("pair_counts", &pair_counts.collect::<Vec<_>>());
@@ -362,6 +381,8 @@ impl Admission {
             history: sections.take("history")?,
             clock: sections.take("clock")?,
             index_expiry: sections.take("index_expiry")?,
+            recovery: sections.take("recovery")?,
+            reported_date: sections.take("reported_date")?,
         };
         sections.finish().map(|()| admission)
     }

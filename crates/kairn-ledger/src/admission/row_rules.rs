@@ -21,6 +21,8 @@ pub(super) struct RowRules {
     pub active_rules: u32,
     /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
     pub rejects_padded_ids: bool,
+    /// Whether a trusted agreement counts as a matched one.
+    pub requires_match: bool,
     pub submitter: MemberId,
 }
 
@@ -64,7 +66,7 @@ impl RowRules {
         {
             return Err(TradeRejection::ConflictingTerms);
         }
-        Ok(RowVerdict::New(mode))
+        Ok(RowVerdict::New(if self.requires_match { AgreementMode::Matched } else { mode }))
     }
 
     #[inline(always)]

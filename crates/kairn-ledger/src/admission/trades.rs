@@ -90,8 +90,7 @@ impl Admission {
             if active_rules == RULES_4 { exposure.count_rolled_trades() } else { pending_count };
 
         let trade_date = group.trade_date;
-        // The schedule follows the leader's clock at once, and the ledger's clock in bounded steps.
-        let scheduled_close_ms = self.pipeline.state.next_close_ms.unwrap_or(0);
+        let ledger_date = self.get_date();
         if self.pipeline.collecting_trade_count >= parameters.max_batch_trades && has_new_trade() {
             Some(Refusal::BatchFull)
         } else if (counted >= quota && has_new_trade())
@@ -100,18 +99,29 @@ impl Admission {
                 && rows().any(|row| is_pair_full(row) && needs_room(row)))
         {
             Some(Refusal::PendingQuota)
-        } else if trade_date > compute_latest_date(self.time_ms())
-            && trade_date <= compute_latest_date(scheduled_close_ms)
+        } else if trade_date > compute_latest_date(ledger_date)
+            && trade_date <= compute_latest_date(self.get_scheduled_date())
         {
-            let ledger_date = TradeDate::from_time_ms(self.time_ms());
             Some(Refusal::LedgerDateBehind { trade_date, ledger_date })
         } else {
             None
         }
     }
 
+    /// Returns the current date by the schedule, which follows the leader's clock at once, while the
+    /// ledger's clock follows it in bounded steps. A close that the operator set may be at any time.
+    fn get_scheduled_date(&self) -> TradeDate {
+        let close_ms = self.pipeline.state.next_close_ms.unwrap_or(0);
+        TradeDate::from_time_ms(match self.get_active_rules() {
+            RULES_5.. => {
+                self.pipeline.max_collection_ms.map_or(0, |it| close_ms.saturating_sub(it))
+            }
+            _ => close_ms,
+        })
+    }
+
     fn is_date_accepted(&self, trade_date: TradeDate) -> bool {
-        (self.retention_floor()..=compute_latest_date(self.time_ms())).contains(&trade_date)
+        (self.retention_floor()..=compute_latest_date(self.get_date())).contains(&trade_date)
     }
 
     fn build_row_rules(&self, submitter: MemberId, group: &PreparedGroup) -> RowRules {
@@ -120,6 +130,7 @@ impl Admission {
             batch_id: self.pipeline.state.collecting_batch(),
             active_rules: self.get_active_rules(),
             rejects_padded_ids: group.holds_conflicts,
+            requires_match: self.recovery.requires_match,
         }
     }
 
@@ -218,8 +229,8 @@ impl Admission {
 }
 
 /// Members east of UTC are a day ahead for part of each day.
-fn compute_latest_date(time_ms: u64) -> TradeDate {
-    TradeDate(TradeDate::from_time_ms(time_ms).0.saturating_add(1))
+fn compute_latest_date(current_date: TradeDate) -> TradeDate {
+    TradeDate(current_date.0.saturating_add(1))
 }
 
 /// The state that the rows of one group read and change.

@@ -136,14 +136,17 @@ impl Settlement {
             Effect::AnnouncePause { is_paused } => {
                 self.notify_members(&Event::PauseChanged { is_paused }, events)
             }
-            Effect::RevokeAuthorisations(member) => {
-                self.register.accounts[member.to_index()].standing_caps = Arc::default();
-                Arc::make_mut(&mut self.waiting).record_account_change(member);
-                for batch in &mut self.open_batches {
-                    if let Some(caps) = batch.caps.get_mut(member.to_index()) {
-                        *caps = None;
-                    }
-                }
+            Effect::RevokeAuthorisations(member) => self.revoke_authorisations(member),
+        }
+    }
+
+    /// Revokes the member's standing caps, and its authorisations of batches whose funding is open.
+    pub(super) fn revoke_authorisations(&mut self, member: MemberId) {
+        self.register.accounts[member.to_index()].standing_caps = Arc::default();
+        Arc::make_mut(&mut self.waiting).record_account_change(member);
+        for batch in &mut self.open_batches {
+            if let Some(caps) = batch.caps.get_mut(member.to_index()) {
+                *caps = None;
             }
         }
     }

@@ -31,7 +31,7 @@ use kairn_netting::{Parallelism, WaitingTrades};
 use kairn_protocol::{
     AccountView, Agreement, AgreementBacklog, AssetId, BatchId, BatchReport, BatchResult,
     BlockHasher, CertificateChain, Digest, Event, EventBuffer, Genesis, MemberBacklog, MemberId,
-    Outcome, Principal, StreamId, Trade, TradeKey, TradeNumber,
+    Outcome, Principal, RULES_4, RULES_5, StreamId, Trade, TradeKey, TradeNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -214,11 +214,21 @@ impl Settlement {
                 output.progress = Some(self.announce_settlement(*settle, events)?);
                 settled_batch = self.closed_batch.take();
             }
-            AdmittedBody::BeginEpoch { epoch, notifies_members } => {
+            AdmittedBody::BeginEpoch { epoch, rules_version } => {
                 events.push(StreamId::NETWORK, &Event::EpochBegan(epoch));
-                if notifies_members {
+                if rules_version >= RULES_4 {
                     self.notify_members(&Event::EpochBegan(epoch), events);
                 }
+                if rules_version >= RULES_5 {
+                    for member in iter_member_ids().take(self.members.len()) {
+                        self.set_funding_switch(member, false);
+                        self.revoke_authorisations(member);
+                    }
+                    self.notify_members(&Event::PermissionsReset, events);
+                }
+            }
+            AdmittedBody::ReportDate(date) => {
+                events.push(StreamId::NETWORK, &Event::DateReported(date))
             }
         }
         let result = publish(output, events);

@@ -79,3 +79,71 @@ fn resumption_from_before_a_restore_does_not_end_its_pause() {
         }
     }
 }
+
+fn restore_network(network: &mut Network) {
+    begin_epoch(network, 5, LogIndex::MAX);
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+}
+
+fn fund_both_parties(network: &mut Network) {
+    network.fund(ALICE, CASH, 100);
+    network.fund(BOB, BOND, 100);
+}
+
+#[test]
+fn trust_binds_again_only_when_it_is_granted_again_and_settlement_has_resumed() {
+    let mut network = Network::with_rules(RULES_5, 3, 1);
+    network.send(ALICE, build_agreement(CAROL, AgreementLimit::Value(7)));
+    restore_network(&mut network);
+    let limits = network.ledger.admission().list_agreements(ALICE).into_iter().map(|it| it.limit);
+    assert!(limits.eq([AgreementLimit::MatchedUnlimited, AgreementLimit::MatchedValue(7)]));
+    fund_both_parties(&mut network);
+    let (sale, purchase) = (build_sale(ALICE, BOND, 1, 1), build_purchase(BOB, BOND, 1, 1));
+    network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
+    let unmatched = network.trade(BOB, sale);
+    network.submit_row(BOB, TODAY, "matched", sale);
+    network.submit_row(ALICE, TODAY, "matched", purchase);
+    network.operate(RESUME);
+    network.trade(BOB, sale);
+    let untrusted = network.trade(ALICE, purchase);
+    assert_eq!(network.run_batch().settled_count, 2);
+    for (party, trade) in [(ALICE, unmatched), (BOB, untrusted)] {
+        assert_eq!(network.find_roll_reason(party, trade), Some(RollReason::OwnUnmatched));
+    }
+}
+
+#[test]
+fn no_authorisation_from_before_a_restore_is_drawn_unless_it_was_reserved() {
+    for (rules_version, expected_count) in [(RULES_4, 1), (RULES_5, 0)] {
+        let mut network = Network::with_rules(rules_version, 2, 1);
+        fund_both_parties(&mut network);
+        for _ in 0..2 {
+            network.trade(ALICE, build_purchase(BOB, BOND, 1, 1));
+            network.freeze();
+        }
+        assert!(network.close_funding());
+        assert_eq!(network.authorise_batch(ALICE, 2, 100), DONE);
+        begin_epoch(&mut network, 5, LogIndex::MAX);
+        assert_eq!(network.settle().unwrap().settled_count, 1);
+        network.fund(BOB, BOND, 1);
+        let is_stopped = network.authorise_batch(ALICE, 2, 100) != DONE;
+        assert_eq!(is_stopped, rules_version == RULES_5);
+        network.operate(RESUME);
+        assert_eq!(network.finish_batch().settled_count, expected_count);
+    }
+}
+
+#[test]
+fn withdrawals_after_a_restore_wait_for_the_operator_and_keep_their_keys() {
+    let withdrawal = Command::Withdraw(AssetAmount { asset: CASH, amount: 1 });
+    for command in [Command::AllowWithdrawals, RESUME] {
+        let mut network = Network::with_rules(RULES_5, 2, 1);
+        network.deposit(ALICE, CASH, 1);
+        restore_network(&mut network);
+        network.operate(Command::SetPaused { is_paused: true });
+        let outcome = network.send_with_key(ALICE, "key", &withdrawal);
+        assert_eq!(outcome, Outcome::Rejected(Rejection::WithdrawalsBlocked));
+        network.operate(command);
+        assert_eq!(network.send_with_key(ALICE, "key", &withdrawal), DONE);
+    }
+}

@@ -28,7 +28,9 @@ pub struct Model {
     closed_movements_digests: BTreeMap<MemberId, Digest>,
     authorisations: BTreeMap<(BatchId, MemberId), BatchAuthorisation>,
     closing: Option<Closing>,
-    /// Members whose recovery key revoked their caps while a batch was closed.
+    /// Set from a `PermissionsReset` until settlement resumes.
+    is_recovering: bool,
+    /// Members whose caps were all revoked while a batch was closed.
     recovered: BTreeSet<MemberId>,
     suspended: BTreeSet<MemberId>,
     holds: BTreeSet<(TradeNumber, MemberId)>,
@@ -91,6 +93,7 @@ impl Model {
             cancellations: BTreeSet::new(),
             trade_ids: BTreeSet::new(),
             matched_agreements: BTreeSet::new(),
+            is_recovering: false,
             unmatched: BTreeMap::new(),
             announced_unmatched: BTreeSet::new(),
             receivers: BTreeMap::new(),
@@ -156,7 +159,9 @@ impl Model {
                     );
                 }
                 self.receivers.insert(number, member);
-                if self.matched_agreements.contains(&(member, terms.counterparty)) {
+                if self.is_recovering
+                    || self.matched_agreements.contains(&(member, terms.counterparty))
+                {
                     self.unmatched.insert(number, member);
                 }
                 assert!(self.pending.insert(number, terms.to_trade(member, number)).is_none());
@@ -175,6 +180,15 @@ impl Model {
                 assert_eq!(self.receivers[&trade], member, "a conflict held an own submission");
                 self.holds.insert((trade, member));
             }
+            Event::PermissionsReset => {
+                self.is_recovering = true;
+                let submitters = (0..limits::MAX_MEMBERS as u16).map(MemberId);
+                self.matched_agreements.extend(submitters.map(|submitter| (member, submitter)));
+                let stop = Command::ReportFundingEnabled { is_enabled: false };
+                self.record_funding_switch(member, &stop, false);
+                self.revoke_authorisations(member);
+            }
+            Event::PauseChanged { is_paused } => self.is_recovering &= is_paused,
             Event::RulesActivated { version } => self.rules_version = version,
             Event::Deposited(amounts) => self.record_movements(member, true, &amounts),
             Event::SuspensionChanged { is_suspended: true } => _ = self.suspended.insert(member),
@@ -233,12 +247,7 @@ impl Model {
             (Command::Revoke { asset }, Receipt::Revoked { amount }) => {
                 *self.standing_caps.entry((member, asset)).or_default() -= i128::from(amount);
             }
-            (Command::RecoverKey { .. }, _) => {
-                self.standing_caps.retain(|(owner, _), _| *owner != member);
-                let closed_batch = self.closing.as_ref().map(|_| self.chain.batch_id.next());
-                self.authorisations.retain(|key, _| key.1 != member || Some(key.0) == closed_batch);
-                self.recovered.extend(closed_batch.map(|_| member));
-            }
+            (Command::RecoverKey { .. }, _) => self.revoke_authorisations(member),
             (Command::AuthoriseBatch(authorisation), _) => {
                 self.authorisations.insert((authorisation.batch_id, member), authorisation);
             }
@@ -247,6 +256,13 @@ impl Model {
             (Command::Cancel { trade }, _) => _ = self.cancellations.insert((trade, member)),
             _ => {}
         }
+    }
+
+    fn revoke_authorisations(&mut self, member: MemberId) {
+        self.standing_caps.retain(|(owner, _), _| *owner != member);
+        let closed_batch = self.closing.as_ref().map(|_| self.chain.batch_id.next());
+        self.authorisations.retain(|key, _| key.1 != member || Some(key.0) == closed_batch);
+        self.recovered.extend(closed_batch.map(|_| member));
     }
 
     fn check_order(&mut self, signer: Principal, sequence: u64, command: &Command) {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
     AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, Receipt,
-    Rejection, RequestKey, TradeId,
+    Rejection, RequestKey, TradeId, encode,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -17,6 +17,7 @@ use super::{
     names::Names,
     projection::find_shortfall,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
+    recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
@@ -50,7 +51,7 @@ pub(super) async fn execute_command(
     let key = RequestKey::new(key.as_bytes(), &request);
     let node = state.get_node()?;
     let receipt =
-        timeout(NETWORK_TIMEOUT, execute_once(&state, &node, (key, start), &request)).await;
+        timeout(NETWORK_TIMEOUT, execute_request(&state, &node, (key, start), &request)).await;
     let receipt = receipt.map_err(|_| {
         ApiError::outcome_unknown("no answer yet; repeat the request with the same Idempotency-Key")
     })??;
@@ -78,6 +79,9 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
         // The key is unused, and a repeat looks up the trade's number again.
         return ApiError::unavailable(rejection);
     }
+    if rejection == Rejection::WithdrawalsBlocked {
+        return ApiError::recovering(rejection);
+    }
     let (asset, trade_id) = match request {
         Authorise { asset, .. } | Revoke { asset } | Withdraw { asset, .. } => (Some(asset), None),
         Hold { trade_id, .. } | Release { trade_id, .. } | Cancel { trade_id, .. } => {
@@ -86,6 +90,32 @@ fn describe_error(error: MemberError, request: &CommandRequest) -> ApiError {
         AuthoriseBatch { .. } | SetAgreements { .. } => (None, None),
     };
     ApiError::rejected(rejection.describe(|_| asset.map(String::as_str), trade_id))
+}
+
+/// After a loss of data, an incomplete cancellation also holds its trade. It may have been complete
+/// in the lost history, by the counterparty's consent or because the trade was unmatched.
+async fn execute_request(
+    state: &ApiState,
+    node: &MemberNode,
+    (key, start): (RequestKey, RequestStart),
+    request: &CommandRequest,
+) -> Result<Receipt, ApiError> {
+    let receipt = execute_once(state, node, (key, start), request).await?;
+    if receipt == (Receipt::Cancellation { is_complete: false })
+        && let CommandRequest::Cancel { trade_id, trade_date } = request.clone()
+        && is_recovering(state, node).await.map_err(ApiError::outcome_unknown)?
+    {
+        // With a key of its own, a repeat of the cancellation does not undo a later release.
+        let hold = CommandRequest::Hold { trade_id, trade_date };
+        let hold_key =
+            RequestKey::new(&encode(&("hold", key.key, node.context().history_epoch)), &hold);
+        if let Err(error) = execute_once(state, node, (hold_key, start), &hold).await
+            && !error.is_final()
+        {
+            return Err(ApiError::outcome_unknown(error));
+        }
+    }
+    Ok(receipt)
 }
 
 /// Looks for a stored result first, because the names in a repeated request may by now resolve to
@@ -107,6 +137,14 @@ async fn execute_once(
         _ => None,
     };
     let (command, changes) = resolve_command(state, node, request.clone()).await?;
+    if let Command::Withdraw(withdrawal) = command
+        && is_recovering(state, node).await?
+        && let Err(error) = check_withdrawal(node, withdrawal).await
+    {
+        // An earlier attempt may have taken the balance since the first search.
+        let stored = context.find_result(key).await;
+        return stored.map_err(|error| describe_error(error, request))?.ok_or(error);
+    }
     let receipt =
         context.execute_back_office_command(command, Some(key), Some((start, changes))).await;
     receipt.map_err(|error| match error {

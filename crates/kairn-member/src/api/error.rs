@@ -50,6 +50,11 @@ impl ApiError {
         Self { status, code, message, resume: None }
     }
 
+    /// Returns whether the request was rejected, superseded or invalid, so that a repeat is too.
+    pub fn is_final(&self) -> bool {
+        matches!(self.code, "rejected" | "superseded" | "not_found" | "invalid_request")
+    }
+
     pub fn invalid(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
     }
@@ -65,6 +70,11 @@ impl ApiError {
 
     pub fn rejected(message: impl Display) -> Self {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "rejected", message)
+    }
+
+    /// The request changed nothing, and its idempotency key is unused.
+    pub fn recovering(message: impl Display) -> Self {
+        Self::new(StatusCode::CONFLICT, "recovering", message)
     }
 
     pub fn not_found(message: impl Display) -> Self {

@@ -15,6 +15,7 @@ use super::{
     error::{ApiError, ApiResult, JsonBody},
     freshness::wait_for_own_commands,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
+    recovery::is_recovering,
     state::NETWORK_TIMEOUT,
     trade_references::resolve_references,
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
@@ -81,7 +82,18 @@ pub(super) async fn instruct_trades(
         _ => return Err(ApiError::invalid("pass either counterparty or trades")),
     };
     let numbers: Vec<_> = selection.iter().flatten().copied().collect();
-    let mut results = send_instructions(&node, (instruction, start), numbers).await?.into_iter();
+    let holds_incomplete =
+        instruction == Instruction::Cancel && is_recovering(&state, &node).await?;
+    let results = send_instructions(&node, (instruction, start), numbers.clone()).await?;
+    if holds_incomplete {
+        // See `commands::execute_request`.
+        let incomplete = numbers.into_iter().zip(&results);
+        let incomplete =
+            incomplete.filter(|(_, result)| **result == Ok(InstructionResult::Applied));
+        let numbers = incomplete.map(|(number, _)| number).collect();
+        send_instructions(&node, (Instruction::Hold, start), numbers).await?;
+    }
+    let mut results = results.into_iter();
     wait_for_own_commands(&node).await;
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
     for selected in selection {

@@ -44,6 +44,8 @@ pub(crate) struct ApiState {
     pub(super) problems: Mutex<Vec<Problem>>,
     /// When the books last advanced, as a Unix time.
     pub(super) last_event_ms: AtomicU64,
+    /// The last history epoch in which a batch is known to have settled.
+    pub(super) recovered_epoch: AtomicU64,
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
     pub order: Arc<RequestOrder>,
@@ -72,6 +74,7 @@ impl ApiState {
             funding,
             problems: Mutex::default(),
             last_event_ms: AtomicU64::new(0),
+            recovered_epoch: AtomicU64::new(0),
             node: Mutex::new(None),
             order: RequestOrder::new(process_id),
             rotations,

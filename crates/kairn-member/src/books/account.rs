@@ -7,7 +7,7 @@ use std::{
 
 use kairn_protocol::{
     AgreementLimit, AssetAmount, BatchAuthorisation, BatchId, Command, Digest, Instruction,
-    LogIndex, MemberId, PublicKey, RequestKey, TradeNumber, extend_movements_digest,
+    LogIndex, MemberId, NodeEpoch, PublicKey, RequestKey, TradeNumber, extend_movements_digest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,7 @@ pub(crate) enum AccountChange {
     },
     ConflictHeld(TradeNumber),
     Rules4Activated,
+    PermissionsReset,
     SuspensionChanged(bool),
     FundingClosed(BatchId),
 }
@@ -162,6 +163,13 @@ impl Account {
                 Arc::make_mut(&mut self.extension.conflict_holds).insert(*trade);
             }
             AccountChange::Rules4Activated => self.activate_rules_4(),
+            AccountChange::PermissionsReset => {
+                self.agreements.values_mut().for_each(|limit| *limit = limit.to_matched());
+                // A sequence of node epoch 0 would mark a stop that the ledger lacks.
+                let sequence = self.extension.switch_sequence.max(NodeEpoch(1).claim_sequence());
+                self.set_funding_switch(false, sequence);
+                self.revoke_authorisations();
+            }
             AccountChange::SuspensionChanged(is_suspended) => self.is_suspended = *is_suspended,
             AccountChange::FundingClosed(batch_id) => self.close_funding(*batch_id)?,
         }
@@ -227,12 +235,16 @@ impl Account {
             Command::RotateKey { new_key } => self.signing_key = Some(*new_key),
             Command::RecoverKey { new_key } => {
                 self.signing_key = Some(*new_key);
-                self.standing_caps = Amounts::default();
-                self.authorisations.clear();
+                self.revoke_authorisations();
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn revoke_authorisations(&mut self) {
+        self.standing_caps = Amounts::default();
+        self.authorisations.clear();
     }
 
     /// The ledger treats every earlier authorisation as automatic.

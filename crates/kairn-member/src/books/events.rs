@@ -93,6 +93,10 @@ impl Books {
                 update.has_epoch_changed = true;
             }
             Event::EpochBegan(_) => update.has_epoch_changed = true,
+            Event::PermissionsReset => {
+                self.add_change(AccountChange::PermissionsReset)?;
+                update.has_funding_changed = true;
+            }
             Event::RulesActivated { .. } | Event::PauseChanged { .. } => {}
             Event::SuspensionChanged { is_suspended } => {
                 self.add_change(AccountChange::SuspensionChanged(is_suspended))?;
@@ -120,7 +124,10 @@ impl Books {
                 self.collecting_batch = first_batch;
                 self.add_change(AccountChange::Admitted(key))?;
             }
-            Event::BatchFrozen { .. } | Event::BatchSettled(_) | Event::Redeemed { .. } => {
+            Event::BatchFrozen { .. }
+            | Event::BatchSettled(_)
+            | Event::Redeemed { .. }
+            | Event::DateReported(_) => {
                 return Err(BooksError::UnexpectedEvent("it belongs to the network stream"));
             }
         }

@@ -427,11 +427,14 @@ async fn command_from_before_a_restore_affects_no_other_trade_and_leaves_its_key
         let outcome = await_bounded(client.submit_without_timeout(signed)).await.unwrap();
         assert_eq!(outcome, Outcome::Rejected(Rejection::WrongHistoryEpoch));
     }
+    fixture.disks[BUYER.to_index()] = MemoryFileSystem::new(10);
+    let buyer = fixture.start_node(BUYER).await;
+    // Without a match, the seller could cancel the trade alone.
+    assert_eq!(submit_trades(&buyer, 1..2).await, [TradeAck::Duplicate(trade)]);
     let receipt = seller.execute_command(command.clone(), None).await.unwrap();
     assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
 
-    fixture.disks[BUYER.to_index()] = MemoryFileSystem::new(10);
-    let receipt = fixture.start_node(BUYER).await.execute_command(command, key).await.unwrap();
+    let receipt = buyer.execute_command(command, key).await.unwrap();
     assert_eq!(receipt, Receipt::Cancellation { is_complete: true });
 }
 

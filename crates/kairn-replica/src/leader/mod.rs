@@ -1,6 +1,7 @@
 //! What only the leader does: it proposes commands and control entries, and changes membership.
 
 mod closing;
+mod date;
 mod membership;
 mod proposal;
 
@@ -81,6 +82,7 @@ async fn lead_term(
         () = proposal::propose_commands(node) => Ok(()),
         () = membership::reconcile_membership(node) => Ok(()),
         () = hand_over_when_lagging(node) => Ok(()),
+        () = date::report_dates(node) => Ok(()),
     }
 }
 

@@ -167,10 +167,11 @@ fn limit_to_batch_room(
     let admission = *node.admission_progress.borrow();
     let ledger_limit = u64::from(node.directory.read().parameters().max_batch_trades);
     let max_count = progress.max_batch_trades.unwrap_or(u64::MAX).min(ledger_limit);
-    let limit = compute_batch_limit(node.core_count, max_count);
+    let view = *node.pipeline.borrow();
+    let limit = compute_batch_limit(node.core_count, max_count, view.is_paused);
     let time = node.consensus.get_majority_time();
     let time_ms = time.map_or_else(|| node.consensus.get_own_time_ms(), |time| time.time_ms);
-    let allowance = compute_batch_allowance(limit, &node.pipeline.borrow(), time_ms);
+    let allowance = compute_batch_allowance(limit, &view, time_ms);
     let proposed_count = windows.count_trade_bytes_after(admission.index) / TYPICAL_TRADE_BYTES;
     // At its own limit the ledger refuses, which tells the member why.
     if admission.collecting_trade_count < ledger_limit {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_consensus::{ApplyPoint, FatalError};
 use kairn_gateway::{OLD_TRADE_AGE_BATCHES, REPEATED_TRADE_COST_BYTES};
 use kairn_ledger::{Admission, AdmittedEntry, PreparedEntry};
-use kairn_protocol::{HistoryEpochId, LogIndex};
+use kairn_protocol::{HistoryEpochId, LogIndex, RULES_5};
 use kairn_storage::{PartialLookup, StorageError, TradeIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -222,6 +222,8 @@ fn publish_progress(node: &Node, admission: &Admission, index: LogIndex) {
         progress.max_batches_in_flight =
             progress.max_batches_in_flight.max(pipeline.count_batches_in_flight());
         progress.pipeline = pipeline;
+        progress.ledger_date =
+            (admission.get_active_rules() >= RULES_5).then(|| admission.get_date());
         progress.history_epoch = admission.history_epoch().id;
         progress.settled_digest = admission.chain().digest;
     });

@@ -20,7 +20,7 @@ use kairn_gateway::{
 };
 use kairn_ledger::Directory;
 use kairn_protocol::{
-    GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey,
+    GatewayId, GatewayStatus, GatewayView, LogIndex, MemberId, Principal, PublicKey, TradeDate,
     limits::MAX_MEMBERS,
 };
 use parking_lot::{Mutex, RwLock};
@@ -114,11 +114,12 @@ pub(crate) fn get_tick(node: &Node) -> Option<Tick> {
 
 pub(crate) fn get_intake_conditions(node: &Node) -> IntakeConditions {
     let rate_per_core = node.config.tuning.member_bytes_per_second_per_core;
-    let next_close_ms = node.admission_progress.borrow().pipeline.next_close_ms;
+    let progress = *node.admission_progress.borrow();
+    let ledger_date_ms = progress.ledger_date.map(TradeDate::to_time_ms);
     IntakeConditions {
         is_disk_full: node.relay.is_disk_full.load(Ordering::Relaxed),
         member_bytes_per_second: rate_per_core * node.core_count as u64,
-        next_close_ms,
+        known_time_ms: ledger_date_ms.or(progress.pipeline.next_close_ms),
         max_time_ms: node.consensus.get_majority_time().map(|time| time.max_time_ms),
     }
 }

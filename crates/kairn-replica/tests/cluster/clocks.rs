@@ -87,3 +87,37 @@ async fn empty_machines_start_a_network_only_within_seven_days_of_its_genesis() 
         assert_eq!(status.is_serving, expected, "age_days is {age_days}");
     }
 }
+
+/// Submits a new trade that is dated `day_offset` days after the start of the network.
+async fn submit_on_date(fixture: &Fixture, day_offset: u16) -> TradeAck {
+    let Command::SubmitTrades(mut group) = build_purchases(&["dated"]) else { unreachable!() };
+    group.trade_date.0 += day_offset;
+    match fixture.members[0].execute(&Command::SubmitTrades(group)).await.unwrap() {
+        Receipt::Trades(acks) => acks.iter().next().unwrap(),
+        receipt => panic!("unexpected {receipt:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepted_dates_follow_the_clocks_while_no_batch_freezes() {
+    let first_close_ms = get_trade_date().to_time_ms() + 9 * DAY_MS;
+    let postponement = Command::SetSchedule { first_close_ms };
+    for command in [Command::SetPaused { is_paused: true }, postponement] {
+        let (fixture, offsets_ms) = start_with_clock_offsets().await;
+        fixture.operator.execute(&command).await.unwrap();
+        let rejection = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
+        assert_eq!(submit_on_date(&fixture, 2).await, rejection);
+
+        offsets_ms.iter().for_each(|offset_ms| offset_ms.store(3 * DAY_MS as i64, SeqCst));
+        sleep_ms(5_000).await;
+        let TradeAck::Accepted(trade) = submit_on_date(&fixture, 3).await else {
+            panic!("today's trade is not accepted")
+        };
+        fixture.members[1].execute(&Command::Hold { trade }).await.unwrap();
+        assert_eq!(submit_on_date(&fixture, 5).await, rejection);
+
+        offsets_ms.iter().for_each(|offset_ms| offset_ms.store(0, SeqCst));
+        sleep_ms(5_000).await;
+        assert_eq!(submit_on_date(&fixture, 2).await, rejection);
+    }
+}

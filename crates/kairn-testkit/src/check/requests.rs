@@ -238,6 +238,8 @@ impl<'a> Requests<'a> {
                 | Command::ClaimEpoch { .. }
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+                // It is no answer to its key, so the member repeats it.
+                _ if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {}
                 Command::Hold { .. }
                 | Command::Release { .. }
                 | Command::RequireMatch { .. }

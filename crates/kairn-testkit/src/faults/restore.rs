@@ -74,6 +74,10 @@ pub async fn restore_backup(fault: &Fault<'_>) -> Result<String> {
     let phases = get_phases().await?;
     sleep_ms(3 * fault.get_batch_interval_ms() / 2).await;
     ensure!(get_phases().await? == phases, "the restored network did not start paused");
+    // The probe member's node only reads, and the drain renews its standing caps.
+    for member in fault.group.members.iter().filter(|it| it.direct_client.is_none()) {
+        member.set_funding_enabled(true).await?;
+    }
     fault.authorities.execute_command(Command::SetPaused { is_paused: false }).await?;
     Ok(format!("every replica was restored from a backup that was {age:?} old"))
 }

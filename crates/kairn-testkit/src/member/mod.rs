@@ -267,7 +267,11 @@ impl Member {
             loop {
                 match node.execute_command(command.clone(), Some(key)).await {
                     // A node refuses the commands of new rules until it has claimed its first epoch.
-                    Err(MemberError::RulesTooOld(_)) => crate::clock::sleep_ms(100).await,
+                    // A blocked withdrawal leaves its key unused.
+                    Err(
+                        MemberError::RulesTooOld(_)
+                        | MemberError::Rejected(Rejection::WithdrawalsBlocked),
+                    ) => crate::clock::sleep_ms(100).await,
                     result => return result,
                 }
             }

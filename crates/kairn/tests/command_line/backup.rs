@@ -27,8 +27,15 @@ fn allow_lost_majority(workspace: &Workspace, id: usize) {
     workspace.get_text(&format!("restore --config {config} --allow-lost-majority"));
 }
 
-fn remove_data(workspace: &Workspace, node: &str) {
+pub fn remove_data(workspace: &Workspace, node: &str) {
     fs::remove_dir_all(workspace.get_path(&format!("network/{node}/data"))).unwrap();
+}
+
+pub fn resume_after_loss(workspace: &Workspace) {
+    for bic in MEMBERS {
+        workspace.get_text(&format!("funding resume --as {bic}"));
+    }
+    workspace.get_text("operator resume");
 }
 
 fn flip_last_byte(workspace: &Workspace, directory: &str) {
@@ -82,7 +89,8 @@ fn a_restored_cluster_has_every_trade_of_the_backup_and_members_detect_the_loss(
     }
     let report = workspace.submit_purchases(&["EARLY", "UNSETTLED", "LOST"]);
     assert_eq!([&report["duplicate"], &report["accepted"]], [2, 1]);
-    workspace.get_text("operator resume");
+    workspace.get_text(&format!("submit purchases.csv --as {SELLER}"));
+    resume_after_loss(&workspace);
     workspace.start_batches();
     workspace.wait_for_holding(BUYER, ISIN, "balance", "3");
     workspace.wait_for_holding(SELLER, "EUR", "balance", "30");
@@ -107,7 +115,7 @@ fn restore_all_replicas(workspace: &mut Workspace) {
     }
 }
 
-fn start_restored_cluster(workspace: &mut Workspace) {
+pub fn start_restored_cluster(workspace: &mut Workspace) {
     restore_all_replicas(workspace);
     for id in 1..=3 {
         allow_lost_majority(workspace, id);
@@ -139,7 +147,7 @@ fn a_restored_cluster_is_paused_so_that_a_lost_cancellation_can_be_repeated() {
     for bic in MEMBERS {
         workspace.get_text(&format!("cancel CANCELLED --as {bic}"));
     }
-    workspace.get_text("operator resume");
+    resume_after_loss(&workspace);
     workspace.wait_for_trade_status("KEPT", "settled");
     workspace.wait_for_trade_status("CANCELLED", "cancelled");
 }

@@ -11,6 +11,7 @@ mod member;
 mod migration;
 mod offline;
 mod operator;
+mod recovery;
 mod repair;
 mod runs;
 mod upgrades;

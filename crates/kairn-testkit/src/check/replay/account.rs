@@ -64,6 +64,12 @@ impl Account {
         self.holdings.get(&asset).copied().unwrap_or_default()
     }
 
+    pub fn revoke_standing_caps(&mut self) {
+        for asset in Vec::from_iter(self.holdings.keys().copied()) {
+            self.update_holding(asset, |holding| holding.standing_cap = 0);
+        }
+    }
+
     pub fn update_holding(&mut self, asset: AssetId, update: impl FnOnce(&mut ModelHolding)) {
         let hash_holding = |holding: &ModelHolding| {
             if *holding == ModelHolding::default() { 0 } else { compute_hash((asset, holding)) }

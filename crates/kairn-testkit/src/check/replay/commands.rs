@@ -104,6 +104,7 @@ impl Replay {
                 return self.apply_trades(group, acks, holds_conflicts);
             }
             (_, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
+            (_, Outcome::Rejected(Rejection::WithdrawalsBlocked)) if self.is_recovering => {}
             (&Command::Withdraw(AssetAmount { asset, amount }), outcome) => {
                 self.apply_withdrawal(asset, amount.into(), outcome);
             }

@@ -123,6 +123,8 @@ struct Replay {
     subject_sequences: FxHashMap<commands::Subject, u64>,
     agreements: FxHashMap<MemberId, Option<AgreementMode>>,
     is_funding_stopped: bool,
+    /// Set from a `PermissionsReset` until settlement resumes.
+    is_recovering: bool,
     suspended_members: FxHashSet<MemberId>,
     backlog_count: i64,
     /// The new trades of the collecting batch, and their digests.
@@ -190,7 +192,7 @@ impl Replay {
                 let mode = self.agreements.get(&terms.counterparty).copied().flatten();
                 check!(self.verdict, Authorisation, mode.is_some(), "{trade_id} has no agreement");
                 let trade = terms.to_trade(self.member, number);
-                let is_unmatched = mode == Some(AgreementMode::Matched);
+                let is_unmatched = self.is_recovering || mode == Some(AgreementMode::Matched);
                 self.add_trade(hash_trade_id(trade_date, &trade_id), trade, None, is_unmatched);
             }
             Event::CommandRecorded(recorded) => self.apply_command(*recorded)?,
@@ -221,6 +223,13 @@ impl Replay {
             Event::RulesActivated { .. } => {
                 self.history.first_rules_4_batch.get_or_insert(self.last_frozen.next());
             }
+            Event::PermissionsReset => {
+                (self.is_recovering, self.is_funding_stopped) = (true, true);
+                self.agreements.values_mut().flatten().for_each(|it| *it = AgreementMode::Matched);
+                self.account.revoke_standing_caps();
+                self.open_batches.values_mut().for_each(|batch| batch.authorisation = None);
+            }
+            Event::PauseChanged { is_paused } => self.is_recovering &= is_paused,
             Event::FundingCalled(call) => self.freeze_batch(*call),
             Event::FundingClosed { batch_id } => {
                 let certified = statements.remove(&batch_id).expect("the event waited for it");

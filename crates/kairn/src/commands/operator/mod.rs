@@ -67,6 +67,8 @@ enum OnlineCommand {
     Pause,
     /// End a pause, such as the one with which a restored network starts
     Resume,
+    /// Let members withdraw during the pause after a loss of data, once replaced keys are replaced again
+    AllowWithdrawals,
     /// Let the next batch move the ledger's clock back, if it is ahead of the replicas' clocks
     RewindClock,
     /// Apply newer settlement rules from a future batch, once every node supports them
@@ -127,6 +129,7 @@ async fn run_online(
         Schedule(args) => rules::set_schedule(client, args, output).await,
         Pause => rules::set_paused(client, true, output).await,
         Resume => rules::set_paused(client, false, output).await,
+        AllowWithdrawals => rules::allow_withdrawals(client, output).await,
         RewindClock => rules::rewind_clock(client, output).await,
         ActivateRules(args) => rules::activate_rules(client, args, output).await,
         AddReplica(args) => replicas::add_replica(client, args, output).await,

@@ -1,13 +1,15 @@
 //! The parameters, the schedule, the pause, the clock and the version of the settlement rules.
 
+use std::time::Duration;
+
 use anyhow::{bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::{Client, ClientError};
 use kairn_ledger::validate_parameters;
 use kairn_platform::Environment;
 use kairn_protocol::{
-    Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4, RULES_VERSION,
-    Rejection,
+    Answer, BatchId, Command, MemberId, NetworkView, Parameters, Query, RULES_4, RULES_5,
+    RULES_VERSION, Rejection,
 };
 use serde_json::json;
 
@@ -18,6 +20,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_QUERIES: usize = 32;
+const ACTIVATION_TIMEOUT_MS: u64 = 30_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 pub struct ParametersArgs {
@@ -150,6 +154,14 @@ pub async fn set_paused(client: &Client, is_paused: bool, output: Output) -> any
     output.print(&json!({ "is_paused": is_paused }), || text.to_owned())
 }
 
+pub async fn allow_withdrawals(client: &Client, output: Output) -> anyhow::Result<()> {
+    // Earlier rules do not block them.
+    if find_network_view(client).await?.is_some_and(|network| network.rules_version >= RULES_5) {
+        client.execute(&Command::AllowWithdrawals).await?;
+    }
+    output.print(&json!({}), || "members can withdraw".to_owned())
+}
+
 pub async fn rewind_clock(client: &Client, output: Output) -> anyhow::Result<()> {
     let NetworkView { time_ms, .. } = require_rules_4(client, |_| false).await?;
     client.execute(&Command::RewindClock).await?;
@@ -221,7 +233,34 @@ pub async fn activate_rules(
             ))
         );
     }
-    output.print(&json!({ "version": version, "first_batch": first_batch }), || {
-        format!("rules version {version} applies from batch {first_batch}")
+    // A backup has the rules of the last frozen batch, and the operator takes one next.
+    let is_active =
+        !has_explicit_batch && wait_for_freeze(client, first_batch).await.unwrap_or(false);
+    let result = json!({ "version": version, "first_batch": first_batch, "is_active": is_active });
+    output.print(&result, || {
+        let text = format!("rules version {version} applies from batch {first_batch}");
+        match is_active {
+            true => text,
+            false => text + "; take a backup once that batch has frozen",
+        }
     })
+}
+
+/// Returns whether `batch_id` has frozen. It waits only if that is due within [`ACTIVATION_TIMEOUT_MS`].
+async fn wait_for_freeze(client: &Client, batch_id: BatchId) -> anyhow::Result<bool> {
+    let environment = Environment::from_system();
+    let deadline_ms = environment.get_time_ms() + ACTIVATION_TIMEOUT_MS;
+    let interval_ms = get_parameters(client).await?.batch_interval_ms;
+    loop {
+        let pipeline = client.get_status().await?.pipeline;
+        let Some(earlier_count) = batch_id.0.checked_sub(pipeline.collecting_batch().0) else {
+            return Ok(true);
+        };
+        let close_ms = pipeline.next_close_ms.unwrap_or(u64::MAX).max(environment.get_time_ms());
+        let is_paused = find_network_view(client).await?.is_some_and(|view| view.is_paused);
+        if is_paused || close_ms.saturating_add(earlier_count * interval_ms) > deadline_ms {
+            return Ok(false);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
