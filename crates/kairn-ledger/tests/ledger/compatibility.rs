@@ -1,15 +1,12 @@
-//! Replicas and members of release 0.4.0 share a network with this one until rules 4 is active.
+//! Replicas and members of an earlier release share a network with this one until newer rules are active.
 
 use kairn_protocol::*;
 
 use crate::network::*;
 
-/// The fixture has random entries under rules 1 to 3, with commands of rules 4 among them. Release
-/// 0.4.0 computed each run's digest, as this test does.
-#[test]
-fn earlier_rules_give_the_outcomes_events_and_snapshots_of_release_0_4() {
-    let runs: Vec<(u32, Vec<Entry>, Digest)> =
-        decode(include_bytes!("release-0.4.0-runs.bin")).unwrap();
+/// The release that recorded `fixture` computed each run's digest, as this function does.
+fn check_recorded_runs(fixture: &[u8]) {
+    let runs: Vec<(u32, Vec<Entry>, Digest)> = decode(fixture).unwrap();
     assert!(!runs.is_empty());
     for (rules_version, entries, expected) in runs {
         let mut network = Network::with_rules(rules_version, 4, 3);
@@ -21,6 +18,18 @@ fn earlier_rules_give_the_outcomes_events_and_snapshots_of_release_0_4() {
         });
         assert_eq!(digest, expected, "rules {rules_version}");
     }
+}
+
+/// The fixture has random entries under rules 1 to 3, with commands of rules 4 among them.
+#[test]
+fn earlier_rules_give_the_outcomes_events_and_snapshots_of_release_0_4() {
+    check_recorded_runs(include_bytes!("release-0.4.0-runs.bin"));
+}
+
+/// The fixture has runs of the generators in `fuzz` and `random_backlog`, one with a flooded buyer.
+#[test]
+fn rules_4_give_the_outcomes_events_and_snapshots_of_release_0_5() {
+    check_recorded_runs(include_bytes!("release-0.5.0-runs.bin"));
 }
 
 #[test]
