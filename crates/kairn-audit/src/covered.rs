@@ -16,7 +16,7 @@ use crate::{
 /// It keeps only the members whose worst case is covered.
 const CLOSING_ROUND: u32 = 17;
 /// The ledger may stop looking for covered trades after this many visits, and `VISITS_PER_TRADE` more
-/// for each trade of the batch.
+/// for each trade of the batch, except a carried one that was withheld after the `Freeze`.
 const BASE_VISIT_LIMIT: u64 = 1 << 22;
 const VISITS_PER_TRADE: u64 = 4;
 const JOB_TRADES: usize = 1 << 16;
@@ -41,7 +41,10 @@ impl Auditor {
             self.check_exclusion(batch, rolls, &rounds, exclusion)
         })?;
 
-        let visit_limit = BASE_VISIT_LIMIT + VISITS_PER_TRADE * batch.trades.len() as u64;
+        let carried_rolls = rolls[..batch.retried_count].iter().flatten();
+        let withheld_count = carried_rolls.filter(|roll| !roll.is_for_cover()).count();
+        let visit_limit =
+            BASE_VISIT_LIMIT + VISITS_PER_TRADE * (batch.trades.len() - withheld_count) as u64;
         let is_search_complete = self.directory.parameters.is_readmission_enabled
             && report.counts.readmission_trade_visits < visit_limit;
         let get_unused_cover = |member: MemberId, asset| {

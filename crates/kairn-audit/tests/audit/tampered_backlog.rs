@@ -1,10 +1,10 @@
 //! Each check of the carried trades can fail.
 
-use kairn_audit::{ViolationKind, ViolationKind::*};
+use kairn_audit::{Auditor, ViolationKind, ViolationKind::*};
 use kairn_protocol::*;
 
 use crate::{
-    history::{Chunk, audit_last_edit},
+    history::{Chunk, audit_chunks, audit_last_edit},
     network::{BOND, Network, build_purchase},
 };
 
@@ -66,6 +66,46 @@ fn detects_a_wrong_summary_of_the_carried_trades() {
 fn detects_a_covered_trade_that_was_left_waiting() {
     assert_eq!(audit_edit(|chunk| undo_settlement(chunk, 0)), CoveredTradeRolled(COVERED));
     assert_eq!(audit_edit(|chunk| undo_settlement(chunk, 2)), SurvivorTradeRolled(OF_SURVIVORS));
+}
+
+/// The ledger's limit does not count a carried trade that was held after the `Freeze`.
+#[test]
+fn covered_trade_may_wait_exactly_when_the_ledger_reached_its_visit_limit() {
+    let visit_limit = (1 << 22) + 4 * 2;
+    for visit_count in [visit_limit - 1, visit_limit] {
+        let mut network = Network::default();
+        for (trade_id, amount) in [("held", 5000), ("covered", 10), ("unpayable", 5000)] {
+            network.submit_trades(BUYER, &[(trade_id, build_purchase(1, BOND, 1, amount))]);
+        }
+        (0..2).for_each(|_| network.run_batch());
+        let caps = [AssetId::CASH, BOND].map(|asset| AssetAmount { asset, amount: 50 });
+        for member in (0..2).map(MemberId) {
+            network.execute(Principal::Member(member), &Command::Authorise(caps.to_vec()));
+        }
+        network.freeze_batch();
+        let trade = TradeNumber::new(BatchId(1), 0);
+        network.execute(Principal::Member(BUYER), &Command::Hold { trade });
+        network.close_funding();
+        network.settle_batch();
+
+        let mut chunks = network.get_settled_chunks().to_vec();
+        let chunk = chunks.last_mut().unwrap();
+        chunk.certify_edit(|statements, _| {
+            for statement in &mut statements[..2] {
+                statement.retried = statement.retried.iter().filter(|it| *it != COVERED).collect();
+                (statement.transfers, statement.balances, statement.standing_draws) =
+                    Default::default();
+            }
+        });
+        chunk.get_report_mut().counts.readmission_trade_visits = visit_count;
+        // The edit also falsifies the summaries of the backlog, which are checked later.
+        let kind = audit_chunks(Auditor::new(&network.genesis), &chunks).unwrap_err().kind;
+        let expected = match visit_count < visit_limit {
+            true => CoveredTradeRolled(COVERED),
+            false => WrongStatement { member: BUYER, field: "backlog" },
+        };
+        assert_eq!(kind, expected);
+    }
 }
 
 #[test]
