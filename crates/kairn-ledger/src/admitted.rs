@@ -98,6 +98,8 @@ pub(crate) struct AdmittedClose {
     /// See [`kairn_protocol::SettleEntry::backlog`].
     pub lists_backlog_changes: bool,
     pub rules_version: u32,
+    /// The rules of the batch before.
+    pub previous_rules_version: u32,
     pub next_signers: Vec<ReplicaKey>,
     pub context: Option<BatchContext>,
 }

@@ -44,7 +44,8 @@ pub use funding::{Cover, Funding, MemberStatus, Readmission};
 pub use netter::{Netter, compute_positions};
 pub use parallelism::Parallelism;
 pub use resolution::{Resolution, Step, resolve_batch, resolve_funded_batch};
-pub use rolled::{RollCause, RolledTrade};
+pub use rolled::{Absence, RollCause, RolledTrade};
 pub use waiting::{
-    CarriedResolution, FindTrades, QueueKind, WaitingTrades, resolve_carrying_batch,
+    BacklogRules, CarriedResolution, CoverChanges, FindTrades, QueueKind, WaitingTrades,
+    resolve_carrying_batch,
 };

@@ -208,6 +208,13 @@ impl Resolution {
         i128::from(get_capped_cover(cover, member, asset)) + amounts.sum::<i128>()
     }
 
+    /// Returns the cause of each of `trade_count` trades, by index. A trade without one settles.
+    pub(crate) fn list_causes(&self, trade_count: usize) -> Vec<Option<RollCause>> {
+        let mut causes = vec![None; trade_count];
+        self.rolled.iter().for_each(|it| causes[it.trade_index as usize] = Some(it.cause));
+        causes
+    }
+
     pub(crate) fn add_exclusion(mut self, exclusion: ExclusionResult) -> Self {
         self.counts = BatchCounts {
             excluded_count: exclusion.exclusions.len() as u64,

@@ -3,6 +3,7 @@
 use std::hint::select_unpredictable;
 
 use kairn_protocol::{AssetId, Exclusion, RollReason, Side, Trade};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     FrozenBatch, MemberStatus,
@@ -29,7 +30,7 @@ impl RolledTrade {
 
 /// Why a trade did not settle. `BuyerSecurities` and `SellerCash` occur only without readmission,
 /// where a shortfall in any asset removes all of a member's trades.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RollCause {
     BuyerCash,
     BuyerSecurities,
@@ -77,17 +78,21 @@ impl RollCause {
 }
 
 /// Why the trades of a member that stays out roll.
-#[derive(Clone, Copy)]
-struct Absence {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
     /// The round of its exclusion, or `u32::MAX` if it does not stay out. The party with the lower
     /// round is responsible for a trade, and both are if the rounds are equal.
-    round: u32,
+    pub(crate) round: u32,
     purchase_cause: Option<RollCause>,
     sale_cause: Option<RollCause>,
 }
 
 impl Absence {
-    fn new(role: Role, exclusion: Option<Exclusion>, status: MemberStatus) -> Self {
+    pub(crate) fn has_same_causes(&self, other: &Self) -> bool {
+        (self.purchase_cause, self.sale_cause) == (other.purchase_cause, other.sale_cause)
+    }
+
+    pub(crate) fn new(role: Role, exclusion: Option<Exclusion>, status: MemberStatus) -> Self {
         let Some(exclusion) = exclusion.filter(|_| role == Role::StaysOut) else {
             return Self { round: u32::MAX, purchase_cause: None, sale_cause: None };
         };

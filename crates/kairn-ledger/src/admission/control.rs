@@ -252,6 +252,7 @@ impl Admission {
             is_readmission_enabled: self.directory.parameters().is_readmission_enabled,
             lists_backlog_changes: self.lists_backlog_changes(batch_id),
             rules_version,
+            previous_rules_version: self.directory.get_rules_version(BatchId(batch_id.0 - 1)),
             context: (rules_version >= RULES_4)
                 .then(|| self.directory.build_context(self.history_epoch().id)),
             next_signers: self.pipeline.next_signers.clone(),

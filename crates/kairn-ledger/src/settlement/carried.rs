@@ -102,6 +102,7 @@ impl Settlement {
         let outcome = self.closed_batch.as_ref().and_then(|batch| batch.carried.as_ref());
         if outcome.is_some_and(|outcome| !outcome.rolled.is_empty()) {
             waiting.mark_changed(member, asset);
+            waiting.insert_cover_change(member, asset);
         }
     }
 

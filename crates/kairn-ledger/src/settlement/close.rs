@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kairn_netting::{Resolution, RolledTrade};
 use kairn_protocol::{
     AssetId, BatchCounts, BatchResult, Digest, Event, EventBuffer, Exclusion, MemberId, MerkleTree,
-    StreamId, TradeNumber, compute_backlog_digest,
+    RULES_4, RULES_5, StreamId, TradeNumber, compute_backlog_digest,
 };
 
 use super::{
@@ -95,6 +95,10 @@ impl Settlement {
         let parallelism = self.options.choose_parallelism(trade_count);
 
         let mut resolved = self.resolve_funding(&mut batch, &close, parallelism, on_step);
+        // Rules 4 may have left chains and outdated causes in the backlog. The next batch that
+        // carries it has all the trades that rolled under those rules, and tries every one.
+        self.last_resolution.is_incomplete |=
+            close.previous_rules_version == RULES_4 && close.rules_version >= RULES_5;
         let frozen = &batch.frozen;
         if resolved.carried.is_some() && frozen.carried.is_none() {
             // A cancelled trade must leave its queue first.

@@ -132,6 +132,8 @@ pub struct Settlement {
     /// The queued trades of `backlog`, netted.
     waiting: Arc<WaitingTrades>,
     last_resolution: LastResolution,
+    /// See [`kairn_netting::BacklogRules::Rules5`].
+    last_absences: Vec<kairn_netting::Absence>,
     /// What `backlog` will hold once `closed_batch` has settled.
     backlog_totals: BacklogTotals,
     instructions: Instructions,
@@ -162,6 +164,7 @@ impl Settlement {
             closed_batch: None,
             backlog: Backlog::default(),
             waiting: Arc::default(),
+            last_absences: Vec::new(),
             last_resolution: LastResolution::default(),
             backlog_totals: BacklogTotals::default(),
             instructions: Instructions::default(),

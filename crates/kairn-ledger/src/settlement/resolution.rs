@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use kairn_netting::{
-    CarriedResolution, Funding, MemberStatus, Parallelism, QueueKind, Readmission, Resolution,
-    WaitingTrades, resolve_batch, resolve_carrying_batch,
+    BacklogRules, CarriedResolution, Funding, MemberStatus, Parallelism, QueueKind, Readmission,
+    Resolution, WaitingTrades, resolve_batch, resolve_carrying_batch,
 };
-use kairn_protocol::{RULES_4, TradeNumber};
+use kairn_protocol::{RULES_4, RULES_5, TradeNumber};
 
 use super::{
     Settlement, Step, carried::CarriedOutcome, freeze::OpenBatch, funding::BatchCover,
@@ -84,17 +84,29 @@ impl Settlement {
             self.backlog.iter_trades(numbers).for_each(|(trade, _)| trades.push(*trade));
             trades
         };
-        let CarriedResolution { mut resolution, retried, mut queue_kinds, is_funded, is_complete } =
-            resolve_carrying_batch(
-                &frozen.netted,
-                (waiting, &find_trades),
-                &funding,
-                funded,
-                parallelism,
-                end_step,
-            );
+        let rules = match close.rules_version {
+            RULES_5.. => BacklogRules::Rules5 { previous_absences: &self.last_absences },
+            _ => BacklogRules::Rules4,
+        };
+        let CarriedResolution {
+            mut resolution,
+            retried,
+            mut queue_kinds,
+            is_funded,
+            is_complete,
+            absences,
+        } = resolve_carrying_batch(
+            &frozen.netted,
+            (waiting, &find_trades),
+            rules,
+            &funding,
+            funded,
+            parallelism,
+            end_step,
+        );
         if is_carrying {
             self.last_resolution.is_incomplete = !is_complete;
+            self.last_absences = absences;
         } else if !is_complete {
             queue_kinds.fill(QueueKind::Due);
         }

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kairn_netting::WaitingTrades;
+use kairn_netting::{CoverChanges, WaitingTrades};
 use kairn_protocol::{AssetId, BatchId, Digest, MemberId, Principal, Trade};
 
 use super::{
@@ -30,13 +30,14 @@ pub struct SettlementSnapshot {
     /// Without its waiting trades, which the next entry would otherwise have to copy.
     state: Settlement,
     changed_queues: Vec<(MemberId, AssetId)>,
+    cover_changes: CoverChanges,
 }
 
 impl SettlementSnapshot {
     /// Writes bytes that depend only on the applied entries. Each account is released once it is
     /// written, so that the next settlement need not copy it.
     pub fn write(self, writer: &mut dyn Write) -> io::Result<()> {
-        let Self { state, changed_queues } = self;
+        let Self { state, changed_queues, cover_changes } = self;
         let mut sections = Sections::default();
         sections.insert("unmatched", &state.instructions.unmatched);
         sections.insert("hold_sequences", &state.instructions.hold_sequences);
@@ -50,7 +51,9 @@ impl SettlementSnapshot {
         sections.insert("uncredited_references", &state.uncredited_references);
         sections.insert("marks", &state.backlog.list_marks());
         sections.insert("changed_queues", &changed_queues);
+        sections.insert("cover_changes", &cover_changes);
         sections.insert("last_resolution", &state.last_resolution);
+        sections.insert("last_absences", &state.last_absences);
         let carrying = state.iter_frozen().find(|batch| batch.carried.is_some());
         sections
             .insert("carrying_batch", &carrying.map(|it| (it.batch_id, it.call_digests.clone())));
@@ -84,6 +87,7 @@ impl Settlement {
         self.closed_batch.is_none().then(|| SettlementSnapshot {
             state: Self { waiting: Arc::default(), ..self.clone() },
             changed_queues: self.waiting.list_changes(),
+            cover_changes: self.waiting.cover_changes.clone(),
         })
     }
 
@@ -132,6 +136,7 @@ impl Settlement {
         for (member, asset) in sections.take::<Vec<_>>("changed_queues")? {
             waiting.mark_changed(member, asset);
         }
+        waiting.cover_changes = sections.take("cover_changes")?;
         if let Some((batch_id, call_digests)) =
             sections.take::<Option<(BatchId, Vec<Digest>)>>("carrying_batch")?
         {
@@ -142,6 +147,7 @@ impl Settlement {
         let settlement = Self {
             waiting: Arc::new(waiting),
             last_resolution: sections.take("last_resolution")?,
+            last_absences: sections.take("last_absences")?,
             options,
             chain,
             members,

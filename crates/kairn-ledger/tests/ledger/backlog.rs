@@ -1,6 +1,8 @@
 //! The backlog under rules 4: what settles, and what a waiting trade costs. Tests that take the rules
 //! as a parameter also show what rules 3 does with the same input.
 
+mod rules_5;
+
 use kairn_protocol::*;
 
 use crate::network::*;
@@ -117,7 +119,7 @@ fn measure_idle_batch(network: &mut Network) -> usize {
 
 #[test]
 fn unchanged_backlog_is_neither_read_nor_listed() {
-    for (rules_version, expected_bytes) in [(3, 5000..usize::MAX), (4, 0..100)] {
+    for (rules_version, expected_bytes) in [(3, 5000..usize::MAX), (4, 0..100), (5, 0..100)] {
         let mut network = create_network(rules_version);
         let empty_bytes = measure_idle_batch(&mut network);
         submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 10_000));
@@ -125,13 +127,13 @@ fn unchanged_backlog_is_neither_read_nor_listed() {
         assert!(expected_bytes.contains(&added_bytes), "{added_bytes} bytes");
         let counts = run_batch(&mut network, None);
         let visit_count = counts.readmission_trade_visits + count_tried_trades(&network) as u64;
-        assert_eq!(visit_count == 0 && counts.trade_count == 10_000, rules_version == 4);
+        assert_eq!(visit_count == 0 && counts.trade_count == 10_000, rules_version >= 4);
     }
 }
 
 #[test]
 fn first_roll_of_a_flood_ranks_none_of_its_trades() {
-    for (rules_version, expected_visits) in [(3, 20_000..u64::MAX), (4, 0..10)] {
+    for (rules_version, expected_visits) in [(3, 20_000..u64::MAX), (4, 0..10), (5, 0..10)] {
         let mut network = create_network(rules_version);
         network.deposit(ALICE, CASH, 999);
         network.deposit(BOB, BOND, 1);
@@ -145,14 +147,19 @@ fn first_roll_of_a_flood_ranks_none_of_its_trades() {
 
 #[test]
 fn deposit_settles_the_oldest_trades_and_reads_few_others() {
-    let mut network = create_network(4);
+    [RULES_4, RULES_5].map(create_network).into_iter().for_each(check_deposit_reads_few_trades);
+}
+
+fn check_deposit_reads_few_trades(mut network: Network) {
     (3..=50).for_each(|asset| _ = network.deposit(BOB, AssetId(asset), 1000));
     for _ in 0..2 {
         submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 5000));
         run_batch(&mut network, None);
     }
     network.deposit(ALICE, CASH, 100_000);
-    assert_eq!(run_batch(&mut network, None).settled_count, 100);
+    let counts = run_batch(&mut network, None);
+    assert_eq!(counts.settled_count, 100);
+    assert!(counts.readmission_trade_visits < 1000, "{counts:?}");
     assert!(count_tried_trades(&network) < 200);
     let older = network.model.pending.keys().filter(|number| number.batch_id() == BatchId(1));
     assert_eq!(older.count(), 4900);
@@ -160,16 +167,34 @@ fn deposit_settles_the_oldest_trades_and_reads_few_others() {
 
 #[test]
 fn business_of_a_flooded_seller_retries_no_trade_of_the_flood() {
-    let mut network = create_network(4);
+    for rules_version in [RULES_4, RULES_5] {
+        let to_sale = |terms| TradeTerms { amount: 1, ..terms };
+        assert_eq!(count_retries_after_seller_business(rules_version, to_sale), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K13")]
+fn business_of_a_flooded_seller_retries_no_trade_of_a_flood_with_valuable_sales() {
+    let to_sale = |terms| TradeTerms { instrument: BOND, amount: 600, ..terms };
+    assert_eq!(count_retries_after_seller_business(RULES_5, to_sale), 0, "known issue K13");
+}
+
+/// Alice buys for 1,000 a trade from Bob, and sells to him as many. None of that can settle.
+fn count_retries_after_seller_business(
+    rules_version: u32,
+    to_sale: fn(TradeTerms) -> TradeTerms,
+) -> usize {
+    let mut network = create_network(rules_version);
     submit_many(&mut network, ALICE, iter_flood(Side::Buy, BOB, 5000));
-    let sales = iter_flood(Side::Sell, BOB, 5000).map(|terms| TradeTerms { amount: 1, ..terms });
+    let sales = iter_flood(Side::Sell, BOB, 5000).map(to_sale);
     submit_many(&mut network, ALICE, sales);
     (0..2).for_each(|_| _ = run_batch(&mut network, None));
     network.deposit(BOB, CASH, 48_000);
     (3..=50).for_each(|asset| _ = network.deposit(CAROL, AssetId(asset), 1));
     submit_many(&mut network, BOB, iter_flood(Side::Buy, CAROL, 48));
     assert_eq!(run_batch(&mut network, None).settled_count, 48);
-    assert_eq!(count_tried_trades(&network), 0);
+    count_tried_trades(&network)
 }
 
 #[test]

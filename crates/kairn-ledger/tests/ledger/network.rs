@@ -230,11 +230,15 @@ impl Network {
     }
 
     pub fn activate_rules_4(&mut self, first_batch: BatchId) {
-        self.report_replica_rules(RULES_4);
+        self.activate_rules(RULES_4, first_batch);
+    }
+
+    pub fn activate_rules(&mut self, version: u32, first_batch: BatchId) {
+        self.report_replica_rules(version);
         for member in 0..self.ledger.admission().directory().member_count() as u16 {
-            self.send(MemberId(member), Command::ReportRules { version: RULES_4 });
+            self.send(MemberId(member), Command::ReportRules { version });
         }
-        self.operate(Command::ActivateRules { version: RULES_4, first_batch });
+        self.operate(Command::ActivateRules { version, first_batch });
     }
 
     pub fn get_network_id(&self) -> NetworkId {

@@ -62,13 +62,15 @@ fn apply_random_step(network: &mut Network, rng: &mut ChaCha8Rng) {
 /// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
 #[test]
 fn covered_trades_settle_whatever_changes_and_across_restores() {
-    let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(20, |count| count.parse().unwrap());
+    let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(40, |count| count.parse().unwrap());
     let (mut settled_count, mut pending_count) = (0, 0);
     for seed in 0..seed_count {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut network = Network::with_rules(3, MEMBER_COUNT, INSTRUMENT_COUNT as usize);
+        let rules_version = if seed < seed_count / 2 { RULES_4 } else { RULES_5 };
+        let mut network =
+            Network::with_rules(rules_version - 1, MEMBER_COUNT, INSTRUMENT_COUNT as usize);
         network.change_parameters(|parameters| parameters.max_retry_trades = 50);
-        network.activate_rules_4(BatchId(1 + seed % 8));
+        network.activate_rules(rules_version, BatchId(1 + seed % 8));
         let mut twin = network.clone();
         for step in 0..300 {
             apply_random_step(&mut twin, &mut rng.clone());

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use kairn_netting::{
-    Cover, Parallelism, Readmission, RolledTrade, WaitingTrades, resolve_batch,
+    BacklogRules, Cover, Parallelism, Readmission, RolledTrade, WaitingTrades, resolve_batch,
     resolve_carrying_batch,
 };
 use kairn_protocol::{AssetId, Trade};
@@ -67,12 +67,13 @@ fn settle_net(problem: &Problem, algorithm: Readmission) -> Vec<bool> {
     mark_settled_trades(problem, &resolution.rolled)
 }
 
-/// Like [`settle_net`] with the default algorithm, followed by the completion step of rules 4.
+/// Like [`settle_net`] with the default algorithm, followed by the completion step of rules 4 and 5.
 fn settle_by_rules_4(problem: &Problem) -> Vec<bool> {
     let funding = problem.get_funding(Readmission::default());
     let result = resolve_carrying_batch(
         &problem.batch,
         (&mut WaitingTrades::default(), &|_| Vec::new()),
+        BacklogRules::Rules5 { previous_absences: &[] },
         &funding,
         None,
         Parallelism::Sequential,

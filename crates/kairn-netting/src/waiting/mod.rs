@@ -4,16 +4,20 @@
 //! in exclusion ([`exposure`]) without being read. Each also waits in the queue of the position that
 //! lacked cover for it ([`queue`]). A batch reads only the queues whose cover changed or that one of
 //! its trades credits, and takes from each about as much as can be paid for ([`retry`]).
+//! From rules 5, [`set_search`] finds those that this leaves out, with the help of [`trade_index`].
 //!
-//! Every result depends only on the trades, their queues and [`WaitingTrades::list_changes`], so the
-//! rest can be rebuilt from those. Hash tables are sorted before their order could show.
+//! Every result depends only on the trades, their queues, [`WaitingTrades::list_changes`] and
+//! [`CoverChanges`], so the rest can be rebuilt from those. Hash tables are sorted before their order could show.
 
 mod completion;
+mod cover_changes;
 mod exposure;
 mod nets;
 mod queue;
 mod resolution;
 mod retry;
+mod set_search;
+mod trade_index;
 
 use std::collections::BTreeSet;
 
@@ -21,10 +25,14 @@ use hashbrown::HashMap;
 use kairn_protocol::{AssetId, CarriedTotals, MemberId, Trade, TradeNumber};
 
 pub(crate) use self::exposure::WaitingExposure;
-pub use self::resolution::{CarriedResolution, resolve_carrying_batch};
+pub use self::{
+    cover_changes::CoverChanges,
+    resolution::{BacklogRules, CarriedResolution, resolve_carrying_batch},
+};
 use self::{
     nets::MemberNets,
     queue::{Queue, QueueEntry},
+    trade_index::{IndexKey, TradeIndex},
 };
 use crate::{
     Cover, FrozenBatch,
@@ -85,10 +93,22 @@ struct WaitingMember {
     changed_assets: BTreeSet<AssetId>,
 }
 
+impl WaitingMember {
+    /// Takes the trades whose counterparty `accept` accepts out of all queues.
+    fn take_trades(&mut self, taken: &mut Vec<TradeNumber>, accept: impl Fn(MemberId) -> bool) {
+        self.queues.retain(|_, queue| {
+            queue.take_up_to_size(u128::MAX, taken, &accept);
+            queue.count_trades() > 0
+        });
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct WaitingTrades {
-    /// By member. It grows on demand.
+    /// By member, like `indexes`. It grows on demand.
     members: Vec<WaitingMember>,
+    indexes: Vec<TradeIndex>,
+    pub cover_changes: CoverChanges,
 }
 
 impl WaitingTrades {
@@ -131,6 +151,9 @@ impl WaitingTrades {
         {
             state.changed_assets.insert(asset);
         }
+        if self.cover_changes.is_some() && self.has_debits((member, asset)) {
+            self.insert_cover_change(member, asset);
+        }
     }
 
     /// Like [`Self::record_cover_change`], for every asset.
@@ -138,6 +161,10 @@ impl WaitingTrades {
         let Some(state) = self.members.get_mut(member.to_index()) else { return };
         state.changed_assets.extend(state.queues.keys());
         state.nets.record_account_change();
+        if let Some(changes) = &mut self.cover_changes {
+            let assets = state.nets.iter_instruments().chain([AssetId::CASH]);
+            changes.extend(assets.map(|asset| (member, asset)));
+        }
     }
 
     /// Returns, in ascending order, the queues that the next batch reads.
@@ -237,6 +264,11 @@ impl WaitingTrades {
 
     fn extend_members(&mut self, member_count: usize) {
         self.members.resize_with(self.members.len().max(member_count), Default::default);
+        self.indexes.resize_with(self.members.len(), Default::default);
+    }
+
+    fn get_queue(&self, (member, asset): PositionKey) -> Option<&Queue> {
+        self.members[member.to_index()].queues.get(&asset)
     }
 
     fn get_member_mut(&mut self, member: MemberId) -> &mut WaitingMember {
@@ -280,7 +312,7 @@ impl WaitingTrades {
         }
     }
 
-    /// Adds `trades` to the nets of both parties if `sign` is 1, or subtracts them if it is -1.
+    /// Adds `trades` to the nets and indexes of both parties if `sign` is 1, or subtracts them if it is -1.
     fn update_nets(&mut self, trades: &[Trade], sign: i32) {
         for trades in trades.chunks(MAX_UPDATE_TRADES) {
             // In this order, consecutive updates touch the same nodes of a member's legs.
@@ -304,6 +336,10 @@ impl WaitingTrades {
                 );
                 prefetch_values(block.iter().map(|terms| nets.get_worst_case(terms.instrument)));
                 block.iter().for_each(|terms| nets.add_trade(terms, sign));
+                let index = &mut self.indexes[member.to_index()];
+                for key in keys.iter().map(|key| IndexKey::new(get_trade(key), member)) {
+                    _ = if sign > 0 { index.insert(key) } else { index.remove(&key) };
+                }
             }
         }
     }
@@ -315,6 +351,7 @@ impl WaitingTrades {
             return self.update_nets(taken, -1);
         }
         let mut numbers = Vec::new();
+        self.indexes.fill(TradeIndex::new());
         for state in &mut self.members {
             state.nets = MemberNets::default();
             numbers.extend(state.queues.values().flat_map(Queue::iter_numbers));

@@ -129,10 +129,14 @@ impl MemberNets {
         self.get_legs(asset).iter().map(|leg| (leg.counterparty, leg.quantity))
     }
 
-    /// Returns the counterparties of the member's purchases of `asset`.
-    pub fn iter_sellers(&self, asset: AssetId) -> impl Iterator<Item = MemberId> {
+    /// Returns the counterparties of the member's purchases or sales of `asset`.
+    pub fn iter_counterparties(
+        &self,
+        asset: AssetId,
+        side: Side,
+    ) -> impl Iterator<Item = MemberId> {
         let legs = self.get_legs(asset).iter();
-        legs.filter(|leg| leg.trade_counts[Side::Buy as usize] > 0).map(|leg| leg.counterparty)
+        legs.filter(move |leg| leg.trade_counts[side as usize] > 0).map(|leg| leg.counterparty)
     }
 
     #[inline]
@@ -146,6 +150,11 @@ impl MemberNets {
         if worst_case > 0 && worst_case > get_cover().into() {
             self.at_risk_assets.grow_and_insert(asset.to_index());
         }
+    }
+
+    /// Returns the instruments of the member's trades, in no order.
+    pub fn iter_instruments(&self) -> impl Iterator<Item = AssetId> {
+        self.legs.keys().copied()
     }
 
     pub fn record_account_change(&mut self) {

@@ -20,8 +20,12 @@ impl RunKey {
         MemberId(self.0 as u16)
     }
 
+    fn get_batch_id(self) -> BatchId {
+        BatchId(self.0 >> u16::BITS)
+    }
+
     fn to_number(self, debit: Debit) -> TradeNumber {
-        TradeNumber::new(BatchId(self.0 >> u16::BITS), debit.index_in_batch)
+        TradeNumber::new(self.get_batch_id(), debit.index_in_batch)
     }
 }
 
@@ -79,6 +83,27 @@ impl Queue {
 
     pub fn iter_numbers(&self) -> impl Iterator<Item = TradeNumber> {
         self.runs.iter().flat_map(|run| run.debits.iter().map(|debit| run.key.to_number(*debit)))
+    }
+
+    pub fn get_min_size(&self) -> u64 {
+        self.min_size
+    }
+
+    /// Returns the batch and the counterparty of each run, oldest first, with the size and the number
+    /// of each of its trades, smallest first.
+    pub fn iter_runs(
+        &self,
+    ) -> impl Iterator<Item = (BatchId, MemberId, impl Iterator<Item = (u64, TradeNumber)>)> {
+        self.runs.iter().map(|Run { key, debits }| {
+            let debits = debits.iter().rev().map(|debit| (debit.size, key.to_number(*debit)));
+            (key.get_batch_id(), key.counterparty(), debits)
+        })
+    }
+
+    pub fn contains_entry(&self, entry: QueueEntry) -> bool {
+        self.runs.binary_search_by_key(&entry.key, |run| run.key).is_ok_and(|index| {
+            self.runs[index].debits.binary_search_by_key(&entry.debit, |it| Reverse(*it)).is_ok()
+        })
     }
 
     /// `entries` are in ascending order.

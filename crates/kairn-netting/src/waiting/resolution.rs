@@ -4,24 +4,27 @@
 //! 2. Exclusion runs on those and the nets of the others. Waiting trades between two survivors join too.
 //! 3. Readmission chooses among the trades that joined.
 //! 4. Completion settles any other trade that is covered.
+//! 5. From rules 5, a search settles the chains and the older trades that step 1 left out.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::HashMap;
 use itertools::Itertools;
-use kairn_protocol::{AssetId, BatchCounts, MemberId, Side, Trade};
+use kairn_protocol::{AssetId, BatchCounts, MemberId, Side, Trade, TradeNumber};
 
 use super::{
-    FindTrades, PositionKey, QueueKind, WaitingExposure, WaitingTrades, completion::Completion,
+    FindTrades, PositionKey, QueueKind, WaitingExposure, WaitingTrades,
+    completion::Completion,
     retry::take_retried_trades,
+    set_search::{Revision, SearchInput, search_trade_sets},
 };
 use crate::{
-    Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution, RollCause,
-    RolledTrade, Step,
+    Absence, Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution,
+    RollCause, RolledTrade, Step,
     exclusion::{ExclusionResult, exclude_members},
     legs::Legs,
     liquidity::Liquidity,
-    readmission::WorkLimits,
+    readmission::{Role, WorkLimits},
     resolution::{list_withheld_trades, resolve_exclusion, settle_all_trades},
 };
 
@@ -31,6 +34,18 @@ const COMPLETION_VISITS_PER_TRADE: u64 = 4;
 /// A buyer is *flooded* if it cannot pay for more than this many purchases, and its waiting purchases
 /// have more than twice the value of its waiting sales.
 const MIN_FLOOD_TRADES: usize = WorkLimits::RULES_4.min_flood_count;
+/// A search that settles a trade is repeated. Each round reads the listed trades, so there is no
+/// further one once the rounds have read this many.
+const MAX_SEARCH_ROUND_VISITS: usize = 1 << 19;
+
+#[derive(Clone, Copy, Debug)]
+pub enum BacklogRules<'a> {
+    Rules4,
+    Rules5 {
+        /// [`CarriedResolution::absences`] of the last batch that carried the waiting trades.
+        previous_absences: &'a [Absence],
+    },
+}
 
 #[derive(Debug)]
 pub struct CarriedResolution {
@@ -46,6 +61,8 @@ pub struct CarriedResolution {
     /// Whether each trade that waits for cover is known to lack it. If not, the caller makes them all
     /// [`QueueKind::Due`] before the next batch with readmission.
     pub is_complete: bool,
+    /// By member. It is empty before rules 5, and with readmission.
+    pub absences: Vec<Absence>,
 }
 
 /// Like [`crate::resolve_batch`]. No trade of `waiting` may be withheld, or of a suspended member.
@@ -53,6 +70,7 @@ pub struct CarriedResolution {
 pub fn resolve_carrying_batch(
     batch: &FrozenBatch,
     (waiting, find_trades): (&mut WaitingTrades, FindTrades),
+    rules: BacklogRules,
     funding: &Funding<impl Cover>,
     funded: Option<Resolution>,
     parallelism: Parallelism,
@@ -65,23 +83,44 @@ pub fn resolve_carrying_batch(
     let retry = take_retried_trades(waiting, batch, funding, find_trades);
     waiting.subtract_taken_trades(&retry.trades, find_trades);
     let retried = Arc::new(retry.trades);
-    let mut resolver =
-        Resolver { batch, waiting, find_trades, funding, parallelism, retried, is_funded: false };
+    let mut resolver = Resolver {
+        batch,
+        waiting,
+        find_trades,
+        rules,
+        funding,
+        parallelism,
+        retried,
+        is_funded: false,
+        absences: Vec::new(),
+    };
     let mut resolution = resolver.resolve_joined_trades(funded, &mut on_step);
 
+    let visit_limit = BASE_COMPLETION_VISITS + COMPLETION_VISITS_PER_TRADE * trade_count;
     let (mut is_complete, mut flooded_cash) = (false, Vec::new());
     if funding.readmission != Readmission::Disabled {
-        let visit_limit = BASE_COMPLETION_VISITS + COMPLETION_VISITS_PER_TRADE * trade_count;
-        is_complete = resolver.complete(&mut resolution, retry.changed_positions, visit_limit);
+        is_complete = resolver.complete(&mut resolution, &retry.changed_positions, visit_limit);
         flooded_cash = resolver.find_flooded_buyers(&resolution);
     }
-    let queue_kinds = resolution.rolled.iter().map(|rolled| {
-        let (trade, kind) = (resolver.get_trade(rolled), QueueKind::from(rolled.cause));
+    let queue_causes = resolution.rolled.iter().map(|rolled| {
+        let trade = resolver.get_trade(rolled);
         let cash = flooded_cash.get(trade.buyer.to_index()).copied().flatten();
-        let is_unpayable = cash.is_some_and(|cash| cash < trade.amount.into());
-        if is_unpayable && kind != QueueKind::Due { QueueKind::BuyerCash } else { kind }
+        let is_unpayable = cash.is_some_and(|cash| cash < trade.amount.into())
+            && rolled.cause.get_short_side().is_some();
+        if is_unpayable { RollCause::BuyerCash } else { rolled.cause }
     });
-    let queue_kinds = queue_kinds.collect();
+    let mut queue_causes: Vec<_> = queue_causes.collect();
+    if matches!(rules, BacklogRules::Rules5 { .. }) {
+        // Only a change of its queue retries a trade, so any other cause would go out of date.
+        resolver.replace_causes(&mut resolution, &queue_causes);
+        let cover_changes = resolver.waiting.cover_changes.replace(BTreeSet::new());
+        if is_complete && carried_count > 0 {
+            let changes = (retry.changed_positions, cover_changes.unwrap_or_default());
+            is_complete = resolver.settle_trade_sets(&mut resolution, changes, visit_limit);
+        }
+        queue_causes = resolution.rolled.iter().map(|rolled| rolled.cause).collect();
+    }
+    let queue_kinds = queue_causes.into_iter().map(QueueKind::from).collect();
     let listed_count = resolver.retried.len() + batch.trades().len();
     let settled_count = (listed_count - resolution.rolled.len()) as u64;
     resolution.counts = BatchCounts {
@@ -94,18 +133,20 @@ pub fn resolve_carrying_batch(
         ..resolution.counts
     };
     on_step(Step::Transfers);
-    let Resolver { retried, is_funded, .. } = resolver;
-    CarriedResolution { resolution, retried, queue_kinds, is_funded, is_complete }
+    let Resolver { retried, is_funded, absences, .. } = resolver;
+    CarriedResolution { resolution, retried, queue_kinds, is_funded, is_complete, absences }
 }
 
 struct Resolver<'a, C> {
     batch: &'a FrozenBatch,
     waiting: &'a mut WaitingTrades,
     find_trades: FindTrades<'a>,
+    rules: BacklogRules<'a>,
     funding: &'a Funding<'a, C>,
     parallelism: Parallelism,
     retried: Arc<Vec<Trade>>,
     is_funded: bool,
+    absences: Vec<Absence>,
 }
 
 impl<C: Cover> Resolver<'_, C> {
@@ -186,16 +227,43 @@ impl<C: Cover> Resolver<'_, C> {
         resolution
     }
 
-    /// Returns whether any trade between two survivors was still waiting.
+    /// Without readmission, the exclusion decides each trade's cause. This takes the trades for which
+    /// that is no longer the one that their parties were told.
+    fn take_trades_with_outdated_causes(
+        &mut self,
+        exclusion: &ExclusionResult,
+    ) -> Vec<TradeNumber> {
+        let mut numbers = Vec::new();
+        let (BacklogRules::Rules5 { previous_absences }, Readmission::Disabled) =
+            (self.rules, self.funding.readmission)
+        else {
+            return numbers;
+        };
+        let members = exclusion.by_member.iter().zip(self.funding.statuses);
+        self.absences =
+            members.map(|(it, status)| Absence::new(Role::StaysOut, *it, *status)).collect();
+        if self.absences == previous_absences {
+            return numbers;
+        }
+        for (index, (absence, state)) in
+            self.absences.iter().zip(&mut self.waiting.members).enumerate()
+        {
+            let has_same_causes =
+                previous_absences.get(index).is_some_and(|it| it.has_same_causes(absence));
+            state.take_trades(&mut numbers, |counterparty| {
+                !has_same_causes || self.absences[counterparty.to_index()].round < absence.round
+            });
+        }
+        numbers
+    }
+
+    /// Returns whether any trade between two survivors, or with an outdated cause, was still waiting.
     fn retry_trades_of_survivors(&mut self, exclusion: &ExclusionResult) -> bool {
         let is_survivor = |member: MemberId| exclusion.by_member[member.to_index()].is_none();
-        let mut numbers = Vec::new();
+        let mut numbers = self.take_trades_with_outdated_causes(exclusion);
         for (member, state) in (0..).map(MemberId).zip(&mut self.waiting.members) {
             if state.nets.pairs.keys().copied().any(is_survivor) && is_survivor(member) {
-                state.queues.retain(|_, queue| {
-                    queue.take_up_to_size(u128::MAX, &mut numbers, is_survivor);
-                    queue.count_trades() > 0
-                });
+                state.take_trades(&mut numbers, is_survivor);
             }
         }
         if numbers.is_empty() {
@@ -212,17 +280,82 @@ impl<C: Cover> Resolver<'_, C> {
         true
     }
 
+    /// Returns each member's role in readmission.
+    fn list_roles(&self, resolution: &Resolution) -> Vec<Role> {
+        let mut roles = vec![Role::Survivor; self.batch.member_count()];
+        for member in resolution.exclusions.iter().map(|exclusion| exclusion.member) {
+            let stays_out = self.funding.is_staying_out(member);
+            roles[member.to_index()] = if stays_out { Role::StaysOut } else { Role::Candidate };
+        }
+        roles
+    }
+
+    /// `causes` has one for each rolled trade.
+    fn replace_causes(&self, resolution: &mut Resolution, causes: &[RollCause]) {
+        if resolution.rolled.iter().map(|rolled| &rolled.cause).ne(causes) {
+            resolution.rolled.iter_mut().zip(causes).for_each(|(it, cause)| it.cause = *cause);
+            resolution.shortfalls = self.compute_shortfalls(resolution);
+        }
+    }
+
+    /// Alternates [`search_trade_sets`] and [`Self::complete`], and returns the latter's last result.
+    fn settle_trade_sets(
+        &mut self,
+        resolution: &mut Resolution,
+        (mut positions, cover_changes): (Vec<PositionKey>, BTreeSet<PositionKey>),
+        visit_limit: u64,
+    ) -> bool {
+        let (roles, mut step_counts, mut is_complete) = (self.list_roles(resolution), [0; 2], true);
+        let mut round_visits = 0;
+        while is_complete && round_visits < MAX_SEARCH_ROUND_VISITS {
+            round_visits += self.retried.len() + self.batch.trades().len();
+            self.update_changed_positions(&mut positions);
+            let receipts =
+                (0..).map(MemberId).zip(&resolution.transfers).flat_map(|(member, it)| {
+                    it.iter().filter(|it| it.amount > 0).map(move |it| (member, it.asset))
+                });
+            let changes = cover_changes.iter().copied().chain(receipts);
+            let mut queues = self.waiting.list_opposite_queues(changes, &roles);
+            queues.extend(&positions);
+            queues.sort_unstable();
+            queues.dedup();
+            let input = SearchInput {
+                cover: self.funding.cover,
+                resolution,
+                listed: [&self.retried, self.batch.trades()],
+                roles: &roles,
+                find_trades: self.find_trades,
+            };
+            let revision = search_trade_sets(input, self.waiting, &queues, &mut step_counts);
+            let Some(Revision { causes, taken, has_settled_trades }) = revision else { break };
+            self.revise_resolution(resolution, &causes, taken);
+            if !has_settled_trades {
+                break;
+            }
+            self.update_changed_positions(&mut positions);
+            is_complete = self.complete(resolution, &positions, visit_limit);
+        }
+        resolution.counts.readmission_trade_visits += step_counts.iter().sum::<u64>();
+        is_complete
+    }
+
+    /// Adds the queues that a retried trade credits, and removes those that no longer exist.
+    fn update_changed_positions(&self, positions: &mut Vec<PositionKey>) {
+        positions.extend(self.retried.iter().flat_map(super::get_credits).map(|credit| credit.0));
+        positions.retain(|position| self.waiting.get_queue(*position).is_some());
+        positions.sort_unstable();
+        positions.dedup();
+    }
+
     /// Runs [`Completion`], and returns whether it ended within `visit_limit`.
     fn complete(
         &mut self,
         resolution: &mut Resolution,
-        changed_positions: Vec<PositionKey>,
+        changed_positions: &[PositionKey],
         visit_limit: u64,
     ) -> bool {
-        let mut stays_out = vec![false; self.batch.member_count()];
-        for exclusion in &resolution.exclusions {
-            stays_out[exclusion.member.to_index()] = self.funding.is_staying_out(exclusion.member);
-        }
+        let roles = self.list_roles(resolution);
+        let stays_out: Vec<_> = roles.into_iter().map(|role| role == Role::StaysOut).collect();
         let mut completion = Completion::new(self.funding.cover, resolution);
         let mut rolled_indexes = Vec::new();
         for (index, rolled) in resolution.rolled.iter().enumerate() {
@@ -235,7 +368,7 @@ impl<C: Cover> Resolver<'_, C> {
                 rolled_indexes.push(index);
             }
         }
-        let positions = changed_positions.into_iter().chain(self.waiting.list_changes());
+        let positions = changed_positions.iter().copied().chain(self.waiting.list_changes());
         for position in positions.filter(|(member, _)| !stays_out[member.to_index()]) {
             completion.schedule_position(position);
         }
@@ -244,11 +377,7 @@ impl<C: Cover> Resolver<'_, C> {
         let Completion { candidates, trade_visits, .. } = completion;
         resolution.counts.readmission_trade_visits += trade_visits;
         if trade_visits > 0 {
-            let mut causes = vec![None; self.retried.len() + self.batch.trades().len()];
-            resolution
-                .rolled
-                .iter()
-                .for_each(|it| causes[it.trade_index as usize] = Some(it.cause));
+            let mut causes = resolution.list_causes(self.retried.len() + self.batch.trades().len());
             let (tried, taken) = candidates.split_at(rolled_indexes.len());
             for (index, (_, cause)) in rolled_indexes.into_iter().zip(tried) {
                 causes[resolution.rolled[index].trade_index as usize] = *cause;

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use fixedbitset::FixedBitSet;
 use hashbrown::HashMap;
-use kairn_protocol::{AssetId, MemberId, Trade, TradeNumber};
+use kairn_protocol::{AssetId, MemberId, Side, Trade, TradeNumber};
 
 use super::{
     DUE_QUEUE, FindTrades, PositionKey, WaitingTrades, get_credits, nets::MemberNets, queue::Queue,
@@ -205,5 +205,6 @@ fn has_waiting_receipt(nets: &MemberNets, asset: AssetId, statuses: &[MemberStat
     if asset == AssetId::CASH {
         return nets.sale_count > 0;
     }
-    nets.iter_sellers(asset).any(|seller| statuses[seller.to_index()] == MemberStatus::Active)
+    nets.iter_counterparties(asset, Side::Buy)
+        .any(|seller| statuses[seller.to_index()] == MemberStatus::Active)
 }

@@ -7,4 +7,5 @@ mod problem;
 mod random_batches;
 mod readmission;
 mod transfers;
+mod waiting;
 mod worked_example;

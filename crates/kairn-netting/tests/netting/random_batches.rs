@@ -1,11 +1,11 @@
 //! Seeded random batches, checked against the naive recomputation.
 
 use kairn_netting::{
-    MemberStatus, Parallelism, Readmission, Step, WaitingTrades, compute_positions, resolve_batch,
-    resolve_carrying_batch,
+    BacklogRules, MemberStatus, Parallelism, Readmission, Step, WaitingTrades, compute_positions,
+    resolve_batch, resolve_carrying_batch,
 };
 use kairn_protocol::{
-    BatchId, MemberId,
+    BatchCounts, BatchId, MemberId,
     limits::{MAX_AMOUNT, MAX_INSTRUMENTS, MAX_MEMBERS},
 };
 use kairn_testkit::{Workload, WorkloadKind, WorkloadSpec};
@@ -118,9 +118,8 @@ fn result_is_identical_on_any_thread_count() {
     }
 }
 
-#[test]
-fn members_without_cover_do_not_exhaust_the_visit_limit_under_rules_4() {
-    let trade_count = 200_000;
+/// Returns the counts of a batch in which 5 of 40 members have no cover: from rules 4, and before.
+fn resolve_batch_without_cover(trade_count: u64) -> [BatchCounts; 2] {
     let spec = WorkloadSpec {
         rate: trade_count,
         batch_interval_ms: 1000,
@@ -146,6 +145,7 @@ fn members_without_cover_do_not_exhaust_the_visit_limit_under_rules_4() {
             resolve_carrying_batch(
                 &batch,
                 (waiting, &|_| Vec::new()),
+                BacklogRules::Rules5 { previous_absences: &[] },
                 &funding,
                 None,
                 parallelism,
@@ -157,9 +157,21 @@ fn members_without_cover_do_not_exhaust_the_visit_limit_under_rules_4() {
     assert!(resolution == parallel_resolution, "the result depends on the thread count");
     check_resolution(&problem, &batch, &resolution);
 
-    let counts = resolution.counts;
-    let earlier =
-        resolve_batch(&batch, &problem.get_funding(), Parallelism::Sequential, |_| ()).counts;
+    let earlier = resolve_batch(&batch, &problem.get_funding(), Parallelism::Sequential, |_| ());
+    [resolution.counts, earlier.counts]
+}
+
+#[test]
+#[should_panic(expected = "known issue K8")]
+fn members_without_cover_cost_at_most_two_visits_per_trade() {
+    let [counts, _] = resolve_batch_without_cover(50_000);
+    assert!(counts.readmission_trade_visits <= 2 * counts.trade_count, "known issue K8");
+}
+
+#[test]
+fn members_without_cover_do_not_exhaust_the_visit_limit_under_rules_4() {
+    let trade_count = 200_000;
+    let [counts, earlier] = resolve_batch_without_cover(trade_count);
     let max_visits = (1 << 20) + 3 * trade_count;
     assert!(earlier.readmission_trade_visits > max_visits, "{earlier:?}");
     assert!(counts.readmission_trade_visits <= max_visits, "{counts:?}");
