@@ -1,6 +1,6 @@
 # F73: three failures that hid their cause or left a wrong output
 
-Status: open
+Status: fixed
 
 Models testing the member node, recovery and the scenarios found them.
 
@@ -23,3 +23,11 @@ After a malformed row in `events.csv` or `balances.csv`, `replay` exited with 1 
 **Fix.** Both remove the old report first.
 
 **Test.** `malformed_file_is_refused_with_its_name_line_and_cause` now replays into the directory of an earlier run.
+
+## `backup --json` wrote a log line (fixed)
+
+**Cause.** The backup read its chunks through the catalog of a replica, which logs a damaged chunk as one to copy from a peer.
+
+**Fix.** A backup checks and replaces its files directly, and logs nothing.
+
+**Test.** `a_repeat_completes_an_interrupted_backup_and_silently_replaces_damaged_files`.

@@ -142,6 +142,7 @@ class FaultHandler(BaseHTTPRequestHandler):
             fault = None if proxy.has_order_tokens else (404, {"code": "not_found", "message": ""})
         else:
             proxy.request_bodies.append(body)
+            proxy.request_paths.append(self.path)
             fault = proxy.faults.pop(0) if proxy.faults else None
         request = proxy.upstream.build_request(
             self.command, self.path, content=body, headers=dict(self.headers)
@@ -169,16 +170,21 @@ class FaultHandler(BaseHTTPRequestHandler):
 
 @pytest.fixture
 def proxy(cluster):
-    """A proxy to the buyer's node, with `faults` to fill and a `connect` function."""
+    """A proxy to the buyer's node, with `faults` to fill and the functions `connect` and `run_command`."""
     url, token = cluster.read_endpoint(BUYER)
     with (
         ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler) as proxy,
         httpx.Client(base_url=url, timeout=60, trust_env=False) as proxy.upstream,
     ):
         proxy.faults, proxy.request_bodies, proxy.delayed_requests = [], [], []
-        proxy.has_order_tokens = True
+        proxy.request_paths, proxy.has_order_tokens = [], True
         proxy_url = f"http://127.0.0.1:{proxy.server_port}"
         proxy.connect = lambda **options: MemberClient(proxy_url, token, **options)
+        token_path = cluster.directory / "proxy-token"
+        token_path.touch(mode=0o600)
+        token_path.write_text(token)
+        options = ("--url", proxy_url, "--token-file", token_path)
+        proxy.run_command = lambda *arguments: cluster.run_command(*arguments, *options)
         threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
         yield proxy
         proxy.shutdown()

@@ -24,14 +24,6 @@ def deliver_delayed_request(proxy):
     return proxy.upstream.send(proxy.delayed_requests.pop()).json().get("code")
 
 
-def run_through_proxy(cluster, proxy, *arguments):
-    token_path = cluster.directory / "proxy-token"
-    token_path.write_text(cluster.read_endpoint(BUYER)[1])
-    token_path.chmod(0o600)
-    url = f"http://127.0.0.1:{proxy.server_port}"
-    return cluster.run_command(*arguments, "--url", url, "--token-file", token_path)
-
-
 def test_rejected_trade_is_not_accepted_from_a_delayed_attempt(cluster, proxy, build_trade):
     trade = build_trade()
     proxy.faults.append("delay")
@@ -70,11 +62,11 @@ def test_delayed_funding_stop_undoes_no_resumption(proxy, buyer):
         (["release", "--counterparty", SELLER], ["release", "--counterparty", SELLER]),
     ],
 )
-def test_delayed_request_of_the_command_line_is_superseded(cluster, proxy, earlier, later):
+def test_delayed_request_of_the_command_line_is_superseded(proxy, earlier, later):
     proxy.faults.append("delay")
     with pytest.raises(subprocess.CalledProcessError):
-        run_through_proxy(cluster, proxy, *earlier)
-    run_through_proxy(cluster, proxy, *later)
+        proxy.run_command(*earlier)
+    proxy.run_command(*later)
     assert deliver_delayed_request(proxy) == "superseded"
 
 
@@ -90,6 +82,6 @@ def test_delayed_submission_of_the_command_line_is_refused(cluster, proxy, creat
     with suspend_seller(cluster):
         for expected_code in (3, 1):
             with pytest.raises(subprocess.CalledProcessError) as caught:
-                run_through_proxy(cluster, proxy, "submit", path)
+                proxy.run_command("submit", path)
             assert caught.value.returncode == expected_code
     assert deliver_delayed_request(proxy) == "stale_order_token"

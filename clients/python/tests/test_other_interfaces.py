@@ -54,3 +54,23 @@ def test_command_line_writes_part_of_a_day_as_csv(cluster, buyer, build_trade):
     batches = [f"--first-batch={batch_id}", f"--last-batch={batch_id}"]
     _, *rows = cluster.run_command("statement", "--as=KAAADEFF", *batches).splitlines()
     assert {row.split(",")[1] for row in rows} == {str(batch_id)}
+
+
+def test_file_of_queued_trades_repeats_each_submission(cluster, proxy, create_trade):
+    trade = create_trade()
+    row = {"trade_id": trade.trade_id, "trade_date": str(trade.trade_date), "isin": trade.isin}
+    row |= {"buyer": trade.buyer, "seller": trade.seller, "quantity": "1"}
+    # The back office corrected a row, and neither is valid.
+    rows = [row | {"amount": "0"}, row | {"amount": "0", "quantity": "2"}]
+    page = {"trades": rows, "total_count": 2, "no_conflict_hold_indexes": [1]}
+    proxy.faults += [(200, page)] * 2
+    with proxy.connect() as client:
+        page["trades"] = [row | {"amount": "1"}, row | {"amount": "2"}]
+        assert [it.amount for it in client.list_queued_trades(holds_conflicts=False)] == [2]
+    page["trades"] = rows
+    path = cluster.directory / "queued.csv"
+    path.write_text(proxy.run_command("queued"))
+    with pytest.raises(subprocess.CalledProcessError):
+        proxy.run_command("submit", path)
+    expected = [f"/v1/trades?holds_conflicts={flag}" for flag in ("true", "false")]
+    assert list(dict.fromkeys(proxy.request_paths))[-2:] == expected

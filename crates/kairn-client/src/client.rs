@@ -153,6 +153,17 @@ impl Client {
         self.get_submitter().submit_command(command, None)
     }
 
+    /// Like [`Self::submit_without_timeout`], but `command` is not sent while an earlier one of this method
+    /// is refused.
+    pub fn submit_in_order(&self, command: SignedCommand) -> Submission {
+        self.get_submitter().queue_command(command, None, true)
+    }
+
+    /// Returns the last refusal of the command with `sequence`, while that has no outcome.
+    pub fn get_refusal(&self, sequence: u64) -> Option<kairn_protocol::Refusal> {
+        self.shared.submitter.get()?.get_refusal(sequence)
+    }
+
     /// Like [`Self::submit_without_timeout`], but also sends `command` to a replica if it is late. It is
     /// for the answer to a funding call, which has no time to try one slow gateway after another.
     pub fn submit_urgent_command(

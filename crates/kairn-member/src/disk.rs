@@ -6,6 +6,7 @@ use std::{
 };
 
 use kairn_platform::Environment;
+use kairn_protocol::Digest;
 use kairn_storage::{Format, read_value, write_value};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
@@ -74,6 +75,14 @@ impl Disk {
 
     pub fn resolve(&self, path: impl AsRef<Path>) -> PathBuf {
         self.directory.join(path)
+    }
+
+    /// Returns a digest of the directory's path, and of the machine's id if it has one.
+    pub fn compute_location_digest(&self) -> Digest {
+        let machine_id = self.environment.file_system.read_file(Path::new("/etc/machine-id"));
+        let path = std::path::absolute(&self.directory).unwrap_or_else(|_| self.directory.clone());
+        let parts = (machine_id.ok().flatten(), path.as_os_str().as_encoded_bytes());
+        Digest::hash_value("kairn member location", &parts)
     }
 
     pub fn read<T: DeserializeOwned>(&self, file: &ValueFile) -> Result<Option<T>, MemberError> {

@@ -24,6 +24,7 @@ mod early_rules;
 mod error;
 mod event_consumer;
 mod funding;
+mod last_run;
 mod metrics;
 mod migration;
 mod node;

@@ -21,16 +21,17 @@ use crate::{
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
-        check_epoch, check_identity, monitor_continuity, store_outbox_epoch, wait_for_epochs,
-        wait_for_identity,
+        check_epoch, check_identity, monitor_continuity, retry_query, store_outbox_epoch,
+        wait_for_epochs, wait_for_identity,
     },
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
     event_consumer::consume_events,
-    funding::{Funder, FundingSwitch},
+    funding::{EarlyStop, Funder, FundingSwitch},
+    last_run::{check_last_run, end_run},
     metrics::Metrics,
     migration::migrate_directory,
-    outbox::{Outbox, RecoveredOutbox, Signer, send_commands},
+    outbox::{Outbox, RecoveredOutbox, Signer, handle_known_trades, send_commands},
     remote_checkpoint::restore_checkpoint,
     request_order::{RequestOrder, RequestStart},
     role::{NodeRole, PromotionRequest, RoleManager, report_rules},
@@ -99,18 +100,26 @@ impl MemberNode {
     ) -> Result<Self, MemberError> {
         // No token is issued without the API.
         let order = RequestOrder::new(0);
-        Self::start_in_process((config, options), key, environment, connector, observer, order)
-            .await
+        Self::start_in_process(
+            (config, options),
+            key,
+            environment,
+            connector,
+            observer,
+            (order, None),
+        )
+        .await
     }
 
-    /// Like [`Self::start_with_options`]. `order` outlives the node, which a key rotation replaces.
+    /// Like [`Self::start_with_options`]. `order` and `early_stop` belong to the API, and outlive the node,
+    /// which a key rotation replaces.
     pub(crate) async fn start_in_process(
         (config, options): (NodeConfig, NodeOptions),
         key: SecretKey,
         environment: Environment,
         connector: Arc<dyn Connector>,
         observer: Option<Arc<dyn Observer>>,
-        order: Arc<RequestOrder>,
+        (order, early_stop): (Arc<RequestOrder>, Option<&EarlyStop>),
     ) -> Result<Self, MemberError> {
         let disk = Disk::open(environment.clone(), config.data_directory).await?;
         let client = Client::new(&config.network, key, environment, connector);
@@ -182,12 +191,20 @@ impl MemberNode {
         if let Some(epoch) = checkpoint_epoch {
             check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
         }
+        check_last_run(&context).await?;
         context
             .disk
             .run(move |disk| store_outbox_epoch(disk, history_epoch, has_unanswered_trades))
             .await?;
         let backfill = Backfill::load(&context).await?;
+        if early_stop.is_some() {
+            // The API needs the names to queue a trade during an outage.
+            retry_query(|| context.directory.refresh(&context.client)).await?;
+        }
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
+        if let Some(early_stop) = early_stop {
+            early_stop.transfer_stop(&context).await?;
+        }
 
         let requires_own_record = config.funding.requires_own_record;
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
@@ -200,7 +217,8 @@ impl MemberNode {
         tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
         let stop_request = CancellationToken::new();
         let (failure_sender, failure) = watch::channel(None);
-        let supervisor = supervise_tasks(tasks, stop_request.clone(), failure_sender);
+        let supervisor =
+            supervise_tasks(context.clone(), tasks, stop_request.clone(), failure_sender);
         let _supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor));
         Ok(Self(Arc::new(Node {
             context,
@@ -258,7 +276,7 @@ impl MemberNode {
     /// Returns the trades in the outbox that have no answer. On a node that is not active, they are those
     /// that the back office must submit to the active one.
     pub async fn list_queued_trades(&self) -> Result<Vec<NewTrade>, MemberError> {
-        Ok(self.0.context.outbox.iter_trades().collect())
+        Ok(self.0.context.outbox.iter_trades().map(|(trade, _)| trade).collect())
     }
 
     pub fn role(&self) -> NodeRole {
@@ -369,11 +387,15 @@ impl MemberNode {
     pub async fn shut_down(&self) {
         self.0.stop_request.cancel();
         self.wait_for_failure().await;
-        match self.0.context.outbox.flush_queued_trades().await {
-            Ok(_) | Err(MemberError::Stopped) => {}
-            Err(error) => tracing::error!(%error, "cannot store the outbox"),
-        }
+        store_outbox(&self.0.context).await;
         self.0.context.disk.close().await;
+    }
+}
+
+async fn store_outbox(context: &Context) {
+    match end_run(context).await {
+        Ok(()) | Err(MemberError::Stopped) => {}
+        Err(error) => tracing::error!(%error, "cannot store the outbox"),
     }
 }
 
@@ -416,13 +438,15 @@ async fn send_policy_commands(
     tokio::try_join!(
         settings,
         report_rules(&context, genesis_rules),
-        release_matched_holds(&context)
+        release_matched_holds(&context),
+        handle_known_trades(&context)
     )
     .map(drop)
 }
 
 /// Ends all `tasks` when one fails, and publishes the cause.
 async fn supervise_tasks(
+    context: Arc<Context>,
     mut tasks: JoinSet<Result<(), MemberError>>,
     stop_request: CancellationToken,
     failure: watch::Sender<Option<MemberError>>,
@@ -440,5 +464,8 @@ async fn supervise_tasks(
         }
     };
     tasks.shutdown().await;
+    if matches!(error, MemberError::RolledBack(_)) {
+        store_outbox(&context).await;
+    }
     failure.send_replace(Some(error));
 }

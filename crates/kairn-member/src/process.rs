@@ -15,6 +15,7 @@ use crate::{
     MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions,
     api::{self, ApiState, RotationReply},
     continuity::wait_for_identity,
+    funding::EarlyStop,
 };
 
 /// Runs the node until SIGTERM or SIGINT, or until it fails.
@@ -46,6 +47,7 @@ pub async fn run_member(
         config.funding.clone(),
         rotation_sender,
         environment.generate_u64(),
+        EarlyStop::new(environment.clone(), config.data_directory.clone()),
     );
     let serve_api = async {
         let Some(api) = &config.api else { return std::future::pending().await };
@@ -197,7 +199,7 @@ impl Process<'_> {
             self.environment.clone(),
             connector,
             None,
-            self.state.order.clone(),
+            (self.state.order.clone(), Some(&self.state.early_stop)),
         )
         .await?;
         tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");
@@ -209,6 +211,7 @@ impl Process<'_> {
         let node = self.state.node.lock().take();
         if let Some(node) = node {
             node.shut_down().await;
+            self.state.early_stop.reopen_requests().await;
         }
     }
 }

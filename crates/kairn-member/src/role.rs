@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kairn_protocol::{
-    Command, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, RULES_4, Rejection,
+    Command, Digest, LogIndex, NodeEpoch, NodeId, NodeView, Outcome, Principal, RULES_4, Rejection,
     SignedCommand,
 };
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ use crate::{
     MemberError, Rollback,
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
-    disk::ValueFile,
+    disk::{Disk, ValueFile},
+    last_run::begin_run,
     outbox::OutboxState,
     request_order::RequestStart,
 };
@@ -206,6 +207,24 @@ impl RoleManager {
         self.context.disk.run(move |disk| disk.write(&get_role_file(), &role)).await
     }
 
+    /// A directory that was superseded keeps its id, so that its older copies count as the active node's
+    /// again. A copy that runs elsewhere, or as a standby, is another node.
+    async fn choose_node_id(&self) -> Result<NodeId, MemberError> {
+        let is_superseded = self.stored == Some(StoredRole::Superseded);
+        let choose = move |disk: &Disk| {
+            let (file, location) =
+                (ValueFile::new("node-id", b"KAIRNMNI"), disk.compute_location_digest());
+            match disk.read::<(NodeId, Digest)>(&file)? {
+                Some((node, stored)) if is_superseded && stored == location => Ok(node),
+                _ => {
+                    let node = NodeId(disk.environment.generate_u64());
+                    disk.write(&file, &(node, location)).map(|()| node)
+                }
+            }
+        };
+        self.context.disk.run(choose).await
+    }
+
     /// Claims the epoch after that of `view`. Returns false if another process claimed it first.
     async fn activate(
         &mut self,
@@ -217,7 +236,7 @@ impl RoleManager {
             Some(StoredRole::Active { node, is_promoted, .. }) if !is_promotion => {
                 (node, is_promoted)
             }
-            _ => (NodeId(context.disk.environment.generate_u64()), is_promotion),
+            _ => (self.choose_node_id().await?, is_promotion),
         };
         let previous_epoch = view.unwrap_or_default().epoch;
         let max_predecessor_epoch = match self.stored {
@@ -238,6 +257,7 @@ impl RoleManager {
                 return Ok(false);
             }
         }
+        begin_run(&context, state.epoch).await?;
         state.claim_index = wait_for_identity(&context.client).await?.log_index;
         if was_active {
             // The suspended commands are then signed again at once, and so keep their order.

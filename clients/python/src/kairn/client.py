@@ -64,6 +64,7 @@ class _SubmitResponse:
 @dataclass(frozen=True, slots=True)
 class _QueuedPage:
     trades: list[Trade]
+    no_conflict_hold_indexes: frozenset[int] = frozenset()
 
 
 class _EncodedTrade(msgspec.Struct, gc=False):
@@ -474,9 +475,17 @@ class MemberClient:
         response = self._transport.send_request("POST", "/v1/promotion", self._timeout_seconds)
         return int(decode_json(response, dict[str, Any])["node_epoch"])
 
-    def list_queued_trades(self) -> list[Trade]:
-        """Return this node's unanswered trades. After a takeover, submit them to the active one."""
-        return decode_json(self._get("/v1/queued"), _QueuedPage).trades
+    def list_queued_trades(self, *, holds_conflicts: bool | None = None) -> list[Trade]:
+        """Return this node's unanswered trades. After a takeover, submit them to the active one.
+
+        With `holds_conflicts`, return only those that were submitted with that value.
+        """
+        page = decode_json(self._get("/v1/queued"), _QueuedPage)
+        return [
+            trade
+            for index, trade in enumerate(page.trades)
+            if holds_conflicts in (None, index not in page.no_conflict_hold_indexes)
+        ]
 
     def _get(self, path: str, **query: object) -> bytes:
         return self._transport.send_request("GET", path, self._timeout_seconds, query=query)

@@ -21,7 +21,7 @@ use std::{
 
 use futures::FutureExt;
 use kairn_api::Tick;
-use kairn_protocol::{Outcome, SignedCommand, limits::MAX_COMMAND_BYTES};
+use kairn_protocol::{Outcome, Refusal, SignedCommand, limits::MAX_COMMAND_BYTES};
 use parking_lot::Mutex;
 pub use pending::SubmitDelay;
 use pending::{OutgoingCommand, PendingCommands, Waiter};
@@ -127,6 +127,20 @@ impl SubmitterHandle {
     }
 
     pub fn submit_command(&self, command: SignedCommand, deadline: Option<Instant>) -> Submission {
+        self.queue_command(command, deadline, false)
+    }
+
+    pub fn get_refusal(&self, sequence: u64) -> Option<Refusal> {
+        self.state.lock().pending.get_refusal(sequence)
+    }
+
+    /// See [`crate::Client::submit_in_order`] for `is_ordered`.
+    pub fn queue_command(
+        &self,
+        command: SignedCommand,
+        deadline: Option<Instant>,
+        is_ordered: bool,
+    ) -> Submission {
         let (sender, receiver) = oneshot::channel();
         let (waiter, length) = (Waiter { sender, deadline }, command.payload.len());
         if length > MAX_COMMAND_BYTES {
@@ -136,7 +150,7 @@ impl SubmitterHandle {
         } else {
             let mut state = self.state.lock();
             state.recent_bytes += length;
-            state.pending.insert_command(command, waiter);
+            state.pending.insert_command(command, waiter, is_ordered);
             state.wake_connections();
         }
         Submission(receiver)

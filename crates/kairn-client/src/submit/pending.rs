@@ -69,6 +69,8 @@ enum State {
 struct PendingCommand {
     command: Arc<OutgoingCommand>,
     is_trade_group: bool,
+    /// Whether the command waits while an earlier one with this flag is refused.
+    is_ordered: bool,
     waiters: Vec<Waiter>,
     state: State,
     send_time: Option<Instant>,
@@ -96,7 +98,7 @@ pub(super) struct PendingCommands {
 }
 
 impl PendingCommands {
-    pub fn insert_command(&mut self, signed: SignedCommand, waiter: Waiter) {
+    pub fn insert_command(&mut self, signed: SignedCommand, waiter: Waiter, is_ordered: bool) {
         let sequence = signed.sequence;
         match self.commands.get_mut(&sequence) {
             Some(pending) if pending.command.signed == signed => pending.waiters.push(waiter),
@@ -107,6 +109,7 @@ impl PendingCommands {
             None => {
                 let pending = PendingCommand {
                     is_trade_group: signed.is_trade_group(),
+                    is_ordered,
                     command: Arc::new(OutgoingCommand { signed, id: OnceLock::new() }),
                     waiters: vec![waiter],
                     state: State::Unsent,
@@ -169,7 +172,14 @@ impl PendingCommands {
     fn iter_sendable(&self) -> impl Iterator<Item = (ServerId, &PendingCommand)> {
         let lowest = self.commands.keys().next().copied().unwrap_or(0);
         let window = self.commands.range(..=lowest.saturating_add(SEQUENCE_WINDOW as u64 - 1));
-        window.filter(|(_, it)| it.state == State::Unsent).filter_map(|(sequence, it)| {
+        // Striped groups overtake each other anyway.
+        let (is_striping, mut is_blocked) = (self.routes.len() > 1, false);
+        let is_sendable = move |(_, it): &(&u64, &PendingCommand)| {
+            let is_waiting = it.is_ordered && is_blocked;
+            is_blocked |= it.is_ordered && it.refusal.is_some() && !is_striping;
+            it.state == State::Unsent && !is_waiting
+        };
+        window.filter(is_sendable).filter_map(|(sequence, it)| {
             let is_striped =
                 it.is_trade_group && it.command.signed.payload.len() >= MIN_STRIPED_BYTES;
             let stripe = if is_striped { *sequence as usize } else { 0 };
@@ -239,6 +249,17 @@ impl PendingCommands {
     pub fn record_final_outcome(&mut self, sequence: u64, outcome: Outcome) {
         let Some(pending) = self.commands.remove(&sequence) else { return };
         self.last_failure = None;
+        if pending.is_ordered && pending.refusal.is_some() {
+            // The cause has ended, so the commands behind it go together and without a back-off.
+            for later in
+                self.commands.range_mut(sequence..).map(|(_, it)| it).filter(|it| it.is_ordered)
+            {
+                later.refusal = None;
+                if matches!(later.state, State::Refused { .. }) {
+                    later.state = State::Unsent;
+                }
+            }
+        }
         let outcomes = std::iter::repeat_n(outcome, pending.waiters.len());
         for (waiter, outcome) in pending.waiters.into_iter().zip(outcomes) {
             waiter.send_result(Ok(outcome));
@@ -248,6 +269,10 @@ impl PendingCommands {
     pub fn fail_all(&mut self, error: &ClientError) {
         let commands = std::mem::take(&mut self.commands).into_values();
         commands.flat_map(|it| it.waiters).for_each(|it| it.send_result(Err(error.clone())));
+    }
+
+    pub fn get_refusal(&self, sequence: u64) -> Option<Refusal> {
+        Some(self.commands.get(&sequence)?.refusal?.0)
     }
 
     pub fn get_delay(&self) -> Option<SubmitDelay> {

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use kairn_protocol::{
-    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, Receipt,
-    Rejection, RequestKey, TradeId, encode,
+    AssetAmount, AssetId, BatchAuthorisation, BatchId, Command, Digest, Instruction, NodeEpoch,
+    Receipt, Rejection, RequestKey, TradeId, encode,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -257,7 +257,12 @@ pub(super) async fn set_funding(
     Extension(start): Extension<RequestStart>,
     JsonBody(setting): JsonBody<FundingSetting>,
 ) -> ApiResult<FundingSetting> {
-    let node = state.get_node()?;
+    let node = match state.get_node() {
+        Err(error) if !setting.is_enabled => {
+            return Err(stop_early(&state, start).await.err().unwrap_or(error));
+        }
+        node => node?,
+    };
     node.context().role.check_active()?;
     let recorded = timeout(
         FUNDING_SETTING_TIMEOUT,
@@ -280,6 +285,20 @@ pub(super) async fn set_funding(
     let is_applied = |progress: &Progress| progress.is_funding_enabled || !setting.is_enabled;
     drop(timeout(CATCH_UP_TIMEOUT, node.context().wait_for_progress(is_applied)).await);
     Ok(Json(setting))
+}
+
+/// Stops funding while the node waits for the cluster, which gives an unknown outcome. `Ok` means that
+/// the node has just started, and nothing changed.
+async fn stop_early(state: &ApiState, start: RequestStart) -> Result<(), ApiError> {
+    let position = start.get_position(NodeEpoch(0))?;
+    state.order.record_changes(&[Change::from_funding_setting(false)], position)?;
+    match state.early_stop.request_stop().await.map_err(ApiError::outcome_unknown)? {
+        true => Err(ApiError::outcome_unknown(
+            "this node is waiting for the cluster. It will answer no funding call, but the network has \
+             not recorded the stop; repeat the request at the active node until it succeeds",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Generates a new signing key, registers it, and replaces the node's key file.

@@ -17,7 +17,7 @@ use super::{
     state::NETWORK_TIMEOUT,
     types::{Promotion, QueuedPage, TradeRequest, U64},
 };
-use crate::{NewTrade, outbox::compute_row_key, request_order::RequestStart};
+use crate::{NewTrade, outbox::RowId, request_order::RequestStart};
 
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
@@ -62,16 +62,23 @@ async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, A
     let list_trades = move || {
         // A back office that repeats an unanswered request queues its trades again.
         let mut seen = FxHashSet::default();
-        let mut distinct = outbox.iter_trades().filter(|trade| seen.insert(compute_row_key(trade)));
+        let mut distinct =
+            outbox.iter_trades().filter(|(trade, flag)| seen.insert(RowId::new(trade, *flag)));
         let trades: Vec<_> = distinct.by_ref().take(limit).collect();
         (trades.len() + distinct.count(), trades)
     };
     let (total_count, trades) = node.context().disk.environment.run_blocking(list_trades).await;
-    let page = QueuedPage { trades: Vec::new(), total_count: total_count as u64 };
+    let no_conflict_hold_indexes =
+        (0..).zip(&trades).filter(|(_, (_, flag))| !flag).map(|(index, _)| index).collect();
+    let page = QueuedPage {
+        trades: Vec::new(),
+        total_count: total_count as u64,
+        no_conflict_hold_indexes,
+    };
     stream_named_items(state, node, page, trades, describe_queued).await
 }
 
-fn describe_queued(names: &Names, queued: &NewTrade) -> TradeRequest {
+fn describe_queued(names: &Names, (queued, _): &(NewTrade, bool)) -> TradeRequest {
     let trade = queued.terms.to_trade(names.member, TradeNumber(0));
     TradeRequest {
         trade_id: queued.trade_id.to_string(),

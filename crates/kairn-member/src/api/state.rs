@@ -14,7 +14,9 @@ use super::{
     error::ApiError, freshness::are_books_readable, names::Names, responses::ResponseLimit,
     types::NetworkState,
 };
-use crate::{FundingPolicy, MemberError, MemberNode, request_order::RequestOrder};
+use crate::{
+    FundingPolicy, MemberError, MemberNode, funding::EarlyStop, request_order::RequestOrder,
+};
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
 pub(super) const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,6 +50,7 @@ pub(crate) struct ApiState {
     pub(super) recovered_epoch: AtomicU64,
     /// `None` while the node starts, which it does again after a key rotation.
     pub node: Mutex<Option<MemberNode>>,
+    pub early_stop: Arc<EarlyStop>,
     pub order: Arc<RequestOrder>,
     pub rotations: mpsc::Sender<RotationReply>,
     /// One permit per byte.
@@ -68,6 +71,7 @@ impl ApiState {
         funding: FundingPolicy,
         rotations: mpsc::Sender<RotationReply>,
         process_id: u64,
+        early_stop: Arc<EarlyStop>,
     ) -> Arc<Self> {
         Arc::new(Self {
             genesis,
@@ -76,6 +80,7 @@ impl ApiState {
             last_event_ms: AtomicU64::new(0),
             recovered_epoch: AtomicU64::new(0),
             node: Mutex::new(None),
+            early_stop,
             order: RequestOrder::new(process_id),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),

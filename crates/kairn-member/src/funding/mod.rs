@@ -1,10 +1,12 @@
 //! Answers funding calls.
 
+mod early_stop;
 mod funder;
 mod own_record;
 mod policy;
 mod switch;
 
+pub(crate) use early_stop::EarlyStop;
 pub(crate) use funder::Funder;
 pub(crate) use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};

@@ -72,6 +72,18 @@ impl FundingSwitch {
         context.disk.run(store).await
     }
 
+    /// Stops funding until the stream shows a setting from `sequence` on, or from the node's next one.
+    pub(super) async fn add_local_stop(
+        self: &Arc<Self>,
+        context: &Context,
+        sequence: u64,
+    ) -> Result<(), MemberError> {
+        let sequence = sequence.min(context.outbox.read(|outbox| outbox.next_sequence()));
+        self.request
+            .send_modify(|request| request.stop_sequence = request.stop_sequence.max(sequence));
+        self.store_local_stop(context).await
+    }
+
     pub async fn discard_local_stop(
         self: &Arc<Self>,
         context: &Context,
@@ -119,7 +131,7 @@ impl FundingSwitch {
 
     /// Sends each request, one at a time. It also sends a stop that the ledger lacks: a local stop from
     /// before a restart, or one that was recorded before rules 4.
-    pub async fn send_settings(&self, context: &Context) -> Result<(), MemberError> {
+    pub async fn send_settings(self: &Arc<Self>, context: &Context) -> Result<(), MemberError> {
         let mut requests = self.request.subscribe();
         let mut sent_epoch = None;
         loop {
@@ -149,6 +161,8 @@ impl FundingSwitch {
             }
             sent_epoch = Some(epoch);
             self.recorded_revision.send_replace(request.revision);
+            // If the request could not write the file, this stops the node with the cause.
+            self.store_local_stop(context).await?;
             tokio::select! {
                 biased;
                 _ = requests.wait_for(|newer| newer.revision > request.revision) => {}

@@ -54,7 +54,7 @@ impl AnswerTracker {
     }
 }
 
-pub(crate) fn compute_row_key(trade: &NewTrade) -> RowKey {
+fn compute_row_key(trade: &NewTrade) -> RowKey {
     let (key, terms) = (trade.trade_id.compute_key(), &trade.terms);
     (key.hash_terms(terms), key.0 as u16, trade.trade_date, terms.counterparty, terms.side)
 }

@@ -84,18 +84,28 @@ impl CommandRequest {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Attempt {
     Sending,
-    /// Not being sent, so that a funding command can pass the end of the sequence window.
+    /// Not being sent, so that a later command can pass the end of the sequence window.
     Displaced,
     /// The sequence is invalid. Once the books have read this log index without finding the
     /// command, it is known not to have applied.
     AwaitingStream(LogIndex),
-    /// Not being sent, because the node has no valid epoch.
+    /// Not being sent, because the node has no valid epoch, or a fence will invalidate the sequence.
     Suspended,
+}
+
+/// Where the rows of a group came from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Route {
+    Main,
+    /// See [`super::lanes`].
+    Lane(MemberId),
+    /// From a lane, ahead of its other rows.
+    Ahead,
 }
 
 /// What the state machine asks [`super::send_commands`] to do.
 pub(super) enum Effect {
-    Send(SignedCommand),
+    Send(SignedCommand, Route),
     /// Stops the client's resending of this sequence.
     Cancel(u64),
     /// Tells the callers that wait for the command.
@@ -113,6 +123,9 @@ pub(super) struct OpenCommand {
     pub is_inherited: bool,
     /// Whether this group had room for further trades.
     pub is_partial: bool,
+    pub route: Route,
+    /// Whether this group waits for room in the ledger, outside the windows.
+    pub is_refused: bool,
     pub trade_count: usize,
     pub back_office_guard: Option<OwnedRwLockReadGuard<()>>,
     pub holds_conflicts: bool,
@@ -131,6 +144,8 @@ impl OpenCommand {
             has_fixed_sequence: false,
             is_inherited: false,
             is_partial: false,
+            route: Route::Main,
+            is_refused: false,
             trade_count: 0,
             back_office_guard: None,
             holds_conflicts: false,
@@ -146,7 +161,9 @@ impl OpenCommand {
 
     pub fn set_attempt(&mut self, attempt: Attempt, effects: &mut Vec<Effect>) {
         match (std::mem::replace(&mut self.attempt, attempt), attempt) {
-            (_, Attempt::Sending) => effects.push(Effect::Send(self.stored.command.clone())),
+            (_, Attempt::Sending) => {
+                effects.push(Effect::Send(self.stored.command.clone(), self.route))
+            }
             (Attempt::Sending, _) => effects.push(Effect::Cancel(self.stored.command.sequence)),
             _ => {}
         }
@@ -155,6 +172,10 @@ impl OpenCommand {
     /// Returns the batch, if the command is an authorisation that the ledger treats as manual.
     pub fn get_manual_batch(&self) -> Option<BatchId> {
         self.precondition.authorised_batch.filter(|_| self.precondition.has_key)
+    }
+
+    pub fn is_funding_setting(&self) -> bool {
+        matches!(self.stored.command.decode_command(), Ok(Command::ReportFundingEnabled { .. }))
     }
 
     pub fn decode_group(&self) -> Option<TradeGroup> {

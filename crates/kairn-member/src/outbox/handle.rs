@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use kairn_client::{Client, SubmitDelay};
-use kairn_protocol::{BatchId, encode, limits::MAX_GROUP_TRADES};
+use kairn_protocol::{BatchId, Refusal, encode, limits::MAX_GROUP_TRADES};
 use kairn_storage::Log;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -108,7 +108,10 @@ impl Outbox {
         let Shared { state, wake_time } = &mut *self.shared.lock();
         let result = update(state);
         let is_earlier = |deadline| wake_time.is_none_or(|time| deadline < time);
-        if !state.effects.is_empty() || state.get_group_deadline().is_some_and(is_earlier) {
+        if !state.effects.is_empty()
+            || state.get_group_deadline().is_some_and(is_earlier)
+            || state.find_due_lane().is_some()
+        {
             self.work_available.notify_one();
         }
         if !state.records.is_empty() || state.queue.trade_count() > 0 {
@@ -129,7 +132,7 @@ impl Outbox {
         let Shared { state, wake_time } = &mut *self.shared.lock();
         state.send_groups(Instant::now());
         *wake_time = state.get_group_deadline();
-        metrics.set_outbox_size(state.queue.trade_count(), state.open.len());
+        metrics.set_outbox_size(state.count_unsigned_trades(), state.open.len());
         if !state.records.is_empty() {
             self.flush_needed.notify_one();
         }
@@ -146,7 +149,7 @@ impl Outbox {
     ) -> Result<Submission, MemberError> {
         let _guard = self.submission_lock.lock().await;
         let has_room = |state: &OutboxState| {
-            let trade_count = state.queue.trade_count() + trades.len().min(MAX_QUEUED_TRADES);
+            let trade_count = state.count_unsigned_trades() + trades.len().min(MAX_QUEUED_TRADES);
             let is_disk_current = state.records.byte_count() < MAX_UNWRITTEN_BYTES;
             state.check_active().map(|()| trade_count <= MAX_QUEUED_TRADES && is_disk_current)
         };
@@ -221,13 +224,15 @@ impl Outbox {
         })
     }
 
-    /// Returns the trades that have no answer now, oldest first.
-    pub fn iter_trades(&self) -> impl Iterator<Item = NewTrade> + Send + use<> {
+    /// Returns the trades that have no answer now, oldest first, each with its conflict flag.
+    pub fn iter_trades(&self) -> impl Iterator<Item = (NewTrade, bool)> + Send + use<> {
         let groups = self.update(|state| {
             state.remove_answered_trades();
             state.list_groups()
         });
-        groups.into_iter().flat_map(|group| unpack_trades(&group))
+        groups
+            .into_iter()
+            .flat_map(|(group, flag)| unpack_trades(&group).into_iter().map(move |it| (it, flag)))
     }
 
     pub fn get_status(&self, client: &Client) -> OutboxStatus {
@@ -241,6 +246,10 @@ impl Outbox {
             let is_blocked = state.queue.trade_count() > 0 && state.get_group_deadline().is_none();
             network_delay.or(is_blocked.then_some(Delay::Window))
         };
+        let quota_delay = Delay::Network(SubmitDelay::Refused(Refusal::PendingQuota));
+        let delay = delay.filter(|it| *it != Delay::Window || state.fence.is_none());
+        let delay =
+            delay.or((state.fence.is_some() || !state.lanes.is_empty()).then_some(quota_delay));
         let trade_count = state.count_trades();
         OutboxStatus { trade_count, delay: delay.filter(|_| trade_count > 0) }
     }
@@ -262,7 +271,9 @@ impl Outbox {
         loop {
             self.flush_needed.notified().await;
             tokio::time::sleep(FLUSH_DELAY).await;
-            self.read(|state| metrics.set_outbox_size(state.queue.trade_count(), state.open.len()));
+            self.read(|state| {
+                metrics.set_outbox_size(state.count_unsigned_trades(), state.open.len())
+            });
             // Trades that are about to be signed are written once, with their group.
             let store_blocked = |state: &mut OutboxState| {
                 if state.get_group_deadline().is_none() {

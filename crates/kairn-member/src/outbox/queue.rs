@@ -14,6 +14,7 @@ use super::{
 pub const MAX_QUEUED_TRADES: usize = 5_000_000;
 
 /// Consecutive trades that go into one group.
+#[derive(Clone)]
 pub(super) struct Chunk {
     pub stored: StoredChunk,
     /// `None` until the chunk is in the log.
@@ -107,6 +108,17 @@ impl TradeQueue {
         self.chunks.push_back(chunk);
     }
 
+    /// `chunk` must be stored.
+    pub fn push_front(&mut self, chunk: Chunk, now: Instant) {
+        self.count_new_trades(chunk.stored.trade_count, now);
+        self.chunks.push_front(chunk);
+    }
+
+    /// Each chunk of `earlier` must be stored.
+    pub fn prepend_queue(&mut self, earlier: Self) {
+        earlier.chunks.into_iter().rev().for_each(|chunk| self.push_front(chunk, Instant::now()));
+    }
+
     /// `trades` have one date, and fit one group.
     pub fn push_trades(
         &mut self,
@@ -179,20 +191,50 @@ impl TradeQueue {
         trade_count < self.trade_count || trade_count >= max_count
     }
 
-    /// Merges the oldest chunks into one for a group. Also returns the id of the last stored one.
-    pub fn take_group(&mut self, max_count: usize) -> (Chunk, Option<u64>) {
+    /// Merges the oldest chunks into one for a group.
+    pub fn take_group(&mut self, max_count: usize) -> (Chunk, Sources) {
         let (chunk_count, trade_count) = self.measure_next_group(max_count);
         if chunk_count > self.chunks.len() {
             self.seal_open_chunk();
         }
         self.trade_count -= trade_count;
-        let mut chunks: Vec<_> = self.chunks.drain(..chunk_count).collect();
-        let last_id = chunks.iter().rfind(|it| it.record_index.is_some()).map(|it| it.stored.id);
-        if chunk_count == 1 {
-            return (chunks.remove(0), last_id);
-        }
-        let holds_conflicts = chunks[0].stored.holds_conflicts;
-        let trades: Vec<_> = chunks.iter().flat_map(|it| unpack_trades(&it.stored.group)).collect();
-        (Chunk::new(&trades, holds_conflicts), last_id)
+        let chunks: Vec<_> = self.chunks.drain(..chunk_count).collect();
+        let merged = match &chunks[..] {
+            [chunk] => chunk.clone(),
+            _ => {
+                let trades = chunks.iter().flat_map(|it| unpack_trades(&it.stored.group));
+                Chunk::new(&Vec::from_iter(trades), chunks[0].stored.holds_conflicts)
+            }
+        };
+        (merged, Sources { chunks, remaining: Vec::new() })
     }
+
+    /// Like [`Self::take_group`], but it splits a first chunk that exceeds `max_count`.
+    pub fn take_rows(&mut self, max_count: usize) -> (Chunk, Sources) {
+        let (chunk, mut sources) = self.take_group(max_count);
+        if chunk.stored.trade_count <= max_count {
+            return (chunk, sources);
+        }
+        let mut trades = unpack_trades(&chunk.stored.group);
+        sources.remaining = trades.split_off(max_count);
+        (Chunk::new(&trades, chunk.stored.holds_conflicts), sources)
+    }
+
+    /// Removes taken rows from their chunks on disk. The rows must have their new records already.
+    pub fn store_sources(&mut self, sources: Sources, records: &mut RecordBuffer) {
+        for mut chunk in sources.chunks.into_iter().filter(|chunk| chunk.record_index.is_some()) {
+            chunk.replace_trades(&sources.remaining, records);
+            if !sources.remaining.is_empty() {
+                self.push_front(chunk, Instant::now());
+            }
+        }
+    }
+}
+
+/// The chunks from which the rows of a group were taken.
+#[must_use]
+pub(super) struct Sources {
+    chunks: Vec<Chunk>,
+    /// The rows that stay in the only chunk.
+    remaining: Vec<NewTrade>,
 }

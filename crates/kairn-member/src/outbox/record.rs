@@ -46,12 +46,12 @@ pub(super) enum Record {
     /// Format 1: a request that the stream records, and that this outbox did not send.
     RecordedRequest(FinishedRequest),
     Queued(StoredChunk),
-    /// Like `Signed`, for a group that takes the place of the chunks up to `last_chunk_id`.
+    /// Release 0.5.0: like `Signed`, for a group that takes the place of the chunks up to `last_chunk_id`.
     Dequeued {
         group: StoredCommand,
         last_chunk_id: u64,
     },
-    /// A command of the back office applied under this sequence. A restart checks that it still has.
+    /// A command whose result the back office may know applied under this sequence. A restart checks that it still has.
     Confirmed(u64),
 }
 
@@ -186,15 +186,17 @@ impl RecordBuffer {
     }
 
     /// Schedules the removal of the records before `oldest_needed`, or of all if it is `None`. It
-    /// waits until there are enough of them to justify the sync that it costs.
-    pub fn purge(&mut self, oldest_needed: Option<u64>) {
+    /// waits until there are enough of them to justify the sync that it costs. Returns whether it did.
+    pub fn purge(&mut self, oldest_needed: Option<u64>) -> bool {
         const MIN_PURGED_RECORDS: u64 = 256;
         let Range { start, end } = &mut self.live_indexes;
         let before_index = oldest_needed.unwrap_or(*end);
         assert!(before_index >= *start, "the needed record {before_index} was purged");
-        if before_index - *start >= MIN_PURGED_RECORDS {
+        let is_due = before_index - *start >= MIN_PURGED_RECORDS;
+        if is_due {
             *start = before_index;
         }
+        is_due
     }
 
     /// Returns the records to append, and the indexes that the log must then have.

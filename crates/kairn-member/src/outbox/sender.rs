@@ -1,6 +1,6 @@
 //! The task that carries out the outbox's effects on the network and on its callers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -8,14 +8,16 @@ use futures::{
     stream::FuturesUnordered,
 };
 use kairn_client::ClientError;
-use kairn_protocol::{Command, NodeEpoch, Outcome, Receipt, Rejection, SignedCommand};
-use tokio::time::sleep_until;
+use kairn_protocol::{Command, NodeEpoch, Outcome, Receipt, Refusal, Rejection, SignedCommand};
+use tokio::time::{sleep, sleep_until};
 
 use super::{
     Outbox, OutboxState,
-    command::{Effect, OpenCommand},
+    command::{Effect, OpenCommand, Route},
 };
 use crate::{MemberError, context::Context, continuity::wait_for_identity};
+
+const REFUSAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Stops the outbox when its task ends or is aborted.
 struct StopGuard(Arc<Outbox>);
@@ -37,14 +39,17 @@ pub(crate) fn send_commands(
             let (effects, deadline) = outbox.take_effects(&context.metrics);
             for effect in effects {
                 match effect {
-                    Effect::Send(command) => {
+                    Effect::Send(command, route) => {
                         let sequence = command.sequence;
                         let submission = match is_funding_answer(&command) {
                             true => context.client.submit_urgent_command(command).left_future(),
+                            false if command.is_trade_group() && route == Route::Main => {
+                                context.client.submit_in_order(command).right_future()
+                            }
                             false => context.client.submit_without_timeout(command).right_future(),
                         };
                         let (attempt, handle) =
-                            abortable(run_attempt(&context, sequence, submission));
+                            abortable(run_attempt(&context, (sequence, route), submission));
                         attempts.push(attempt);
                         abort_handles.insert(sequence, handle);
                     }
@@ -68,12 +73,32 @@ fn is_funding_answer(command: &SignedCommand) -> bool {
     !command.is_trade_group() && matches!(command.decode_command(), Ok(Command::AuthoriseBatch(_)))
 }
 
+async fn wait_for_refusal(context: &Context, sequence: u64, route: Route) {
+    loop {
+        sleep(REFUSAL_POLL_INTERVAL).await;
+        match context.client.get_refusal(sequence) {
+            Some(Refusal::PendingQuota) => return,
+            Some(Refusal::BatchFull) if route != Route::Main => return,
+            _ => {}
+        }
+    }
+}
+
 async fn run_attempt(
     context: &Context,
-    sequence: u64,
+    (sequence, route): (u64, Route),
     submission: impl Future<Output = Result<Outcome, ClientError>>,
 ) -> Result<(), MemberError> {
-    match submission.await? {
+    let mut submission = std::pin::pin!(submission);
+    let outcome = tokio::select! {
+        biased;
+        outcome = &mut submission => outcome,
+        () = wait_for_refusal(context, sequence, route) => {
+            context.outbox.update(|state| state.handle_refusal(sequence));
+            submission.await
+        }
+    };
+    match outcome? {
         Outcome::Rejected(rejection) if !rejection.is_recorded() => {
             let identity = wait_for_identity(&context.client).await?;
             if NodeEpoch::from_sequence(identity.next_sequence) != context.role.get_state().epoch {

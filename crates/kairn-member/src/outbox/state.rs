@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use kairn_protocol::{
-    BatchId, Identity, Instruction, LogIndex, NodeEpoch, Outcome, Receipt, RecordedCommand,
-    Rejection, SignedCommand, TradeAck, TradeRejection, limits::MAX_SEQUENCE_GAP,
+    BatchId, Identity, Instruction, LogIndex, MemberId, NodeEpoch, Outcome, Receipt,
+    RecordedCommand, Rejection, SignedCommand, TradeAck, TradeRejection, limits::MAX_SEQUENCE_GAP,
 };
 use tokio::{sync::oneshot, time::Instant};
 
@@ -17,8 +17,9 @@ use super::{
     CommandRequest, RowId, Signer,
     acknowledged::{AcknowledgedGroups, get_accepted_batch},
     answers::AnswerTracker,
-    command::{Attempt, CommandReply, Effect, OpenCommand, Precondition},
-    queue::{TradeQueue, unpack_trades},
+    command::{Attempt, CommandReply, Effect, OpenCommand, Precondition, Route},
+    lanes::{Lane, PendingFence},
+    queue::{Chunk, TradeQueue, unpack_trades},
     rate_window::RateWindows,
     record::{Record, RecordBuffer, StoredCommand},
     unanswered::UnansweredRows,
@@ -40,8 +41,11 @@ const MAX_UNAPPLIED_SEQUENCES: u64 = 1 << 12;
 /// With this many commands without an outcome, the back office's next one is refused.
 const MAX_OPEN_COMMANDS: usize = 4096;
 
+/// The lock is released after this many groups, because rows that move to a lane use no window.
+const MAX_GROUPS_PER_CALL: usize = 32;
+
 pub(crate) struct OutboxState {
-    signer: Signer,
+    pub(super) signer: Signer,
     pub(super) role: RoleState,
     pub(super) is_stopped: bool,
     /// Whether the node is not active, or its epoch is about to change.
@@ -52,15 +56,19 @@ pub(crate) struct OutboxState {
     pub(super) streamed_epoch: NodeEpoch,
     pub(super) order: Arc<RequestOrder>,
     pub(super) queue: TradeQueue,
-    /// The rows of `queue` and `open` that are not inherited.
+    pub(super) lanes: BTreeMap<MemberId, Lane>,
+    pub(super) fence: Option<PendingFence>,
+    /// The rows of `queue`, `lanes` and `open` that are not inherited.
     pub(super) unanswered: UnansweredRows,
     /// The unsettled batches for which a manual authorisation of this process has applied.
     manual_batches: BTreeSet<BatchId>,
-    windows: RateWindows,
+    pub(super) windows: RateWindows,
     last_group_time: Option<Instant>,
     pub(super) group_tick: Option<kairn_api::Tick>,
     pub(super) sequences: Sequences,
     pub(super) applied_sequence: u64,
+    /// The highest sequence of a [`Record::Confirmed`], or 0.
+    pub(super) confirmed_sequence: u64,
     pub(super) cursor: LogIndex,
     pub(super) open: OpenCommands,
     pub(super) acknowledged: AcknowledgedGroups,
@@ -89,6 +97,8 @@ impl OutboxState {
             streamed_epoch: NodeEpoch(0),
             order,
             queue: TradeQueue::default(),
+            lanes: BTreeMap::new(),
+            fence: None,
             unanswered: UnansweredRows::default(),
             manual_batches: BTreeSet::new(),
             windows: RateWindows::default(),
@@ -96,6 +106,7 @@ impl OutboxState {
             group_tick: None,
             sequences: Sequences::new(next_sequence),
             applied_sequence: 0,
+            confirmed_sequence: 0,
             cursor: 0,
             open: OpenCommands::new(),
             acknowledged: AcknowledgedGroups::default(),
@@ -122,7 +133,16 @@ impl OutboxState {
 
     /// Returns the number of trades without an answer.
     pub(super) fn count_trades(&self) -> usize {
-        self.queue.trade_count() + self.open.values().map(|open| open.trade_count).sum::<usize>()
+        self.count_unsigned_trades()
+            + self.open.values().map(|open| open.trade_count).sum::<usize>()
+    }
+
+    pub(super) fn iter_queues(&self) -> impl Iterator<Item = &TradeQueue> {
+        self.lanes.values().map(|lane| &lane.queue).chain([&self.queue])
+    }
+
+    pub(super) fn count_unsigned_trades(&self) -> usize {
+        self.iter_queues().map(TradeQueue::trade_count).sum()
     }
 
     pub(super) fn store_queue(&mut self) {
@@ -153,14 +173,21 @@ impl OutboxState {
         }
     }
 
-    /// Returns when the next group is due, if there is one and the windows have room.
+    /// Returns whether a further group may be sent.
+    pub(super) fn has_room(&self, is_partial: bool) -> bool {
+        let unanswered_count = count_unanswered_trades(&self.open);
+        has_room_for_group(&self.open, &self.sequences, is_partial)
+            && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count())
+            && !self.is_suspended
+            && !self.has_inherited_trades()
+            && self.fence.is_none()
+    }
+
+    /// Returns when the main queue's next group is due, if there is one and the windows have room.
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
         let is_partial = !self.queue.is_next_group_complete(self.windows.get_group_limit());
-        let unanswered_count = count_unanswered_trades(&self.open);
-        let has_room = has_room_for_group(&self.open, &self.sequences, is_partial)
-            && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count());
-        let is_due = has_room && !self.is_suspended && !self.has_inherited_trades();
+        let is_due = self.has_room(is_partial);
         is_due.then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
@@ -170,29 +197,39 @@ impl OutboxState {
     /// Signs and sends the groups that are due.
     pub(super) fn send_groups(&mut self, now: Instant) {
         resume_groups(&mut self.open, &mut self.effects);
-        while self.get_group_deadline().is_some_and(|deadline| deadline <= now) {
+        self.send_lane_groups();
+        for _ in 0..MAX_GROUPS_PER_CALL {
+            if self.get_group_deadline().is_none_or(|deadline| deadline > now) {
+                break;
+            }
             let max_count = self.windows.get_group_limit();
             let is_partial = !self.queue.is_next_group_complete(max_count);
-            let (chunk, last_chunk_id) = self.queue.take_group(max_count);
-            let has_rules_4 = self.role.has_rules_4();
-            let payload = SignedCommand::encode_trade_payload_in_epoch(
-                chunk.stored.group,
-                chunk.stored.holds_conflicts && has_rules_4,
-                has_rules_4.then_some(self.signer.history_epoch),
-            );
-            let mut open = self.create_command(payload, None);
-            (open.trade_count, open.holds_conflicts) =
-                (chunk.stored.trade_count, chunk.stored.holds_conflicts);
-            open.is_partial = is_partial;
-            open.record_index = Some(self.records.append(match last_chunk_id {
-                Some(last_chunk_id) => {
-                    Record::Dequeued { group: open.stored.clone(), last_chunk_id }
-                }
-                None => Record::Signed(open.stored.clone()),
-            }));
-            self.send_command(open);
+            let (chunk, sources) = self.queue.take_group(max_count);
+            if let Some(chunk) = self.route_rows(chunk, now) {
+                self.send_group(chunk, Route::Main, is_partial);
+            }
+            self.queue.store_sources(sources, &mut self.records);
             self.last_group_time = Some(now);
         }
+    }
+
+    pub(super) fn send_group(
+        &mut self,
+        Chunk { stored, .. }: Chunk,
+        route: Route,
+        is_partial: bool,
+    ) {
+        let has_rules_4 = self.role.has_rules_4();
+        let payload = SignedCommand::encode_trade_payload_in_epoch(
+            stored.group,
+            stored.holds_conflicts && has_rules_4,
+            has_rules_4.then_some(self.signer.history_epoch),
+        );
+        let mut open = self.create_command(payload, None);
+        (open.trade_count, open.holds_conflicts) = (stored.trade_count, stored.holds_conflicts);
+        (open.route, open.is_partial) = (route, is_partial);
+        open.record_index = Some(self.records.append(Record::Signed(open.stored.clone())));
+        self.send_command(open);
     }
 
     /// Signs and sends `request` at once, whatever trades wait.
@@ -305,6 +342,7 @@ impl OutboxState {
         if self.open.get(&sequence).is_some_and(|open| open.stored.command.signature == signature) {
             self.complete_command(sequence, outcome, true);
         }
+        self.finish_fence(recorded);
         let booked_count = self.acknowledged.note_recorded(sequence, outcome);
         if sequence == self.role.epoch.next().claim_sequence() {
             // The stream can show another node's answers before this one learns of its new role.
@@ -357,6 +395,9 @@ impl OutboxState {
             self.windows.record_answer(open.trade_count, Instant::now());
             self.answer_rows(&mut open, result.as_ref().ok());
         }
+        if let Route::Lane(counterparty) = open.route {
+            self.advance_lane(counterparty);
+        }
         self.manual_batches.extend(open.get_manual_batch().filter(|_| result.is_ok()));
         let batch_id = get_accepted_batch(outcome);
         if open.record_index.is_some() {
@@ -364,8 +405,13 @@ impl OutboxState {
         } else if !is_in_stream {
             self.unbooked.insert(sequence, Vec::new());
         }
-        if open.back_office_guard.is_some() && result.is_ok() {
-            self.records.append(Record::Confirmed(sequence));
+        // The `Completed` record of a group with an accepted trade is evidence already.
+        let is_evidence = match open.trade_count {
+            0 => open.back_office_guard.is_some() || open.is_funding_setting(),
+            _ => batch_id.is_none(),
+        };
+        if is_evidence && result.is_ok() {
+            self.record_confirmation(sequence);
         }
         self.applied_sequence = self.applied_sequence.max(sequence);
         if let Some(batch_id) = batch_id {
@@ -373,6 +419,12 @@ impl OutboxState {
             self.acknowledged.insert_group(sequence, batch_id, open.record_index, outcome);
         }
         self.effects.push(Effect::Complete(Box::new(open), result));
+    }
+
+    /// Makes each later start check that the ledger still has `sequence`.
+    pub fn record_confirmation(&mut self, sequence: u64) {
+        self.confirmed_sequence = self.confirmed_sequence.max(sequence);
+        self.records.append(Record::Confirmed(sequence));
     }
 
     /// Moves the waiters of the rows of `open` into it. `receipt` is `None` for a rejected group.
@@ -416,9 +468,14 @@ impl OutboxState {
     pub fn release_settled(&mut self, settled_batch: BatchId) -> Option<u64> {
         self.manual_batches.retain(|batch_id| *batch_id > settled_batch);
         let missing_sequence = self.acknowledged.release_settled(settled_batch);
+        self.renew_lane_records();
         let open = self.open.values().filter_map(|open| open.record_index);
-        let queued = self.queue.chunks().iter().filter_map(|chunk| chunk.record_index);
-        self.records.purge(open.chain(queued).chain(self.acknowledged.list_record_indexes()).min());
+        let queued =
+            self.iter_queues().flat_map(TradeQueue::chunks).filter_map(|it| it.record_index);
+        let oldest_needed = open.chain(queued).chain(self.acknowledged.list_record_indexes()).min();
+        if self.records.purge(oldest_needed) && self.confirmed_sequence > 0 {
+            self.records.append(Record::Confirmed(self.confirmed_sequence));
+        }
         missing_sequence
     }
 }

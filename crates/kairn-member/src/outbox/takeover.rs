@@ -21,6 +21,7 @@ impl OutboxState {
     ) {
         self.skip_sequences(recovered.highest_sequence + 1);
         self.applied_sequence = recovered.confirmed_sequence;
+        self.confirmed_sequence = recovered.confirmed_sequence;
         for group in recovered.commands.into_values() {
             let (sequence, record_index) =
                 (group.stored.command.sequence, Some(group.record_index));
@@ -87,6 +88,7 @@ impl OutboxState {
     /// Ends every caller's wait. The trades stay, for a later start or promotion.
     fn fail_requests(&mut self, error: &MemberError) {
         self.suspend();
+        self.close_lanes();
         self.store_queue();
         self.unanswered = Default::default();
         self.open.retain(|_, open| {
@@ -96,10 +98,13 @@ impl OutboxState {
     }
 
     /// Returns the trades without an answer, oldest first.
-    pub(super) fn list_groups(&mut self) -> Vec<TradeGroup> {
+    /// Each group comes with its conflict flag.
+    pub(super) fn list_groups(&mut self) -> Vec<(TradeGroup, bool)> {
         self.queue.seal_open_chunk();
-        let queued = self.queue.chunks().iter().map(|chunk| chunk.stored.group.clone());
-        self.open.values().filter_map(OpenCommand::decode_group).chain(queued).collect()
+        let open =
+            self.open.values().filter_map(|it| Some((it.decode_group()?, it.holds_conflicts)));
+        let chunks = self.iter_queues().flat_map(|queue| queue.chunks());
+        open.chain(chunks.map(|it| (it.stored.group.clone(), it.stored.holds_conflicts))).collect()
     }
 
     /// Appends a record for each trade that has neither a record nor an answer.
@@ -109,7 +114,7 @@ impl OutboxState {
     }
 
     pub(super) fn track_trades(&mut self) {
-        self.list_groups().iter().for_each(|group| self.answers.track_group(group));
+        self.list_groups().iter().for_each(|(group, _)| self.answers.track_group(group));
     }
 
     fn inherit_trades(&mut self) {

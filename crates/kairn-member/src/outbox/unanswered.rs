@@ -15,7 +15,7 @@ use crate::request_order::TradeSubject;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct RowId {
     pub subject: TradeSubject,
-    /// A hash, whose lowest bit is the conflict flag.
+    /// A hash of 47 bits, the counterparty, and in the lowest bit the conflict flag.
     terms: u64,
 }
 
@@ -23,11 +23,19 @@ impl RowId {
     pub fn new(trade: &NewTrade, holds_conflicts: bool) -> Self {
         let (key, MemberId(counterparty)) =
             (trade.trade_id.compute_key(), trade.terms.counterparty);
-        let parties = u64::from(counterparty) << 1 | trade.terms.side as u64;
+        let hash = key.hash_terms(&trade.terms) ^ trade.terms.side as u64;
         Self {
             subject: TradeSubject::from_key(trade.trade_date, key),
-            terms: (key.hash_terms(&trade.terms) ^ parties) << 1 | u64::from(holds_conflicts),
+            terms: hash << 17 | u64::from(counterparty) << 1 | u64::from(holds_conflicts),
         }
+    }
+
+    /// Returns whether this row holds the counterparty's trade that `matching_row` would match.
+    pub fn is_conflict_with(&self, matching_row: &Self) -> bool {
+        let get_counterparty = |row: &Self| (row.terms >> 1) as u16;
+        self.holds_conflicts()
+            && self != matching_row
+            && get_counterparty(self) == get_counterparty(matching_row)
     }
 
     pub fn holds_conflicts(&self) -> bool {
@@ -75,6 +83,10 @@ impl UnansweredRows {
             self.rows.shrink_to(MIN_CAPACITY);
             self.repeats.shrink_to_fit();
         }
+    }
+
+    pub fn has_row(&self, id: &RowId) -> bool {
+        self.rows.contains_key(id)
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = &RowId> {

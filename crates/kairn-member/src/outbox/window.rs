@@ -68,14 +68,15 @@ impl Sequences {
 }
 
 /// A command that awaits the stream gets a new sequence before it is sent, so its present one does not
-/// count.
+/// count. Nor does a group that a quota refuses, which later ones displace.
 pub(super) fn has_room_for_group(
     open: &OpenCommands,
     sequences: &Sequences,
     is_partial: bool,
 ) -> bool {
-    let oldest =
-        open.iter().find(|(_, open)| !matches!(open.attempt(), Attempt::AwaitingStream(_)));
+    let oldest = open.iter().find(|(_, open)| {
+        !matches!(open.attempt(), Attempt::AwaitingStream(_)) && !open.is_refused
+    });
     let own_groups = open.values().filter(|open| !open.is_inherited);
     oldest.is_none_or(|(oldest, _)| sequences.next.saturating_sub(*oldest) < TRADE_WINDOW)
         && !(is_partial && own_groups.filter(|it| it.is_partial).count() >= MAX_PARTIAL_GROUPS)
@@ -111,9 +112,7 @@ pub(super) fn displace_groups(open: &mut OpenCommands, sequence: u64, effects: &
 
 /// Sends the displaced groups that would no longer hold back a later command.
 pub(super) fn resume_groups(open: &mut OpenCommands, effects: &mut Vec<Effect>) {
-    let newest_command = open.iter().rev().find(|(_, open)| {
-        !open.stored.command.is_trade_group() && open.attempt() == Attempt::Sending
-    });
+    let newest_command = open.iter().rev().find(|(_, open)| open.attempt() == Attempt::Sending);
     let first_sequence = newest_command
         .map_or(0, |(sequence, _)| (sequence + 1).saturating_sub(SEQUENCE_WINDOW as u64));
     for (_, group) in open.range_mut(first_sequence..) {

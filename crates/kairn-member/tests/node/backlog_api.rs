@@ -72,7 +72,7 @@ async fn fill_outbox(fixture: &ProcessFixture, config: &MemberConfig) {
     let node = MemberNode::start(config, key, Environment::from_system(), connector, None);
     let node = node.await.unwrap();
     let trade = NewTrade { trade_date: fixture.date, ..create_trades(BUYER, 0..1)[0] };
-    for start in (0..MAX_QUEUED_TRADES).step_by(CHUNK_TRADES) {
+    for start in (CHUNK_TRADES..MAX_QUEUED_TRADES).step_by(CHUNK_TRADES) {
         // The outbox keeps one copy of equal trades.
         let mut trades = vec![trade; CHUNK_TRADES];
         trades.iter_mut().zip(start as u64 + 1..).for_each(|(it, amount)| it.terms.amount = amount);
@@ -98,11 +98,11 @@ async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_ans
     let token = load_secret(&api.token_file).unwrap();
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let post_trades = async |trade_count: usize| {
-        let request = SubmitRequest { trades: vec![fixture.create_trade("T", 1); trade_count] };
+        let trades = (1..=trade_count as u64).map(|amount| fixture.create_trade("T", amount));
+        let request = SubmitRequest { trades: trades.collect() };
         let url = format!("http://{}/v1/trades?timeout_ms=300", api.listen_address);
         client.post(url).bearer_auth(&token).json(&request).send().await.unwrap()
     };
-    // The signed groups have left some room.
     wait_until(async || {
         let response: SubmitResponse = post_trades(1).await.json().await.ok()?;
         let TradeResult { status, reason, .. } = &response.results[0];
@@ -111,15 +111,16 @@ async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_ans
     })
     .await;
 
-    let read_queued_gauge = async || {
-        let request = client.get(format!("http://{}/metrics", api.listen_address));
-        let metrics = request.bearer_auth(&token).send().await.unwrap().text().await.unwrap();
-        metrics.lines().find(|it| it.starts_with("kairn_member_queued_trades")).unwrap().to_owned()
+    // It counts the signed trades too, whose number changes while a refused group is split.
+    let read_trade_count = async || {
+        let request = client.get(format!("http://{}/v1/queued?limit=0", api.listen_address));
+        let response = request.bearer_auth(&token).send().await.unwrap();
+        response.json::<QueuedPage>().await.unwrap().total_count
     };
-    let (expected_gauge, response) = (read_queued_gauge().await, post_trades(150_000).await);
+    let response = post_trades(250_000).await;
     assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
     assert_eq!(response.headers()[RETRY_AFTER], "1");
     let body = response.text().await.unwrap();
     assert!(body.contains("outbox_full") && body.contains("max_pending_trades"), "{body}");
-    assert_eq!(read_queued_gauge().await, expected_gauge);
+    assert_eq!(read_trade_count().await, MAX_QUEUED_TRADES as u64 - 100_000 + 1);
 }

@@ -334,3 +334,29 @@ async fn automatic_answer_does_not_replace_a_manual_cap_that_is_in_flight() {
     await_bounded(standby.wait_for_batch(batch_id)).await.unwrap();
     assert_buyer_books(&standby, 0, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_the_directory_starts_active_after_a_failback() {
+    let mut fixture = Fixture::start(9, create_parameters()).await;
+    let buyer = fixture.start_node(BUYER).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    let old_disk = fixture.disks[0].clone_image();
+    standby.promote().await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    assert_eq!(buyer.role(), NodeRole::Superseded);
+    buyer.promote().await.unwrap();
+    fixture.cut_power(buyer);
+    fixture.disks[0] = old_disk;
+    assert_eq!(fixture.start_node(BUYER).await.role(), NodeRole::Active);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K23")]
+async fn standby_on_a_copy_of_a_promoted_directory_does_not_take_over() {
+    let mut fixture = Fixture::start(10, create_parameters()).await;
+    let disk = MemoryFileSystem::new(9);
+    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
+    promoted.promote().await.unwrap();
+    let copy = start_standby(&mut fixture, &disk.clone_image(), UNLIMITED_FUNDING).await;
+    assert_eq!(copy.role(), NodeRole::Standby, "known issue K23");
+}

@@ -338,6 +338,43 @@ async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_that_crashed_just_after_an_answer_notices_that_a_restore_lost_it() {
+    for is_restarted_first in [false, true] {
+        let mut fixture = start_with_one_batch().await;
+        let buyer = fixture.start_node(BUYER).await;
+        let backup = back_up_after_batch(&mut fixture, &buyer).await;
+        buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap();
+        fixture.cut_power(buyer);
+        if is_restarted_first {
+            fixture.start_node(BUYER).await.shut_down().await;
+        }
+        restore_cluster(&mut fixture, backup);
+        let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        assert!(matches!(result, Err(MemberError::RolledBack(_))), "{is_restarted_first}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_notices_that_a_restore_lost_its_match_or_its_funding_stop() {
+    for is_match in [true, false] {
+        let mut fixture = start_with_one_batch().await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        wait_for_batches(&buyer, 1).await;
+        submit_trades(&seller, 0..1).await;
+        sleep(BATCH_INTERVAL).await;
+        let backup = back_up_one_replica(&mut fixture);
+        match is_match {
+            true => drop(submit_trades(&buyer, 0..1).await),
+            false => buyer.set_funding_enabled(false).await.unwrap(),
+        }
+        buyer.shut_down().await;
+        restore_cluster(&mut fixture, backup);
+        let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        assert!(matches!(result, Err(MemberError::RolledBack(_))), "{is_match}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rebuilt_node_restarts_if_its_last_batch_froze_between_the_fork_and_the_new_epoch() {
     let mut fixture = Fixture::start(14, create_parameters()).await;
     let buyer = fixture.start_node(BUYER).await;
@@ -392,6 +429,29 @@ async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_
         };
         assert!(matches!(error, MemberError::RolledBack(_)), "{error}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K38")]
+async fn command_from_before_a_restore_affects_no_other_trade_before_rules_4() {
+    let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
+    let mut fixture = Fixture::start_with_rules(14, parameters, 3).await;
+    let (buyer, seller) = (fixture.start_node(BUYER).await, fixture.connect(&get_bic(SELLER)));
+    let backup = back_up_after_batch(&mut fixture, &buyer).await;
+    let TradeAck::Accepted(trade) = submit_trades(&buyer, 0..1).await[0] else { panic!() };
+    fixture.set_isolated(BUYER, true);
+    let node = buyer.clone();
+    let cancellation =
+        tokio::spawn(async move { node.execute_command(Command::Cancel { trade }, None).await });
+    restore_cluster(&mut fixture, backup);
+    let other = create_trades(SELLER, 1..2)[0];
+    let group =
+        TradeGroup::pack(other.trade_date, [(other.trade_id.as_bytes(), other.terms)].into_iter());
+    seller.execute(&Command::SubmitTrades(group)).await.unwrap();
+    fixture.set_isolated(BUYER, false);
+    drop(await_bounded(cancellation).await);
+    let receipt = seller.execute(&Command::Cancel { trade }).await.unwrap();
+    assert_eq!(receipt, Receipt::Cancellation { is_complete: false }, "known issue K38");
 }
 
 #[tokio::test(start_paused = true)]

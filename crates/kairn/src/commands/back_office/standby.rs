@@ -17,6 +17,6 @@ pub async fn promote_node(client: &ApiClient, output: Output) -> anyhow::Result<
 
 pub async fn list_queued(client: &ApiClient, output: Output) -> anyhow::Result<()> {
     let page = client.list_queued().await?;
-    let text = String::from_utf8(format_trade_file(&page.trades))?;
+    let text = String::from_utf8(format_trade_file(&page))?;
     output.print(&page, || text)
 }

@@ -26,7 +26,8 @@ const MISSING_DATE_MESSAGE: &str = "the row has no trade_date; add that column, 
 
 #[derive(Debug, clap::Args)]
 pub struct SubmitArgs {
-    /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date
+    /// A CSV file with the columns trade_id, buyer, seller, isin, quantity, amount and trade_date.
+    /// That of `kairn queued` also has holds_conflicts
     file: PathBuf,
     /// The date of the rows without a trade_date. There is no default: a trade is identified by
     /// its date and id, so a file that is submitted again on another day must keep its date
@@ -68,8 +69,15 @@ pub async fn submit_trades(
     let parse_row = move |row: Row| parse_trade(row, &node.bic, default_date.as_ref());
     let Records { rows: trades, lines, totals } =
         file.read_records(&args.file_args, &node.currency, parse_row)?;
-    let request = client.submit_trades_with_flag(&trades, args.no_conflict_hold.then_some(false));
-    let results = request.await.context("not every row was answered; submit the file again")?;
+    let get_flag =
+        |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
+    let mut results = Vec::new();
+    for trades in trades.chunk_by(|left, right| get_flag(left) == get_flag(right)) {
+        let request = client.submit_trades_with_flag(trades, get_flag(&trades[0]));
+        results.append(
+            &mut request.await.context("not every row was answered; submit the file again")?,
+        );
+    }
 
     let mut report = SubmissionReport { totals, ..SubmissionReport::default() };
     for result in &results {
@@ -106,6 +114,8 @@ struct TradeRow {
     amount: U64,
     #[serde(skip)]
     trade_date: TradeDate,
+    #[serde(skip)]
+    holds_conflicts: Option<bool>,
     /// `None` if the member is no party, for which the node rejects the row.
     #[serde(skip)]
     direction: Option<Direction>,
@@ -118,11 +128,12 @@ fn serialize_trade_id<S: Serializer>(trade_id: &TradeId, serializer: S) -> Resul
 impl Record for TradeRow {
     const REQUIRED_COLUMNS: &[&str] =
         &["trade_id", "buyer", "seller", "isin", "quantity", "amount"];
-    const OPTIONAL_COLUMNS: &[&str] = &["trade_date"];
+    const OPTIONAL_COLUMNS: &[&str] = &["trade_date", "holds_conflicts"];
     const KEY_NAME: &str = "trade_id and trade_date";
 
+    /// The file of `kairn queued` lists submissions in their order, and a correction repeats its id.
     fn get_key(&self) -> Option<impl Eq + Hash> {
-        Some((self.trade_date, self.trade_id.as_bytes()))
+        self.holds_conflicts.is_none().then_some((self.trade_date, self.trade_id.as_bytes()))
     }
 
     fn get_terms(&self) -> Terms<'_> {
@@ -156,7 +167,14 @@ fn parse_trade(
     let direction = find_by_bic(own_bic, |bic| {
         (bic == buyer).then_some(Direction::Buy).or((bic == seller).then_some(Direction::Sell))
     });
+    let holds_conflicts = match row.get_text(7)? {
+        "" => None,
+        text => Some(text.to_ascii_lowercase().parse().map_err(|_| {
+            row.build_error(format!("holds_conflicts {text:?} is not true or false"))
+        })?),
+    };
     Ok(TradeRow {
+        holds_conflicts,
         trade_id,
         date_text,
         buyer: buyer.into(),

@@ -1,0 +1,144 @@
+//! Acts on the rows that wait for room in the ledger although they add no trade.
+//!
+//! Such a row has the date and id of a pending trade. If it conflicts, that trade must not settle
+//! meanwhile. If it matches, the trade's settlement may be what frees the quota.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_client::SubmitDelay;
+use kairn_protocol::{
+    Command, Instruction, RULES_5, Refusal, TradeNumber, limits::MAX_COMMAND_ITEMS,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use super::{CommandRequest, NewTrade, OutboxState, RowId, queue::unpack_trades};
+use crate::{
+    BookedTrade, Books, MemberError, context::Context, continuity::wait_for_network,
+    request_order::TradeSubject,
+};
+
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval is at least this many times as long as the last search took.
+const IDLE_TIME_FACTOR: u32 = 4;
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The books do not advance while this many trades are read.
+const TRADES_PER_READ: usize = 1 << 16;
+
+/// The pending trades that a row repeats, each with its own row if that row can hold it.
+type KnownTrades = FxHashMap<TradeSubject, Option<(TradeNumber, RowId)>>;
+
+pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberError> {
+    let mut interval = MIN_SEARCH_INTERVAL;
+    loop {
+        sleep(interval).await;
+        let Some(SubmitDelay::Refused(refusal @ (Refusal::PendingQuota | Refusal::BatchFull))) =
+            context.client.get_submit_delay()
+        else {
+            continue;
+        };
+        if !context.is_acting() || !context.role.get_state().has_rules_4() {
+            continue;
+        }
+        let start_time = Instant::now();
+        let rows =
+            Arc::new(context.outbox.read(|it| Vec::from_iter(it.unanswered.iter_ids().copied())));
+        let trades = find_known_trades(context, rows.clone()).await;
+        interval = MIN_SEARCH_INTERVAL.max(start_time.elapsed() * IDLE_TIME_FACTOR);
+        if trades.is_empty() {
+            continue;
+        }
+        let conflicts = list_conflicts(&rows, &trades);
+        if refusal == Refusal::PendingQuota {
+            hold_conflicts(context, &conflicts).await;
+        }
+        // Earlier rules refuse these rows too.
+        if wait_for_network(&context.client).await?.is_some_and(|it| it.rules_version >= RULES_5) {
+            // A full batch moves no row to a lane by itself, because it ends with the next close.
+            if refusal == Refusal::BatchFull && !conflicts.is_empty() {
+                context.outbox.update(OutboxState::split_main_groups);
+            }
+            send_ahead(context, trades.into_keys().collect()).await;
+        }
+    }
+}
+
+async fn find_known_trades(context: &Context, rows: Arc<Vec<RowId>>) -> KnownTrades {
+    let list_subjects = move || Arc::new(FxHashSet::from_iter(rows.iter().map(|id| id.subject)));
+    let subjects = context.disk.environment.run_blocking(list_subjects).await;
+    let (mut trades, mut cursor) = (KnownTrades::default(), Some(TradeNumber(0)));
+    while let Some(after) = cursor {
+        let subjects = subjects.clone();
+        let search = move |books: &Books| {
+            let (mut found, mut last_number) = (Vec::new(), None);
+            for pending in books.iter_pending(after).take(TRADES_PER_READ) {
+                let BookedTrade { number, trade_date, trade_id, terms, is_own_submission } =
+                    pending.trade;
+                let subject = TradeSubject::new(trade_date, &trade_id);
+                if subjects.contains(&subject) {
+                    let can_hold =
+                        !is_own_submission && !books.get_instructions(number).own.is_held;
+                    let row = RowId::new(&NewTrade { trade_date, trade_id, terms }, true);
+                    found.push((subject, can_hold.then_some((number, row))));
+                }
+                last_number = Some(number);
+            }
+            (found, last_number)
+        };
+        let (found, last_number) = context.read_books(search).await;
+        trades.extend(found);
+        cursor = last_number;
+    }
+    trades
+}
+
+/// Returns each row that the ledger will answer with a hold, and the trade that it holds.
+fn list_conflicts(rows: &[RowId], trades: &KnownTrades) -> Vec<(RowId, TradeNumber)> {
+    let conflicts = rows.iter().filter_map(|row| {
+        let (number, matching_row) = (*trades.get(&row.subject)?)?;
+        row.is_conflict_with(&matching_row).then_some((*row, number))
+    });
+    conflicts.collect()
+}
+
+async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
+    for conflicts in conflicts.chunks(MAX_COMMAND_ITEMS) {
+        let (reply, receiver) = oneshot::channel();
+        context.outbox.update(|state| {
+            // Once a row has its answer, the back office may have released the trade.
+            let unanswered = conflicts.iter().filter(|(row, _)| state.unanswered.has_row(row));
+            let trades = unanswered.map(|(_, number)| *number).collect();
+            let command = Command::Instruct { instruction: Instruction::Hold, trades };
+            let request = CommandRequest::in_epoch(&command, None, Some(context.history_epoch));
+            state.push_request(request.expect("trades has at most MAX_COMMAND_ITEMS"), reply);
+            // A row that is signed already would be superseded by the hold, and not report it.
+            state.start_fence();
+        });
+        // After a failure, the next search finds the trades again.
+        drop(receiver.await);
+    }
+}
+
+async fn send_ahead(context: &Context, subjects: FxHashSet<TradeSubject>) {
+    let mut chunks = context.outbox.read(|state| state.list_lane_chunks());
+    let select_chunks = move || {
+        let is_known =
+            |it: &NewTrade| subjects.contains(&TradeSubject::new(it.trade_date, &it.trade_id));
+        chunks.retain(|(_, chunk)| unpack_trades(&chunk.group).iter().any(is_known));
+        (chunks, subjects)
+    };
+    let (chunks, subjects) = context.disk.environment.run_blocking(select_chunks).await;
+    let deadline = Instant::now() + MIN_SEARCH_INTERVAL * 10;
+    for (counterparty, chunk) in chunks {
+        while !context.outbox.update(|it| it.send_rows_ahead((counterparty, chunk.id), &subjects)) {
+            // New conflicts must not wait for this.
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep(WINDOW_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Keeps the rows that a quota refuses from delaying the rows for other counterparties.
+//!
+//! The ledger refuses a whole group, and a refused group can still apply, because a gateway may send it
+//! again. So the outbox sends a `Fence`, and reads the stream up to it. The groups that have not applied
+//! by then never will, and their rows move to one *lane* per counterparty. Later rows for that counterparty
+//! queue behind them. A lane has one group in flight, which has one row after a refusal, and twice as many
+//! after each answer.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{Command, MemberId, Outcome, Receipt, RecordedCommand};
+use rustc_hash::FxHashSet;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    CommandRequest, NewTrade, OutboxState,
+    command::{Attempt, OpenCommand, Route},
+    queue::{Chunk, TradeQueue, unpack_trades},
+    record::{Record, StoredChunk},
+};
+use crate::{MemberError, request_order::TradeSubject};
+
+/// The most groups that are in flight outside the main queue's order, and not refused.
+const MAX_UNORDERED_GROUPS: usize = 64;
+/// A waiting row's record is written again once this many records follow it, so that those can be purged.
+const MIN_PINNED_RECORDS: u64 = 4096;
+
+pub(super) struct Lane {
+    /// Each of its chunks is stored.
+    pub queue: TradeQueue,
+    max_group_rows: usize,
+    has_open_group: bool,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self { queue: TradeQueue::default(), max_group_rows: 1, has_open_group: false }
+    }
+}
+
+/// A `Fence` that the stream has not shown yet. No group is sent meanwhile.
+pub(super) struct PendingFence {
+    min_sequence: u64,
+    /// A command without a caller is not signed again.
+    _reply: oneshot::Receiver<Result<Receipt, MemberError>>,
+}
+
+fn split_by_counterparty(trades: Vec<NewTrade>) -> BTreeMap<MemberId, Vec<NewTrade>> {
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    trades.into_iter().for_each(|it| parts.entry(it.terms.counterparty).or_default().push(it));
+    parts
+}
+
+impl OutboxState {
+    /// Takes the ledger's refusal, for lack of room, of the group with `sequence`.
+    pub(super) fn handle_refusal(&mut self, sequence: u64) {
+        let is_sent =
+            |open: &&mut OpenCommand| open.trade_count > 0 && open.attempt() == Attempt::Sending;
+        // Earlier rules have one quota for all counterparties.
+        let open = self.open.get_mut(&sequence).filter(is_sent).filter(|_| self.role.has_rules_4());
+        let Some(open) = open else { return };
+        open.is_refused = true;
+        if open.trade_count == 1 && matches!(open.route, Route::Lane(_)) {
+            return;
+        }
+        self.start_fence();
+    }
+
+    /// Moves the rows of the main queue's open groups to lanes.
+    pub(super) fn split_main_groups(&mut self) {
+        let groups =
+            self.open.values_mut().filter(|it| it.trade_count > 0 && it.route == Route::Main);
+        if groups.map(|group| group.is_refused = true).count() > 0 && self.fence.is_none() {
+            self.start_fence();
+        }
+    }
+
+    /// Makes the outbox sign the rows of every open group again, under higher sequences.
+    pub(super) fn start_fence(&mut self) {
+        if self.check_active().is_err() {
+            return;
+        }
+        for group in self.open.values_mut().filter(|open| open.trade_count > 0) {
+            group.set_attempt(Attempt::Suspended, &mut self.effects);
+        }
+        let request =
+            CommandRequest::in_epoch(&Command::Fence, None, Some(self.signer.history_epoch));
+        let (reply, _reply) = oneshot::channel();
+        self.fence = Some(PendingFence { min_sequence: self.next_sequence(), _reply });
+        self.push_request(request.expect("a fence has no fields"), reply);
+    }
+
+    /// If `recorded` is the pending fence, queues the rows of every open group again, in their order.
+    pub(super) fn finish_fence(&mut self, recorded: &RecordedCommand) {
+        let RecordedCommand { command, outcome, .. } = recorded;
+        let is_fence = |fence: &mut PendingFence| {
+            command.sequence >= fence.min_sequence
+                && matches!(outcome, Outcome::Applied(_))
+                && command.decode_command() == Ok(Command::Fence)
+        };
+        if self.fence.take_if(is_fence).is_none() {
+            return;
+        }
+        let groups = Vec::from_iter(self.open.extract_if(.., |_, open| open.trade_count > 0));
+        let last_refused =
+            groups.iter().rposition(|(_, it)| it.is_refused && it.route == Route::Main);
+        let mut chunks = Vec::new();
+        for (index, (_, open)) in groups.into_iter().enumerate() {
+            let trades = unpack_trades(&open.decode_group().expect("the command has trades"));
+            if open.route == Route::Main && Some(index) > last_refused {
+                chunks.push((None, self.store_chunk(&trades, open.holds_conflicts)));
+            } else {
+                for (counterparty, trades) in split_by_counterparty(trades) {
+                    chunks.push((
+                        Some(counterparty),
+                        self.store_chunk(&trades, open.holds_conflicts),
+                    ));
+                    if open.is_refused {
+                        self.lanes.entry(counterparty).or_default().max_group_rows = 1;
+                    }
+                }
+            }
+            self.records.append(Record::Completed {
+                id: open.stored.id,
+                batch_id: None,
+                request: None,
+            });
+        }
+        for (counterparty, chunk) in chunks.into_iter().rev() {
+            let lane = counterparty.map(|counterparty| self.lanes.entry(counterparty).or_default());
+            lane.map_or(&mut self.queue, |lane| &mut lane.queue).push_front(chunk, Instant::now());
+        }
+        self.lanes.retain(|_, lane| {
+            lane.has_open_group = false;
+            lane.queue.trade_count() > 0
+        });
+    }
+
+    fn store_chunk(&mut self, trades: &[NewTrade], holds_conflicts: bool) -> Chunk {
+        let mut chunk = Chunk::new(trades, holds_conflicts);
+        chunk.stored.first_sequence = self.next_sequence();
+        chunk.store(&mut self.records);
+        chunk
+    }
+
+    /// Moves the rows of `chunk` whose counterparty has a lane to that lane, and returns the others.
+    pub(super) fn route_rows(&mut self, chunk: Chunk, now: Instant) -> Option<Chunk> {
+        if self.lanes.is_empty() {
+            return Some(chunk);
+        }
+        let (trades, holds_conflicts) =
+            (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
+        let (routed, others): (_, Vec<_>) =
+            trades.into_iter().partition(|it| self.lanes.contains_key(&it.terms.counterparty));
+        for (counterparty, trades) in split_by_counterparty(routed) {
+            let chunk = self.store_chunk(&trades, holds_conflicts);
+            self.lanes.entry(counterparty).or_default().queue.push_chunk(chunk, now);
+        }
+        (!others.is_empty()).then(|| Chunk::new(&others, holds_conflicts))
+    }
+
+    fn has_room_for_unordered_group(&self) -> bool {
+        let unordered = self.open.values().filter(|it| it.route != Route::Main && !it.is_refused);
+        unordered.count() < MAX_UNORDERED_GROUPS && self.has_room(false)
+    }
+
+    /// Returns a lane whose next group can be sent now.
+    pub(super) fn find_due_lane(&self) -> Option<MemberId> {
+        let (counterparty, _) = self.lanes.iter().find(|(_, lane)| !lane.has_open_group)?;
+        self.has_room_for_unordered_group().then_some(*counterparty)
+    }
+
+    pub(super) fn send_lane_groups(&mut self) {
+        while let Some(counterparty) = self.find_due_lane() {
+            let lane = self.lanes.get_mut(&counterparty).expect("the lane is due");
+            lane.has_open_group = true;
+            let (chunk, sources) = lane.queue.take_rows(lane.max_group_rows);
+            self.send_group(chunk, Route::Lane(counterparty), false);
+            self.lanes
+                .get_mut(&counterparty)
+                .expect("the lane is due")
+                .queue
+                .store_sources(sources, &mut self.records);
+        }
+    }
+
+    /// Takes the answer to a lane's group. A lane that keeps up returns its rows to the main queue.
+    pub(super) fn advance_lane(&mut self, counterparty: MemberId) {
+        let Some(lane) = self.lanes.get_mut(&counterparty) else { return };
+        let (max_rows, row_count) = (self.windows.get_group_limit(), lane.queue.trade_count());
+        (lane.has_open_group, lane.max_group_rows) = (false, max_rows.min(2 * lane.max_group_rows));
+        if row_count == 0 || (lane.max_group_rows == max_rows && row_count <= max_rows) {
+            self.queue.prepend_queue(std::mem::take(&mut lane.queue));
+            self.lanes.remove(&counterparty);
+        }
+    }
+
+    /// Returns every lane's rows to the main queue.
+    pub(super) fn close_lanes(&mut self) {
+        self.fence = None;
+        self.open
+            .values_mut()
+            .for_each(|open| (open.route, open.is_refused) = (Route::Main, false));
+        for lane in std::mem::take(&mut self.lanes).into_values() {
+            self.queue.prepend_queue(lane.queue);
+        }
+    }
+
+    pub(super) fn list_lane_chunks(&self) -> Vec<(MemberId, StoredChunk)> {
+        let chunks = self.lanes.iter().flat_map(|(counterparty, lane)| {
+            lane.queue.chunks().iter().map(|chunk| (*counterparty, chunk.stored.clone()))
+        });
+        chunks.collect()
+    }
+
+    /// Sends the rows of one chunk of a lane that are among `subjects`, ahead of the lane's others.
+    /// Returns false if the windows have no room.
+    pub(super) fn send_rows_ahead(
+        &mut self,
+        (counterparty, chunk_id): (MemberId, u64),
+        subjects: &FxHashSet<TradeSubject>,
+    ) -> bool {
+        if !self.lanes.is_empty() && !self.has_room_for_unordered_group() {
+            return false;
+        }
+        let chunks = self.lanes.get(&counterparty).map(|lane| lane.queue.chunks());
+        let Some(chunk) = chunks.and_then(|it| it.iter().find(|chunk| chunk.stored.id == chunk_id))
+        else {
+            return true;
+        };
+        let (trades, holds_conflicts) =
+            (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
+        let (selected, others): (Vec<_>, Vec<_>) = (trades.into_iter())
+            .partition(|it| subjects.contains(&TradeSubject::new(it.trade_date, &it.trade_id)));
+        if !selected.is_empty() {
+            self.send_group(Chunk::new(&selected, holds_conflicts), Route::Ahead, false);
+            let lane = self.lanes.get_mut(&counterparty).expect("the lane has the chunk");
+            lane.queue.update_chunks(|chunk| {
+                if chunk.stored.id == chunk_id {
+                    chunk.replace_trades(&others, &mut self.records);
+                }
+            });
+            self.lanes.retain(|_, lane| lane.has_open_group || lane.queue.trade_count() > 0);
+        }
+        true
+    }
+
+    /// A quota can refuse a row for days, and the log is purged only up to its oldest needed record.
+    pub(super) fn renew_lane_records(&mut self) {
+        let chunk_count: usize = self.lanes.values().map(|lane| lane.queue.chunks().len()).sum();
+        let max_age = MIN_PINNED_RECORDS + 4 * chunk_count as u64;
+        let min_index = Some(self.records.end_index().saturating_sub(max_age));
+        for lane in self.lanes.values_mut() {
+            lane.queue.update_chunks(|chunk| {
+                if chunk.record_index < min_index {
+                    chunk.store(&mut self.records);
+                }
+            });
+        }
+        for open in self.open.values_mut().filter(|it| it.is_refused && it.record_index < min_index)
+        {
+            open.record_index = Some(self.records.append(Record::Signed(open.stored.clone())));
+        }
+    }
+}

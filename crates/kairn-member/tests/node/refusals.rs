@@ -1,0 +1,175 @@
+//! The outbox while the ledger refuses some of its rows.
+
+use std::time::Duration;
+
+use kairn_member::{MemberNode, NewTrade};
+use kairn_protocol::*;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+const THIRD_MEMBER: MemberId = MemberId(2);
+const PAIR_QUOTA: u64 = 1000;
+
+fn create_agreement(submitter: MemberId, limit: AgreementLimit) -> Command {
+    Command::SetAgreements(vec![Agreement { submitter, limit }])
+}
+
+/// Starts the buyer, and fills its quota with the seller, whose node does not run.
+async fn start_at_pair_quota(rules_version: u32) -> (Fixture, MemberNode) {
+    let parameters = Parameters { max_pending_trades: 4 * PAIR_QUOTA, ..create_parameters() };
+    let mut fixture = Fixture::start_with_rules(1, parameters, rules_version).await;
+    let admission = Command::AdmitMembers(vec![create_admission(THIRD_MEMBER)]);
+    fixture.connect("operator").execute(&admission).await.unwrap();
+    let agreement = create_agreement(BUYER, AgreementLimit::Unlimited);
+    fixture.connect(&get_bic(THIRD_MEMBER)).execute(&agreement).await.unwrap();
+    let buyer = fixture.start_node(BUYER).await;
+    submit_trades(&buyer, 0..PAIR_QUOTA).await;
+    (fixture, buyer)
+}
+
+fn create_third_member_trade(index: u64) -> NewTrade {
+    let mut trade = create_trades(BUYER, index..index + 1)[0];
+    trade.terms.counterparty = THIRD_MEMBER;
+    trade
+}
+
+async fn list_pending(node: &MemberNode, counterparty: MemberId) -> Vec<TradeId> {
+    let list = move |books: &kairn_member::Books| {
+        let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
+        trades.filter(|it| it.terms.counterparty == counterparty).map(|it| it.trade_id).collect()
+    };
+    node.read_books(list).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_beyond_a_pair_quota_delay_no_other_counterparty_and_keep_their_order() {
+    for (rules_version, is_restarted) in [(RULES_4, false), (RULES_VERSION, true)] {
+        let (mut fixture, mut buyer) = start_at_pair_quota(rules_version).await;
+        // Each submission shares its group with a refused row. Together they pass the sequence window.
+        let refused = create_trades(BUYER, 2000..2600);
+        for (index, trade) in (3000..).zip(&refused) {
+            buyer.submit_trades(vec![*trade]).await.unwrap();
+            let submission = buyer.submit_trades(vec![create_third_member_trade(index)]).await;
+            let acks = await_bounded(submission.unwrap().wait_for_acks()).await.unwrap();
+            assert!(matches!(acks[..], [TradeAck::Accepted(_)]), "{acks:?}");
+        }
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), refused);
+        if is_restarted {
+            sleep(BATCH_INTERVAL).await;
+            fixture.cut_power(buyer);
+            buyer = fixture.start_node(BUYER).await;
+            wait_for_batches(&buyer, 3).await;
+        }
+        let command = Command::SetParameters(create_parameters());
+        fixture.connect("operator").execute(&command).await.unwrap();
+        wait_for_batches(&buyer, 5).await;
+        let expected = Vec::from_iter(refused.iter().map(|trade| trade.trade_id));
+        assert_eq!(list_pending(&buyer, SELLER).await[PAIR_QUOTA as usize..], expected);
+        assert_eq!(list_pending(&buyer, THIRD_MEMBER).await.len(), refused.len());
+        assert_eq!(buyer.get_outbox_status().trade_count, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejection() {
+    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let (operator, replayer) = (fixture.connect("operator"), fixture.connect(&get_bic(BUYER)));
+    let create_suspension =
+        |is_suspended| Command::SetSuspended { member: THIRD_MEMBER, is_suspended };
+    operator.execute(&create_suspension(true)).await.unwrap();
+    sleep(BATCH_INTERVAL).await;
+    let sequence = replayer.get_identity().await.unwrap().next_sequence;
+    let trades = vec![create_trades(BUYER, 2000..2001)[0], create_third_member_trade(2001)];
+    buyer.submit_trades(trades.clone()).await.unwrap();
+    let repeat = buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
+    let rejection = TradeAck::Rejected(TradeRejection::MemberSuspended);
+    assert_eq!(await_bounded(repeat.wait_for_acks()).await.unwrap(), [rejection]);
+    operator.execute(&create_suspension(false)).await.unwrap();
+    operator.execute(&Command::SetParameters(create_parameters())).await.unwrap();
+    // A gateway can send the refused group again, under whichever sequence it had.
+    let rows = trades.iter().map(|trade| (trade.trade_id.as_bytes(), trade.terms));
+    let group = Command::SubmitTrades(TradeGroup::pack(trades[0].trade_date, rows));
+    let signer = Principal::Member(BUYER);
+    let copy = SignedCommand::sign(replayer.network_id(), signer, sequence, &group, replayer.key());
+    assert!(matches!(replayer.submit(copy).await.unwrap(), Outcome::Rejected(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn match_passes_the_rows_that_a_quota_refuses() {
+    let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+    buyer
+        .execute_command(create_agreement(SELLER, AgreementLimit::MatchedUnlimited), None)
+        .await
+        .unwrap();
+    buyer.submit_trades(create_trades(BUYER, 2000..2010)).await.unwrap();
+    let matches = buyer.submit_trades(create_trades(BUYER, 2010..2020)).await.unwrap();
+    wait_for_batches(&buyer, 2).await;
+    let seller = fixture.try_start_node(SELLER, Default::default(), None).await.unwrap();
+    submit_trades(&seller, 2010..2020).await;
+    let acks = await_bounded(matches.wait_for_acks()).await.unwrap();
+    assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Duplicate(_))), "{acks:?}");
+    assert_eq!(buyer.list_queued_trades().await.unwrap(), create_trades(BUYER, 2000..2010));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicting_row_holds_its_trade_while_it_waits_behind_a_refusal() {
+    for rules_version in [RULES_4, RULES_VERSION] {
+        let (mut fixture, buyer) = start_at_pair_quota(rules_version).await;
+        let seller = fixture.try_start_node(SELLER, Default::default(), None).await.unwrap();
+        let TradeAck::Accepted(trade) = submit_trades(&seller, 2001..2003).await[0] else {
+            panic!()
+        };
+        let mut trades = create_trades(BUYER, 2000..2003);
+        trades[1].terms.amount += 1;
+        let submission = buyer.submit_trades(trades[1..].to_vec()).await.unwrap();
+        buyer.submit_trades(trades[..1].to_vec()).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        let is_held = move |books: &kairn_member::Books| {
+            [trade, TradeNumber(trade.0 + 1)].map(|it| books.get_instructions(it).own.is_held)
+        };
+        assert_eq!(buyer.read_books(is_held).await, [true, false], "rules {rules_version}");
+        let command = Command::SetParameters(create_parameters());
+        fixture.connect("operator").execute(&command).await.unwrap();
+        let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
+        assert_eq!(acks[0], TradeAck::Rejected(TradeRejection::ConflictingTermsHeld));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_a_full_batch_refuses_keep_their_order() {
+    // Each group's back-off would have another phase at the close.
+    for delay_ms in (0..400).step_by(100) {
+        let parameters =
+            Parameters { max_batch_trades: 1, batch_interval_ms: 3000, ..create_parameters() };
+        let mut fixture = Fixture::start(2, parameters).await;
+        let buyer = fixture.start_node(BUYER).await;
+        wait_for_batches(&buyer, 1).await;
+        for index in 0..4 {
+            buyer.submit_trades(create_trades(BUYER, index..index + 1)).await.unwrap();
+            sleep(Duration::from_millis(150 + delay_ms)).await;
+        }
+        wait_for_batches(&buyer, 5).await;
+        let expected = Vec::from_iter(create_trades(BUYER, 0..4).iter().map(|it| it.trade_id));
+        assert_eq!(list_pending(&buyer, SELLER).await, expected, "{delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicting_row_passes_the_rows_that_a_full_batch_refuses() {
+    let parameters =
+        Parameters { max_batch_trades: 1, batch_interval_ms: 10_000, ..create_parameters() };
+    let mut fixture = Fixture::start(3, parameters).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 3..4).await[0] else { panic!() };
+    buyer.submit_trades(create_trades(BUYER, 0..3)).await.unwrap();
+    let mut conflict = create_trades(BUYER, 3..4);
+    conflict[0].terms.amount += 1;
+    let acks = buyer.submit_trades(conflict).await.unwrap().wait_for_acks().await.unwrap();
+    assert_eq!(acks, [TradeAck::Rejected(TradeRejection::ConflictingTermsHeld)]);
+    assert!(buyer.read_books(|books| books.list_calls().is_empty()).await);
+    assert!(buyer.read_books(|books| books.settled_batch()).await < trade.batch_id());
+    wait_for_batches(&buyer, 5).await;
+    assert_buyer_books(&buyer, 30, 1).await;
+}
