@@ -259,7 +259,10 @@ class Rehearsal:
         self.run_command("backup history-backup")
         name = "history/000000000002.chunk"
         for replica_id in self.replica_ids:
-            self.get_path(f"network/replicas/{replica_id}/data/{name}").unlink()
+            path = self.get_path(f"network/replicas/{replica_id}/data/{name}")
+            # A replica that has the file open could still copy it to the others.
+            path.write_bytes(b"")
+            path.unlink()
         self.wait_for_output("status", "no reachable replica has the history of")
         self.stop_replicas(1)
         target = self.get_path(f"network/replicas/1/data/{name}")
