@@ -320,7 +320,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_executable", type=Path, help="kairn of the previous release")
     parser.add_argument("new_executable", type=Path, help="kairn of the new release")
-    parser.add_argument("--rules", type=int, default=4, help="the rules version to activate")
+    parser.add_argument("--rules", type=int, default=5, help="the rules version to activate")
     parser.add_argument("--replicas", type=int, choices=(3, 5, 7), default=3)
     parser.add_argument(
         "--early-members",
