@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use kairn_consensus::{ConsensusConfig, is_snapshot_needed, is_snapshot_of_log};
 use kairn_platform::Environment;
-use kairn_protocol::{Genesis, ReplicaId};
+use kairn_protocol::{Genesis, ReplicaId, ReplicaStatus};
 use kairn_storage::{Manifest, SnapshotStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,9 +94,63 @@ impl SnapshotReplacement<'_> {
     }
 }
 
-/// A replica that lacks its snapshot too does not answer.
+/// Returns whether a majority runs with its state. A replica that lacks only its snapshot does not answer.
 fn has_majority(reports: &[PeerHealth]) -> bool {
-    reports.iter().map(|report| &report.status.voters).any(|voters| {
-        reports.iter().filter(|it| voters.contains(&it.status.replica)).count() > voters.len() / 2
+    let has_state = |status: &ReplicaStatus| !status.voters.is_empty() || status.snapshot_index > 0;
+    let statuses =
+        || reports.iter().map(|report| &report.status).filter(|status| has_state(status));
+    reports.iter().filter(|report| has_state(&report.status)).any(|report| {
+        // A rejoining replica reports no voters, and may be waiting for this one's answer.
+        let voters = match &report.status.voters[..] {
+            [] => report.replicas.iter().map(|replica| replica.id).collect(),
+            voters => voters.to_vec(),
+        };
+        statuses().filter(|status| voters.contains(&status.replica)).count() > voters.len() / 2
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{Digest, LogIndex, PublicKey, ReplicaInfo, ReplicaRole};
+
+    use super::*;
+
+    fn describe_rejoining_peer(id: u64, snapshot_index: LogIndex) -> PeerHealth {
+        let status = ReplicaStatus {
+            replica: ReplicaId(id),
+            role: ReplicaRole::Rejoining,
+            term: 1,
+            leader: None,
+            voters: Vec::new(),
+            is_serving: false,
+            applied_index: snapshot_index,
+            snapshot_index,
+            pipeline: Default::default(),
+            settled_digest: Digest::ZERO,
+            max_batches_in_flight: 0,
+            accepted_trade_count: 0,
+            settled_trade_count: 0,
+            cpu_time_ms: 0,
+            peak_rss_bytes: 0,
+            version: String::new(),
+        };
+        let describe_replica =
+            |id| ReplicaInfo { id: ReplicaId(id), key: PublicKey([0; 32]), address: String::new() };
+        let replicas = (1..=3).map(describe_replica).collect();
+        PeerHealth {
+            status,
+            is_disk_low: false,
+            retired: None,
+            replicas,
+            ack_counts: Default::default(),
+        }
+    }
+
+    #[test]
+    fn rejoining_peers_are_a_majority_unless_one_has_lost_its_disk() {
+        let is_majority = |second_index| {
+            has_majority(&[describe_rejoining_peer(1, 9), describe_rejoining_peer(2, second_index)])
+        };
+        assert_eq!([9, 0].map(is_majority), [true, false]);
+    }
 }
