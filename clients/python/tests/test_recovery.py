@@ -4,6 +4,9 @@ import os
 import shutil
 import signal
 import socket
+import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -48,12 +51,21 @@ def test_standby_takes_over_on_one_command(create_cluster, create_trade):
         assert second.get_balances().get_balance("EUR") == opening_balance - 120
 
 
+def wait_until_stopped(pid):
+    """On a busy host, threads keep running for a while after SIGSTOP is sent."""
+    for path in Path(f"/proc/{pid}/task").glob("*/status"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while "State:\tT" not in path.read_text():
+                time.sleep(0.01)
+
+
 def test_queued_trades_are_listed_during_an_outage(create_cluster, create_trade, tmp_path):
     trade, path = create_trade(trade_id='a,"b'), tmp_path / "queued.csv"
     with create_cluster().start_nodes() as cluster, cluster.connect_member(BUYER) as buyer:
         assert buyer.get_status().network_state == "running"
         os.kill(replica_pid := cluster.find_node_pid("replica.toml"), signal.SIGSTOP)
         try:
+            wait_until_stopped(replica_pid)
             with kairn.MemberClient(*cluster.read_endpoint(BUYER), timeout_seconds=1) as client:
                 for _ in range(2):
                     with pytest.raises(kairn.OutcomeUnknownError):
