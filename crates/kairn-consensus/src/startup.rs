@@ -44,7 +44,7 @@ impl Consensus {
     ///
     /// If the log is corrupt or starts after `restored`, the replica rejoins as after a lost disk.
     pub async fn start(
-        config: ConsensusConfig,
+        mut config: ConsensusConfig,
         environment: Environment,
         connector: Arc<dyn Connector>,
         peers: Arc<dyn Peers>,
@@ -59,6 +59,11 @@ impl Consensus {
         if let Some(log_id) = restored_log_id {
             log.reconcile_with_snapshot(log_id).await?;
         }
+        // A learner may have become a voter since this log was current.
+        let membership = log.lock_view().get_last_membership().cloned();
+        let membership = membership.or(restored.as_ref().map(|it| it.point.membership.clone()));
+        let learners = membership.iter().flat_map(|membership| &membership.learners);
+        config.seed_replicas.extend(learners.filter(|id| peers.get_endpoint(**id).is_some()));
         let rejoin = Rejoin::new(RejoinConfig {
             replica_id: config.replica_id,
             genesis_voters: config.genesis_voters.clone(),

@@ -173,7 +173,9 @@ pub(crate) async fn run_replica_with_console(
         );
     }
     consensus_config.sole_voter_delay = peer::SOLE_VOTER_DELAY;
-    consensus_config.seed_replicas = peers.list_peers().into_iter().collect();
+    consensus_config.seed_replicas = (peers.list_peers().into_iter())
+        .filter(|id| network.replicas.iter().any(|replica| replica.id == *id))
+        .collect();
     let restored = store.get_latest().as_ref().map(snapshot::describe_snapshot).transpose()?;
     if let Some(restored) = &restored {
         peers.set_voters(restored.point.get_voters());

@@ -63,14 +63,13 @@ pub(super) fn handle_growth_report(
     node: &Node,
     Certificate { result, attestations }: &Certificate,
 ) {
-    let is_unknown = |id: &ReplicaId| {
-        !node.peers.has_id(*id)
-            && !node.consensus.is_member(*id)
-            && !node.config.lost_replicas.contains(&id.0)
-    };
+    let is_forgotten =
+        |id: &ReplicaId| *id != node.id && !node.config.lost_replicas.contains(&id.0);
     let own_attestation = attestations.iter().find(|attestation| attestation.replica == node.id);
-    if let Some(replica) = result.next_signers.iter().map(|signer| signer.id).find(is_unknown)
+    if let Some(replica) = result.next_signers.iter().map(|signer| signer.id).find(is_forgotten)
         && node.consensus.is_sole_voter()
+        // With a peer, Rejoin waits for that one.
+        && node.peers.list_peers().is_empty()
         && result.network_id == node.network_id
         && result.context.unwrap_or_default().epoch >= node.consensus.get_vote_epoch()
         && own_attestation

@@ -230,13 +230,6 @@ impl PeerTable {
         self.state.read().replicas.values().any(|replica| replica.key == *key)
     }
 
-    /// Returns whether `id` is a replica's, even one that is blocked or removed.
-    pub fn has_id(&self, id: ReplicaId) -> bool {
-        let state = self.state.read();
-        state.replicas.contains_key(&id)
-            || state.directory.as_ref().is_some_and(|directory| directory.is_replica_removed(id))
-    }
-
     /// Returns the other replicas that have not been removed.
     pub fn list_peers(&self) -> Vec<ReplicaId> {
         let state = self.state.read();

@@ -114,3 +114,35 @@ async fn image_with_its_old_network_file_stops_before_it_serves() {
     let batch_id = fixture.purchase("later").await.batch_id();
     fixture.check_settled(FIRST, batch_id, 2).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_replica_rebuilds_after_the_second_was_replaced() {
+    let (mut fixture, _) = grow_network(0).await;
+    fixture.join_replica(ReplicaId(4)).await;
+    fixture.operator.execute(&Command::RemoveReplica { replica: ADDED[0] }).await.unwrap();
+    fixture.wait_for_status(ADDED[1], |status| status.confirms_removal(ADDED[0])).await;
+    fixture.cluster.config.replicas.retain(|replica| replica.id != ADDED[0]);
+    fixture.cluster.replace_disk(FIRST, None);
+    sleep_ms(2_000).await;
+    fixture.cluster.start_replica(FIRST);
+    fixture.wait_for_status(FIRST, |status| status.is_serving).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_only_the_snapshot_lists_is_awaited_until_it_is_removed() {
+    for is_removed in [false, true] {
+        let mut fixture = Fixture::start_network(RULES_VERSION, 1).await;
+        fixture.add_replica(ADDED[0]).await;
+        fixture.wait_for_status(FIRST, |status| status.snapshot_index > 0).await;
+        fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        if is_removed {
+            fixture.operator.execute(&Command::RemoveReplica { replica: ADDED[0] }).await.unwrap();
+        }
+        sleep_ms(1_000).await;
+        fixture.cluster.config.replicas.truncate(1);
+        fixture.cluster.kill_replica(FIRST);
+        fixture.cluster.start_replica(FIRST);
+        sleep_ms(10_000).await;
+        assert_eq!(fixture.is_serving(FIRST).await, is_removed);
+    }
+}

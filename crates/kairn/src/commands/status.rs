@@ -59,6 +59,9 @@ pub struct ReplicaEntry {
     #[serde(skip)]
     problems: Vec<Problem>,
     error: Option<String>,
+    /// Whether it has refused the network or the key.
+    #[serde(skip)]
+    is_refusing: bool,
 }
 
 impl NetworkStatus {
@@ -97,9 +100,19 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
         FuturesUnordered::from_iter(configured.iter().map(|it| resolve_address(&it.address)));
     let _ =
         tokio::time::timeout(LOOKUP_TIMEOUT, lookups.take(configured.len() / 2 + 1).count()).await;
-    // Without a majority, the replicas of the network file are shown.
     let replicas = match fetch_replicas(&client.with_timeout(REPLICA_TIMEOUT)).await {
-        Err(ClientError::Unavailable { .. }) => client.list_replicas(),
+        Err(ClientError::Unavailable { .. }) => {
+            // Without a majority, the replicas of the network file are shown.
+            let status = query_replicas(client, configured).await;
+            if !status.is_available && !status.replicas.iter().any(|replica| replica.is_refusing) {
+                return Ok(status);
+            }
+            // The first attempt was only slow.
+            match fetch_replicas(&client.with_timeout(REPLICA_TIMEOUT)).await {
+                Err(ClientError::Unavailable { .. }) => return Ok(status),
+                result => result?,
+            }
+        }
         result => result?,
     };
     Ok(query_replicas(client, replicas).await)
@@ -203,6 +216,10 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
             error => error.to_string(),
         }),
         address: replica.address,
+        is_refusing: matches!(
+            status,
+            Err(ClientError::WrongNetwork(_) | ClientError::UnknownKey(_))
+        ),
         status: status.ok(),
         problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },

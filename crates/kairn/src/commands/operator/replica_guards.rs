@@ -20,22 +20,36 @@ pub(super) struct ReplicaSet {
     pub replicas: Vec<ReplicaInfo>,
     pub status: NetworkStatus,
     view: ReplicaSetView,
+    /// No replica has answered `Query::ReplicaSet`.
+    is_outdated: bool,
 }
 
 impl ReplicaSet {
     /// Fails if the ledger cannot be read, because the network file may list other replicas.
     pub async fn fetch(client: &Client) -> anyhow::Result<Self> {
         let replicas = fetch_replicas(client).await?;
-        let view = match client.query(&Query::ReplicaSet).await {
-            Ok(Answer::ReplicaSet(view)) => view,
+        let (view, is_outdated) = match client.query(&Query::ReplicaSet).await {
+            Ok(Answer::ReplicaSet(view)) => (view, false),
             // Release 0.5.0 lacks the query. The signers are then taken to be the replicas.
             Ok(_) | Err(ClientError::InvalidRequest(_)) => {
                 let signers = Vec::from_iter(replicas.iter().map(|replica| replica.id));
-                ReplicaSetView { signer_sets: vec![signers], ..ReplicaSetView::default() }
+                (ReplicaSetView { signer_sets: vec![signers], ..ReplicaSetView::default() }, true)
             }
             Err(error) => return Err(error.into()),
         };
-        Ok(Self { status: query_replicas(client, replicas.clone()).await, replicas, view })
+        Ok(Self {
+            status: query_replicas(client, replicas.clone()).await,
+            replicas,
+            view,
+            is_outdated,
+        })
+    }
+
+    /// Returns whether the ledger has `new` instead of `old`. Release 0.5.0 lists no removed replica.
+    pub fn is_replaced(&self, old: ReplicaId, new: &ReplicaInfo) -> bool {
+        self.replicas.contains(new)
+            && self.replicas.iter().all(|replica| replica.id != old)
+            && (self.is_removed(old) || self.is_outdated)
     }
 
     pub fn is_removed(&self, id: ReplicaId) -> bool {

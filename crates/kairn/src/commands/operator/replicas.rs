@@ -109,7 +109,7 @@ async fn wait_for_removal(client: &Client, removed: ReplicaId) -> anyhow::Result
     tokio::time::timeout(REMOVAL_TIMEOUT, poll_replicas).await.ok().with_context(|| {
         format!(
             "replica {removed} was removed, but still votes after {REMOVAL_TIMEOUT:?}, so its key is \
-             still valid; keep it running, start the other replicas, and repeat this command"
+             still valid; keep it running, start the others and any added one, and repeat this command"
         )
     })?
 }
@@ -123,7 +123,7 @@ pub async fn replace_replica(
 ) -> anyhow::Result<()> {
     let (old, new) = (ReplicaId(old_id), args.to_replica_info());
     let set = ReplicaSet::fetch(client).await?;
-    if !(set.is_removed(old) && set.replicas.contains(&new)) {
+    if !set.is_replaced(old, &new) {
         let removed = Some(old).filter(|_| !set.is_removed(old));
         let resulting_count = args.guard.check_change(&set, removed, Some(&new))?;
         history_guard.check_removal(&set.status.replicas, old, resulting_count)?;
@@ -138,6 +138,9 @@ pub async fn replace_replica(
         if let Some(replica) = removed {
             client.execute_exclusively(&Command::RemoveReplica { replica }).await?;
         }
+        // A leader of release 0.5.0 drops no voter while an added replica has not joined. A forced
+        // removal may need the new replica instead, so the addition follows in any case.
+        let _ = wait_for_removal(client, old).await;
         let result = client.execute_exclusively(&Command::AddReplica(new)).await;
         result
             .with_context(|| format!("replica {old} was removed; repeat this command to finish"))?;
