@@ -122,7 +122,7 @@ async fn read_page(
 }
 
 /// An issuer pays against a redemption, so two replicas must give the same page.
-async fn read_confirmed_page(
+pub async fn read_confirmed_page(
     client: &Client,
     after_index: LogIndex,
 ) -> anyhow::Result<MovementPage> {

@@ -1,8 +1,8 @@
 //! Makes a reference apply once under rules 1 to 3, whose ledger stores no references.
 //!
-//! Each command is written here before it is sent. The journal holds no outcomes: sending a command
-//! again under its sequence gives the ledger's own answer, and applies it at most once. A command
-//! that must not apply any more is cancelled first, by consuming its sequence.
+//! Each command is written here before it is sent. The journal holds no outcomes. A repeat first
+//! cancels the earlier command, by consuming its sequence. If that is consumed already, sending the
+//! command again gives the ledger's own answer.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -13,8 +13,8 @@ use std::{
 };
 
 use anyhow::Context;
-use kairn_client::{ClientError, Directory};
-use kairn_protocol::{AssetId, Command, Deposit, MemberId, Receipt, ReferencedDeposit, Rejection};
+use kairn_client::{Client, ClientError, Directory};
+use kairn_protocol::{AssetId, Command, Deposit, MemberId, Outcome, ReferencedDeposit, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::session::ClientFactory;
@@ -59,6 +59,8 @@ pub(super) struct Journal {
     entries: Vec<Entry>,
     /// For each reference, the index of the last entry that has it, and its terms there.
     references: HashMap<String, (usize, Deposit)>,
+    /// Those of the entries that this run found not to have applied.
+    cancelled_sequences: Vec<u64>,
 }
 
 impl Journal {
@@ -80,7 +82,14 @@ impl Journal {
         let references = entries.iter().enumerate().flat_map(|(index, entry)| {
             entry.rows.iter().map(move |row| (row.reference.clone(), (index, row.deposit)))
         });
-        Ok(Self { file, directory, create_client, references: references.collect(), entries })
+        Ok(Self {
+            file,
+            directory,
+            create_client,
+            references: references.collect(),
+            entries,
+            cancelled_sequences: Vec::new(),
+        })
     }
 
     /// Durably records `rows`, and returns the command to send under `sequence`.
@@ -97,37 +106,28 @@ impl Journal {
     }
 
     /// Maps the index of each of `rows` that an earlier run's command credits to that command's
-    /// sequence. A command that had not applied, or that a restore lost, applies now if `rows`
-    /// repeats all of its rows. Otherwise it credits nothing.
+    /// sequence. A command that had not applied, or that a restore lost, is cancelled, and its
+    /// references are forgotten.
     pub(super) async fn find_credited_rows(
-        &self,
+        &mut self,
         rows: &[ReferencedDeposit],
     ) -> Result<BTreeMap<usize, u64>, ClientError> {
         let mut rows_by_entry = BTreeMap::<_, Vec<_>>::new();
         for (index, row) in rows.iter().enumerate() {
             if let Some((entry_index, deposit)) = self.references.get(&row.reference) {
-                rows_by_entry.entry(*entry_index).or_default().push((index, deposit));
+                rows_by_entry.entry(*entry_index).or_default().push((index, *deposit));
             }
         }
         let mut credited = BTreeMap::new();
         for (entry_index, earlier_rows) in rows_by_entry {
             let entry = &self.entries[entry_index];
-            // A restore that lost the registration of an id has also lost the later command.
-            if Names::from_rows(&self.directory, &entry.rows).as_ref() != Some(&entry.names) {
+            if !self.check_entry_applied(entry).await? {
+                self.cancelled_sequences.push(entry.sequence);
+                self.references.retain(|_, (index, _)| *index != entry_index);
                 continue;
             }
-            let is_fully_repeated = earlier_rows.len() == entry.rows.len()
-                && earlier_rows.iter().all(|(index, deposit)| rows[*index].deposit == **deposit);
-            if !is_fully_repeated && self.cancel_sequence(entry.sequence).await? {
-                continue;
-            }
-            match self.send_command(&entry.to_command(), entry.sequence).await {
-                Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => continue,
-                Err(ClientError::Rejected(rejection)) if rejection.is_recorded() => continue,
-                result => result?,
-            };
             for (index, deposit) in earlier_rows {
-                if rows[index].deposit != *deposit {
+                if rows[index].deposit != deposit {
                     let row = index as u32;
                     return Err(ClientError::Rejected(Rejection::ReferenceReused { row }));
                 }
@@ -137,19 +137,42 @@ impl Journal {
         Ok(credited)
     }
 
-    /// Consumes `sequence` with an empty deposit, so that a command that is still in flight under
-    /// it cannot apply. Returns `false` if a non-empty command had consumed it.
-    async fn cancel_sequence(&self, sequence: u64) -> Result<bool, ClientError> {
-        match self.send_command(&Command::Deposit(Vec::new()), sequence).await {
-            Err(ClientError::Rejected(Rejection::SequenceReused { .. })) => Ok(false),
-            Err(ClientError::Rejected(rejection)) if rejection.is_recorded() => Ok(true),
-            result => result.map(|_| true),
-        }
+    /// Returns the terms of each reference of an earlier run, unless its command is known not to apply.
+    pub(super) fn iter_deposits(&self) -> impl Iterator<Item = Deposit> {
+        self.references.values().map(|(_, deposit)| *deposit)
     }
 
-    /// Uses a new client. A reply names only its sequence, so a shared client could take the late
-    /// reply to a hedged copy of `command` for the outcome of its next command under `sequence`.
-    async fn send_command(&self, command: &Command, sequence: u64) -> Result<Receipt, ClientError> {
-        (self.create_client)().execute_with_sequence(command, sequence).await
+    pub(super) fn has_cancelled(&self, sequence: u64) -> bool {
+        self.cancelled_sequences.contains(&sequence)
+    }
+
+    /// After `false`, the command of `entry` cannot apply any more, even if it is still in flight.
+    async fn check_entry_applied(&self, entry: &Entry) -> Result<bool, ClientError> {
+        // A restore that lost the registration of an id has also lost the later command.
+        if Names::from_rows(&self.directory, &entry.rows).as_ref() != Some(&entry.names) {
+            return Ok(false);
+        }
+        for (command, is_entry) in
+            [(Command::Deposit(Vec::new()), false), (entry.to_command(), true)]
+        {
+            // Each needs a new client. A reply names only its sequence, so a shared client could take the
+            // late reply to a hedged copy of the first command for the outcome of the second.
+            let outcome =
+                (self.create_client)().submit_with_sequence(&command, entry.sequence).await?;
+            match outcome {
+                Outcome::Rejected(Rejection::SequenceReused { .. }) => {}
+                // A restore has lost it, together with the commands that brought its sequence in range.
+                Outcome::Rejected(Rejection::SequenceOutsideWindow { next_sequence })
+                    if next_sequence <= entry.sequence =>
+                {
+                    return Ok(false);
+                }
+                Outcome::Rejected(rejection) if rejection.is_recorded() => return Ok(false),
+                outcome => {
+                    return Client::convert_outcome(outcome, entry.sequence).map(|_| is_entry);
+                }
+            }
+        }
+        Ok(false)
     }
 }

@@ -3,12 +3,13 @@
 mod journal;
 mod rows;
 mod sender;
+mod unreferenced;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use kairn_client::{ClientError, DirectoryCache};
-use kairn_protocol::{Principal, Rejection, is_valid_isin, parse_deposit_reference};
+use kairn_protocol::{Principal, RULES_4, Rejection, is_valid_isin, parse_deposit_reference};
 use serde_json::json;
 
 use crate::{
@@ -45,6 +46,9 @@ pub struct DepositArgs {
     /// Repeat an earlier deposit whose outcome was unknown, and report that outcome
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 63))]
     sequence: Option<u64>,
+    /// Credit a new reference even if it equals a deposit from before rules 4 that is not in the journal
+    #[arg(long)]
+    new: bool,
     /// The file that stores the references until rules 4 are active [default: beside the key]
     #[arg(long, env = "KAIRN_DEPOSIT_JOURNAL", value_name = "FILE")]
     journal: Option<PathBuf>,
@@ -104,6 +108,8 @@ async fn apply_deposits(args: DepositArgs, output: Output) -> anyhow::Result<()>
     let journal_file = args.journal.unwrap_or_else(|| key_file.with_file_name(journal_name));
     let mut sender = Sender::new(&client, directory.clone(), create_client, &journal_file).await?;
     sender.is_identified_by_sequence = args.sequence.is_some() && !has_references;
+    sender.refuses_possible_repeats =
+        !args.new && args.session.network.load_network()?.genesis.rules_version < RULES_4;
     let command_count = deposits.len().div_ceil(sender.get_rows_per_command());
     let sequence = match args.sequence {
         Some(sequence) => sequence,

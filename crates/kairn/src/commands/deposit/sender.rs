@@ -2,15 +2,18 @@
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use kairn_client::{Client, ClientError, Directory};
 use kairn_protocol::{
     Command, Outcome, RULES_4, Receipt, ReferencedDeposit, Rejection,
     limits::{MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_DEPOSIT_REFERENCE_BYTES},
 };
 
-use super::journal::Journal;
-use crate::session::{ClientFactory, find_network_view};
+use super::{journal::Journal, unreferenced::UnreferencedDeposits};
+use crate::{
+    exit::DefiniteFailure,
+    session::{ClientFactory, find_network_view},
+};
 
 /// The other fields of a row take fewer bytes than the longest reference.
 const MAX_REFERENCED_ROWS: usize = MAX_COMMAND_BYTES / (2 * MAX_DEPOSIT_REFERENCE_BYTES);
@@ -24,6 +27,11 @@ pub(super) struct Sender<'a> {
     first_free_sequence: u64,
     /// Whether only `--sequence` says which earlier deposit this one repeats.
     pub(super) is_identified_by_sequence: bool,
+    /// Whether to refuse a row that may repeat a deposit whose reference neither the ledger nor the
+    /// journal has.
+    pub(super) refuses_possible_repeats: bool,
+    /// Read once, before this run's first command.
+    unreferenced: Option<UnreferencedDeposits>,
     /// The number of leading rows that are known to be credited, now or earlier.
     pub(super) finished_count: usize,
     /// The indexes of the rows that had been credited earlier.
@@ -52,6 +60,8 @@ impl<'a> Sender<'a> {
             journal,
             first_free_sequence: client.get_identity().await?.next_sequence,
             is_identified_by_sequence: false,
+            refuses_possible_repeats: false,
+            unreferenced: None,
             finished_count: 0,
             duplicate_indexes: Vec::new(),
         })
@@ -77,6 +87,29 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
+    async fn check_rows_are_new(&mut self, rows: &[ReferencedDeposit]) -> anyhow::Result<()> {
+        const ADVICE: &str = "check `kairn movements`, and if it is a further deposit, pass --new";
+        let unreferenced =
+            match &mut self.unreferenced {
+                Some(deposits) => deposits,
+                empty => empty.insert(UnreferencedDeposits::read(self.client).await.with_context(
+                    || format!("cannot compare the deposit with those before rules 4; {ADVICE}"),
+                )?),
+            };
+        let known = self.journal.iter().flat_map(Journal::iter_deposits);
+        if let Some(index) =
+            unreferenced.find_possible_repeat(rows.iter().map(|it| it.deposit), known)
+        {
+            bail!(DefiniteFailure(format!(
+                "stopped after {} rows: the member, asset and amount of {:?} equal those of a deposit \
+                 that was credited before rules 4, and whose reference is not in this machine's \
+                 journal, so it may be a repeat; {ADVICE}",
+                self.finished_count, rows[index].reference
+            )));
+        }
+        Ok(())
+    }
+
     /// The ledger's references make a new sequence safe.
     fn may_change_sequence(&self, rejection: &Rejection) -> bool {
         self.has_ledger_references
@@ -93,7 +126,7 @@ impl<'a> Sender<'a> {
         chunk: &[ReferencedDeposit],
         sequence: u64,
     ) -> anyhow::Result<Vec<usize>> {
-        let credited = match &self.journal {
+        let credited = match &mut self.journal {
             Some(journal) => journal.find_credited_rows(chunk).await?,
             None => Default::default(),
         };
@@ -105,7 +138,17 @@ impl<'a> Sender<'a> {
         if indexes.is_empty() {
             return Ok(duplicates);
         }
-        let rows = indexes.iter().map(|index| chunk[*index].clone()).collect();
+        let rows: Vec<_> = indexes.iter().map(|index| chunk[*index].clone()).collect();
+        if self.refuses_possible_repeats {
+            self.check_rows_are_new(&rows).await?;
+        }
+        // The look-up in the journal may have cancelled this sequence.
+        let sequence = match &self.journal {
+            Some(journal) if journal.has_cancelled(sequence) => {
+                self.client.reserve_sequences(1).await?
+            }
+            _ => sequence,
+        };
         let command = match self.journal.as_mut().filter(|_| !self.has_ledger_references) {
             Some(journal) => {
                 journal.append_entry(sequence, rows).context("cannot write the deposit journal")?

@@ -108,6 +108,45 @@ fn a_reference_survives_a_torn_journal_and_the_activation_of_rules_4() {
 }
 
 #[test]
+fn a_repeat_without_the_journal_is_refused_before_and_after_the_activation_of_rules_4() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let deposit = format!("deposit {BUYER} EUR 5 --reference");
+    workspace.get_text(&format!("{deposit} R1 --journal journal"));
+    workspace.expect_error(&format!("{deposit} R1 --journal other"), 1, "may be a repeat");
+    // This machine's command was never sent, and the other machine has repeated it.
+    append_unsent_entry(&workspace);
+    workspace.get_text(&format!("{deposit} R2 --journal other --new"));
+    workspace.expect_error(&format!("{deposit} R2 --journal journal"), 1, "may be a repeat");
+
+    workspace.wait_until("operator activate-rules 4", |_| true);
+    workspace.start_batches();
+    workspace.wait_until("batch", |batch| batch["certificate"]["result"]["rules_version"] == 4);
+    workspace.expect_error(&format!("{deposit} R1 --journal third"), 1, "may be a repeat");
+    for expected_count in [1, 0] {
+        let result = workspace.get_json(&format!("{deposit} R3 --journal third --new"));
+        assert_eq!(result["deposit_count"], expected_count);
+    }
+    assert_buyer_cash(&workspace, 10_015);
+}
+
+#[test]
+fn a_repeat_finishes_although_its_sequence_is_outside_the_window() {
+    let far_sequence = 1u64 << 40;
+    let workspace = Workspace::start_trading_network("");
+    workspace.get_text(&format!("deposit {BUYER} EUR 5 --reference R1 --sequence {far_sequence}"));
+    assert_buyer_cash(&workspace, 10_005);
+
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let deposit = format!("deposit {BUYER} EUR 5 --reference R1 --journal journal");
+    // The journal then has an entry like one that a restore lost, after many others.
+    workspace.expect_error(&format!("{deposit} --sequence {far_sequence}"), 3, "unknown");
+    for expected_count in [1, 0] {
+        assert_eq!(workspace.get_json(&deposit)["deposit_count"], expected_count);
+    }
+    assert_buyer_cash(&workspace, 10_005);
+}
+
+#[test]
 fn an_unsent_journal_entry_is_not_confused_with_an_equal_deposit() {
     let workspace = Workspace::start_trading_network_with_rules(3);
     let run_deposit = |reference: &str| {
