@@ -55,6 +55,8 @@ pub struct EventStream {
     oversized_cursor: Option<LogIndex>,
     /// The replica of the last page.
     pub(crate) last_replica: Option<ReplicaId>,
+    /// See [`Self::expect_index`].
+    expected_index: LogIndex,
 }
 
 struct Subscription {
@@ -65,6 +67,8 @@ struct Subscription {
     source: PageSource,
     /// Kept across cancelled calls, so that a caller's `select!` does not hide silence.
     deadline: Option<Instant>,
+    /// When the first heartbeat since the last progress arrived, if the stream expects events.
+    stall_start: Option<Instant>,
 }
 
 enum PageSource {
@@ -85,6 +89,7 @@ impl EventStream {
             fallback_end: None,
             oversized_cursor: None,
             last_replica: None,
+            expected_index: 0,
         }
     }
 
@@ -97,6 +102,12 @@ impl EventStream {
     /// member that has caught up; old history comes from a replica.
     pub fn allow_gateways(&mut self, is_allowed: bool) {
         self.is_gateway_allowed = is_allowed && self.excluded.or(self.client.target).is_none();
+    }
+
+    /// Tells the stream that the log has reached `log_index`. Until the cursor has too, it leaves a
+    /// server that sends only heartbeats, as one does whose disk hangs.
+    pub fn expect_index(&mut self, log_index: LogIndex) {
+        self.expected_index = log_index;
     }
 
     /// Returns the log index through which pages have been delivered.
@@ -125,8 +136,12 @@ impl EventStream {
     pub async fn next_page(&mut self) -> Result<EventPage, ClientError> {
         loop {
             let timeout = SILENCE_TIMEOUT * self.timeout_factor;
+            let (cursor, is_behind) = (self.cursor, self.cursor < self.expected_index);
             let subscription = self.get_subscription().await?;
-            let result = subscription.receive_page(timeout).await;
+            let result = subscription.receive_page(timeout).await.and_then(|page| {
+                subscription.check_progress(is_behind && page.through_index <= cursor, timeout)?;
+                Ok(page)
+            });
             let server = subscription.server.clone();
             match result.and_then(|page| self.check_page(&server, page)) {
                 Ok(page) => {
@@ -211,7 +226,7 @@ impl EventStream {
         };
         let pages = call.map_ok(tonic::Response::into_inner).try_flatten_stream().boxed();
         let preference = server.get_preference().ignore_failure();
-        Subscription { server, preference, pages, source, deadline: None }
+        Subscription { server, preference, pages, source, deadline: None, stall_start: None }
     }
 
     fn check_page(&self, server: &Server, page: EventPage) -> Result<EventPage, Status> {
@@ -234,6 +249,16 @@ impl EventStream {
 }
 
 impl Subscription {
+    fn check_progress(&mut self, is_stalled: bool, timeout: Duration) -> Result<(), Status> {
+        self.stall_start = is_stalled.then(|| self.stall_start.unwrap_or_else(Instant::now));
+        match self.stall_start {
+            Some(start) if start.elapsed() >= timeout => {
+                Err(Status::deadline_exceeded("no progress"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn receive_page(&mut self, timeout: Duration) -> Result<EventPage, Status> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
         let page = tokio::select! {

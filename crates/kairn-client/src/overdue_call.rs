@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use kairn_protocol::{BatchId, ReplicaId};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures::{StreamExt, stream::FuturesUnordered};
+use kairn_protocol::{BatchId, ReplicaId, ReplicaStatus};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::EventStream;
+use crate::{Client, EventStream};
 
 /// The time after a batch's close at which a replica is first asked for it.
 /// Later checks are a quarter of the lateness apart, so a late batch is found within its funding timeout.
@@ -15,6 +16,51 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_DELIVERY_TIME: Duration = Duration::from_millis(500);
 /// The answer waits for the replica's netting.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the schedule is read before a close, which the operator can move forward.
+const SCHEDULE_POLL_INTERVAL: Duration = Duration::from_millis(700);
+/// The time after which a further replica is asked for its status.
+const PROBE_DELAY: Duration = Duration::from_millis(150);
+
+/// Returns the first replica other than `source` that tells its status. A silent one would use up the
+/// funding timeout, so the next is asked after a short delay.
+async fn probe_replicas(
+    client: &Client,
+    source: Option<ReplicaId>,
+) -> Option<(ReplicaId, ReplicaStatus)> {
+    let replicas = client.shared.servers.rank_replicas().into_iter();
+    let ids = replicas.filter_map(|it| it.id.to_replica()).filter(|id| Some(*id) != source);
+    let probes = FuturesUnordered::from_iter(ids.zip(0..).map(|(id, index)| async move {
+        sleep(PROBE_DELAY * index).await;
+        let status = client.with_replica(id).get_status().await.ok()?;
+        status.is_serving.then_some((id, status))
+    }));
+    probes.filter_map(std::future::ready).next().await
+}
+
+/// Waits until `due_time`, or an earlier close of the batch after `batch_id`, and returns that time.
+async fn wait_for_close(
+    client: &Client,
+    source: Option<ReplicaId>,
+    batch_id: BatchId,
+    mut due_time: Instant,
+) -> Instant {
+    while Instant::now() + SCHEDULE_POLL_INTERVAL < due_time {
+        sleep(SCHEDULE_POLL_INTERVAL).await;
+        let probe = timeout_at(due_time, probe_replicas(client, source)).await;
+        let Ok(Some((_, ReplicaStatus { pipeline, .. }))) = probe else { continue };
+        if pipeline.last_frozen > batch_id {
+            return Instant::now();
+        } else if let Some(close_ms) = pipeline.next_close_ms
+            && let Some(remaining_ms) =
+                close_ms.checked_sub(client.shared.servers.environment.get_time_ms())
+        {
+            let remaining = due_time.duration_since(Instant::now());
+            due_time = Instant::now() + remaining.min(Duration::from_millis(remaining_ms));
+        }
+    }
+    sleep_until(due_time).await;
+    due_time
+}
 
 impl EventStream {
     /// Returns a future that completes if another replica has the funding call after that of `batch_id`,
@@ -27,7 +73,7 @@ impl EventStream {
         batch_id: BatchId,
         close_time_ms: Option<u64>,
     ) -> impl Future<Output = ReplicaId> + Send + use<> {
-        let (client, source) = (self.client.clone(), self.last_replica);
+        let (client, source) = (self.client.with_timeout(QUERY_TIMEOUT), self.last_replica);
         async move {
             let servers = &client.shared.servers;
             let interval_ms = servers.topology.batch_interval_ms();
@@ -38,29 +84,33 @@ impl EventStream {
             };
             let expected_ms =
                 close_time_ms.map_or(0, |time_ms| time_ms.saturating_add(interval_ms));
-            let mut due_time = compute_due_time(expected_ms, interval_ms);
+            let due_time = compute_due_time(expected_ms, interval_ms);
+            let mut due_time = wait_for_close(&client, source, batch_id, due_time).await;
             sleep_until(due_time + FIRST_CHECK_DELAY).await;
             loop {
-                let replicas = servers.rank_replicas().into_iter();
-                let mut replicas = replicas.filter_map(|it| Some((it.id.to_replica()?, it)));
-                if let Some((id, replica)) = replicas.find(|(id, _)| Some(*id) != source) {
-                    let client = client.with_replica(id).with_timeout(QUERY_TIMEOUT);
-                    match client.get_batch(batch_id.next()).await {
+                if let Some((id, status)) = probe_replicas(&client, source).await {
+                    let scheduled_ms = status.pipeline.next_close_ms.unwrap_or(u64::MAX);
+                    match client.with_replica(id).get_batch(batch_id.next()).await {
                         Ok(Some(_)) => {
                             sleep(due_time.elapsed().min(MAX_DELIVERY_TIME)).await;
+                            // The answer must not go to a replica that is silent too.
+                            let better = servers.rank_replicas().into_iter();
+                            let better = better.take_while(|it| it.id.to_replica() != Some(id));
+                            better.for_each(|replica| replica.record_slow_reply());
                             return id;
                         }
-                        Ok(None) => {
-                            if let Ok(status) = client.get_status().await
-                                && let scheduled_ms =
-                                    status.pipeline.next_close_ms.unwrap_or(u64::MAX)
-                                && scheduled_ms > expected_ms.max(servers.environment.get_time_ms())
-                            {
-                                due_time = compute_due_time(scheduled_ms, interval_ms / 2);
-                                sleep_until(due_time).await;
-                            }
+                        Ok(None)
+                            if scheduled_ms
+                                > expected_ms.max(servers.environment.get_time_ms()) =>
+                        {
+                            let scheduled_time = compute_due_time(scheduled_ms, interval_ms / 2);
+                            due_time =
+                                wait_for_close(&client, source, batch_id, scheduled_time).await;
                         }
-                        Err(_) => servers.record_unavailable(&replica),
+                        Ok(None) => {}
+                        Err(_) => {
+                            _ = servers.get_replica(id).map(|it| servers.record_unavailable(&it))
+                        }
                     }
                 }
                 sleep((due_time.elapsed() / 4).clamp(FIRST_CHECK_DELAY, MAX_CHECK_INTERVAL)).await;

@@ -14,7 +14,11 @@ pub async fn read_confirmed_page(
     after_index: LogIndex,
     max_index: LogIndex,
 ) -> Result<EventPage, ClientError> {
-    let subscribe = || client.subscribe(member.into(), after_index);
+    let subscribe = || {
+        let mut stream = client.subscribe(member.into(), after_index);
+        stream.expect_index(max_index);
+        stream
+    };
     let mut stream = subscribe();
     let page = loop {
         let page = truncate_page(stream.next_page().await?, max_index);

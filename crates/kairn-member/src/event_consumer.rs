@@ -40,6 +40,7 @@ pub(crate) async fn consume_events(
     loop {
         let progress = *context.progress.borrow();
         stream.allow_gateways(progress.is_current());
+        stream.expect_index(progress.current_index);
         if progress.is_current() {
             // The books of a new member do not show the batches before its admission.
             let settled_batch =

@@ -64,3 +64,17 @@ async fn reports_a_stream_that_the_client_may_not_read() {
     let result = fixture.create_client().subscribe(StreamId(7), 0).next_page().await;
     assert!(matches!(result, Err(ClientError::PermissionDenied(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_replica_that_sends_only_heartbeats_before_the_expected_index() {
+    let fixture = Fixture::start().await;
+    fixture.state.lock().last_log_index = 10;
+    let client = fixture.create_client();
+    let stalled = client.subscribe(StreamId::NETWORK, 0).next_page().await.unwrap().replica;
+    fixture.state.lock().stalled_replicas.insert(stalled);
+    let mut stream = client.subscribe(StreamId::NETWORK, 0);
+    assert!(timeout(Duration::from_secs(60), stream.next_page()).await.is_err());
+    stream.expect_index(10);
+    let page = timeout(Duration::from_secs(10), stream.next_page()).await.unwrap().unwrap();
+    assert_ne!(page.replica, stalled);
+}

@@ -39,6 +39,8 @@ pub struct SharedState {
     /// The role of every client. The default is an issuer.
     pub principal: Option<Principal>,
     pub history_epoch: HistoryEpoch,
+    /// Replicas whose event streams have only heartbeats.
+    pub stalled_replicas: BTreeSet<ReplicaId>,
 }
 
 #[derive(Clone)]
@@ -150,8 +152,9 @@ impl Settlement for ScriptedReplica {
     ) -> Result<Response<Self::SubscribeStream>, Status> {
         self.check_failure()?;
         let (state, mut cursor) = (self.state.clone(), request.get_ref().after_index);
+        let page_length = if state.lock().stalled_replicas.contains(&self.id) { 0 } else { 3 };
         let pages = create_heartbeats().map(move |_| {
-            let through_index = state.lock().last_log_index.min(cursor + 3);
+            let through_index = state.lock().last_log_index.min(cursor + page_length);
             let frames = (cursor + 1..=through_index).map(|index| index as u8).collect();
             cursor = through_index;
             Ok(EventPage { through_index, frames, seal: None })

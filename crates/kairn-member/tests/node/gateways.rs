@@ -208,6 +208,41 @@ async fn member_reads_a_postponed_call_from_a_replica_if_every_gateway_is_late()
 }
 
 #[tokio::test(start_paused = true)]
+async fn member_funds_a_close_that_was_moved_forward_although_its_gateway_is_silent() {
+    let network = Network::start(&[1]).await;
+    let parameters = Parameters { batch_interval_ms: 10_000, ..Parameters::default() };
+    network.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    for _ in 0..4 {
+        wait_for_batches(&network.buyer, 1).await;
+    }
+    let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else { panic!() };
+    let first_close_ms = (network.fixture.cluster.wall_clock)() + 1_000;
+    network.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    sleep(Duration::from_millis(950)).await;
+    network.fixture.cluster.network.set_host_isolated(&get_host(GatewayId(1)), true);
+    await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+    assert_buyer_books(&network.buyer, 10, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_funds_although_its_gateways_and_any_replica_go_silent_before_the_close() {
+    for replica in (1..=3).map(ReplicaId) {
+        let network = Network::start(&[1; 2]).await;
+        let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else {
+            panic!()
+        };
+        let close_ms = network.operator.get_status().await.unwrap().pipeline.next_close_ms.unwrap();
+        sleep(Duration::from_millis(close_ms - 100 - (network.fixture.cluster.wall_clock)())).await;
+        let hosts = network.gateways.iter().map(|gateway| get_host(gateway.info.id));
+        for host in hosts.chain([get_replica_host(replica)]) {
+            network.fixture.cluster.network.set_link_blocked(&host, &get_bic(BUYER), true);
+        }
+        await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
+        assert_buyer_books(&network.buyer, 10, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn member_reads_an_overdue_call_from_another_replica() {
     let network = Network::start(&[]).await;
     for (index, replica) in (0..).zip(network.buyer.client().list_replicas()) {
