@@ -11,7 +11,7 @@ use kairn_protocol::{
 use crate::{
     MemberError, Rollback,
     context::{Context, Progress},
-    disk::{Disk, ValueFile},
+    disk::ValueFile,
     signers::SignerHistory,
 };
 
@@ -63,17 +63,33 @@ pub(crate) fn check_epoch(
 
 /// Records that the trades which the outbox takes from now on have the ids of `epoch`. It fails if
 /// it has unanswered trades of another one.
-pub(crate) fn store_outbox_epoch(
-    disk: &Disk,
-    epoch: HistoryEpochId,
+pub(crate) async fn store_outbox_epoch(
+    context: &Context,
+    epoch: HistoryEpoch,
     has_unanswered_trades: bool,
 ) -> Result<(), MemberError> {
-    let file = ValueFile::new("history-epoch", b"KAIRNMHE");
-    match disk.read::<HistoryEpochId>(&file)?.unwrap_or_default() {
-        stored if stored == epoch => Ok(()),
-        stored if has_unanswered_trades => Err(Rollback::StaleDirectory(stored).into()),
-        _ => disk.write(&file, &epoch),
+    let get_file = || ValueFile::new("history-epoch", b"KAIRNMHE");
+    let stored = context.disk.run(move |disk| disk.read::<HistoryEpochId>(&get_file())).await?;
+    if stored.unwrap_or_default() == epoch.id {
+        return Ok(());
     }
+    // Release 0.4.0 wrote no such file, in any epoch.
+    if has_unanswered_trades && (stored.is_some() || !has_read_epoch(context, epoch).await?) {
+        return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
+    }
+    context.disk.run(move |disk| disk.write(&get_file(), &epoch.id)).await
+}
+
+/// Returns whether the member holds the certificate of a batch that settled in `epoch`, the current one.
+async fn has_read_epoch(context: &Context, epoch: HistoryEpoch) -> Result<bool, MemberError> {
+    let held = context.progress.borrow().held;
+    if held.batch_id <= epoch.last_settled {
+        return Ok(false);
+    }
+    let batch = retry_query(|| context.client.get_batch(held.batch_id)).await?;
+    let Some(certificate) = batch.and_then(|batch| batch.certificate) else { return Ok(false) };
+    let digest = context.books.read().await.checkpoint().signers.verify(&certificate);
+    Ok(digest.is_ok_and(|digest| digest == held.digest))
 }
 
 /// Compares the linearizable `identity` with what the member held before it asked.

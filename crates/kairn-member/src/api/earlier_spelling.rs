@@ -25,21 +25,20 @@ impl SpellingLookup {
         Self { remaining_time: LOOKUP_TIMEOUT }
     }
 
-    /// Returns those of `candidates`, each with the index of its row, that the network has under
-    /// that spelling. Submitting one gives `duplicate` or a conflict. A row that was not looked up in
-    /// time keeps its reason, which tells the caller to look it up.
+    /// Returns the answer for each of `candidates` that was looked up in time, with the index of its row:
+    /// the trade, if the network has it under that spelling. Submitting it gives `duplicate` or a conflict.
     pub async fn find_repeats(
         &mut self,
         node: &MemberNode,
         candidates: Vec<(usize, NewTrade)>,
-    ) -> Vec<(usize, NewTrade)> {
+    ) -> Vec<(usize, Option<NewTrade>)> {
         if candidates.is_empty() || self.remaining_time.is_zero() {
             return Vec::new();
         }
         let start = Instant::now();
         let queries = stream::iter(candidates).map(|(index, trade)| async move {
             let view = node.client().get_trade(trade.trade_date, trade.trade_id).await;
-            view.ok()?.map(|_| (index, trade))
+            Some((index, view.ok()?.map(|_| trade)))
         });
         let answers = queries.buffer_unordered(MAX_CONCURRENT_QUERIES);
         let repeats: Vec<_> =

@@ -11,7 +11,8 @@ use axum::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date, parse_trade_id,
+    RULES_4, Side, TradeAck, TradeDate, TradeRejection, TradeTerms, parse_trade_date,
+    parse_trade_id,
 };
 use serde::Deserialize;
 use tokio::{
@@ -128,8 +129,20 @@ async fn read_submission(
         let ResolvedFragment { mut trades, misspelled } =
             fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
         check_submission_size(0, rows.rows.len() + trades.len())?;
-        for (index, trade) in lookup.find_repeats(node, misspelled).await {
-            trades[index] = Ok(trade);
+        // Release 0.4.0 could not run a network that began under rules 4.
+        let may_be_accepted = state.genesis.rules_version < RULES_4;
+        for (index, _) in &misspelled {
+            trades[*index]
+                .as_mut()
+                .err()
+                .into_iter()
+                .for_each(|row| row.is_unknown = may_be_accepted);
+        }
+        for (index, answer) in lookup.find_repeats(node, misspelled).await {
+            match (answer, &mut trades[index]) {
+                (None, Err(row)) => row.is_unknown = false,
+                (answer, row) => answer.into_iter().for_each(|trade| *row = Ok(trade)),
+            }
         }
         trades.into_iter().for_each(|trade| rows.push_row(trade));
         rows.reserve_memory(&state.submission_budget)?;
@@ -170,6 +183,8 @@ struct InvalidRow {
     /// Present if the date and the id are valid.
     subject: Option<TradeSubject>,
     reason: String,
+    /// Whether the network may have accepted the trade as it is spelled.
+    is_unknown: bool,
 }
 
 /// What the outbox and the response need of the request.
@@ -237,6 +252,9 @@ impl Rows {
                 Err(row) => {
                     (result.trade_id, result.reason) =
                         (row.trade_id.clone(), Some(row.reason.clone()));
+                    if row.is_unknown {
+                        result.status = SubmissionStatus::Unknown;
+                    }
                 }
             }
             result
@@ -290,7 +308,7 @@ fn resolve_trades(names: &Names, fragment: &Fragment) -> Result<ResolvedFragment
                 let trade_id = shorten_text(&request.trade_id, MAX_ECHOED_ID_BYTES).into_owned();
                 let key = trade_date.as_ref().ok().zip(parse_trade_id(&request.trade_id).ok());
                 let subject = key.map(|(trade_date, id)| TradeSubject::new(*trade_date, &id));
-                Box::new(InvalidRow { trade_id, subject, reason })
+                Box::new(InvalidRow { is_unknown: false, trade_id, subject, reason })
             }));
         }
     }

@@ -325,6 +325,29 @@ async fn history_epoch_reveals_a_restore_that_lost_only_a_trade_of_the_counterpa
 }
 
 #[tokio::test(start_paused = true)]
+async fn directory_without_an_epoch_sends_its_queued_trades_if_it_has_read_the_restored_history() {
+    let mut fixture = Fixture::start_with_rules(14, create_parameters(), 3).await;
+    sleep(BATCH_INTERVAL * 2).await;
+    let backup = back_up_one_replica(&mut fixture);
+    restore_cluster(&mut fixture, backup);
+    let operator = fixture.connect("operator");
+    operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 3).await;
+    fixture.set_isolated(BUYER, true);
+    drop(buyer.submit_trades(create_trades(BUYER, 0..1)).await.unwrap());
+    sleep(BATCH_INTERVAL).await;
+    buyer.shut_down().await;
+    fixture.cut_power(buyer);
+    // Release 0.4.0 does not write it.
+    fixture.disks[BUYER.to_index()].remove_file("/member/history-epoch".as_ref()).unwrap();
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 3).await;
+    assert_buyer_books(&buyer, 10, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
     let mut fixture = start_with_one_batch().await;
     let buyer = fixture.start_node(BUYER).await;

@@ -120,3 +120,26 @@ fn a_rotation_resumes_from_the_key_of_any_earlier_attempt() {
     workspace.get_text("key rotate --key old.pem");
     workspace.get_text(&format!("operator suspend {SELLER} --key old.pem"));
 }
+
+#[test]
+fn a_member_rotates_its_key_after_every_replica_of_its_network_file_has_stopped() {
+    let mut workspace = Workspace::start_network();
+    // The node's file lists only replica 3. The node learns of replica 4 from the ledger.
+    let (key, address) = workspace.configure_replica(4);
+    workspace
+        .get_text(&format!("operator add-replica --id 4 --public-key {key} --address {address}"));
+    workspace.get_text("operator export-network network/network.toml");
+    workspace.start_replica(4);
+    workspace.wait_for_replicas(4);
+    let path = workspace.get_path("network/network.toml");
+    let complete = kairn_api::NetworkConfig::load(&path).unwrap();
+    let mut partial = complete.clone();
+    partial.replicas.retain(|replica| replica.id.0 == 3);
+    partial.save(&path).unwrap();
+    workspace.start_member(BUYER);
+    complete.save(&path).unwrap();
+    workspace.wait_until(&format!("authorise EUR 1 --idempotency-key a --as {BUYER}"), |_| true);
+    workspace.kill_node("replicas/3");
+    workspace.wait_until(&format!("authorise EUR 1 --idempotency-key b --as {BUYER}"), |_| true);
+    workspace.get_text(&format!("rotate-key --as {BUYER}"));
+}

@@ -2,13 +2,15 @@
 
 use std::{hash::Hash, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use compact_str::{CompactString, ToCompactString};
 use kairn_member::api::{
     ApiClient,
     types::{SubmissionStatus, TradeResult, U64},
 };
-use kairn_protocol::{TradeDate, TradeId, find_by_bic, parse_trade_date, parse_trade_id};
+use kairn_protocol::{
+    ParseError, TradeDate, TradeId, find_by_bic, parse_trade_date, parse_trade_id,
+};
 use kairn_table::{InputError, Row};
 use serde::{Serialize, Serializer};
 
@@ -69,6 +71,9 @@ pub async fn submit_trades(
     let parse_row = move |row: Row| parse_trade(row, &node.bic, default_date.as_ref());
     let Records { rows: trades, lines, totals } =
         file.read_records(&args.file_args, &node.currency, parse_row)?;
+    if let Some((index, error)) = find_misspelled_id(client, &trades).await {
+        bail!("{}, line {}: trade_id {error}", args.file.display(), lines[index]);
+    }
     let get_flag =
         |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
     let mut results = Vec::new();
@@ -98,6 +103,22 @@ pub async fn submit_trades(
         DefiniteFailure(format!("{} of {row_count} trades were rejected", report.rejected))
     );
     Ok(())
+}
+
+fn is_padded(trade_id: &TradeId) -> bool {
+    trade_id.as_bytes() != trade_id.as_bytes().trim_ascii()
+}
+
+/// Returns the first of `trades` with a padded id, which only release 0.4.0 accepted, unless the network
+/// has it. Refusing such a repeat would make its sender correct the id, which gives a second trade.
+async fn find_misspelled_id(
+    client: &ApiClient,
+    trades: &[TradeRow],
+) -> Option<(usize, ParseError)> {
+    let index = trades.iter().position(|trade| is_padded(&trade.trade_id))?;
+    let TradeRow { trade_id, date_text, .. } = &trades[index];
+    client.get_trade(trade_id.as_str(), Some(date_text)).await.err()?;
+    Some((index, parse_trade_id(trade_id.as_str()).err()?))
 }
 
 /// It has the JSON form of a `TradeRequest`, and no field of a valid row allocates.
@@ -161,7 +182,9 @@ fn parse_trade(
         text => (row.parse_field(6, parse_trade_date)?, text.into()),
     };
     // Unlike the other fields, the id is not trimmed: that could merge two ids.
-    let trade_id = parse_trade_id(&String::from_utf8_lossy(row.get_bytes(0)))
+    let trade_id = TradeId::new(row.get_bytes(0))
+        .filter(is_padded)
+        .map_or_else(|| parse_trade_id(&String::from_utf8_lossy(row.get_bytes(0))), Ok)
         .map_err(|error| row.build_error(format!("trade_id {error}")))?;
     let (buyer, seller) = (row.get_text(1)?, row.get_text(2)?);
     let direction = find_by_bic(own_bic, |bic| {
