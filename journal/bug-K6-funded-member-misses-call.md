@@ -17,4 +17,4 @@ Avoiding that one as well, for the usual 20 s, left 1 in 180, probably because t
 
 **Cost.** About 1.4 status queries a second from each member, if the interval exceeds 700 ms.
 
-**Tests.** `member_funds_a_close_that_was_moved_forward_although_its_gateway_is_silent` and `member_funds_although_its_gateways_and_any_replica_go_silent_before_the_close` in `crates/kairn-member/tests/node/gateways.rs`.
+**Tests.** `member_funds_a_close_that_was_moved_forward_although_its_gateway_is_late` and `member_funds_although_its_gateways_and_any_replica_go_silent_before_the_close` in `crates/kairn-member/tests/node/gateways.rs`.

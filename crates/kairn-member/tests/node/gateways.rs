@@ -96,15 +96,19 @@ impl Network {
         elapsed
     }
 
-    /// Postpones the next close by a minute, and asserts that a trade settles in that batch although every
-    /// gateway gets the call after the funding timeout.
     async fn settle_postponed_batch_with_late_calls(&self) {
+        self.settle_moved_batch_with_late_calls(60_000).await;
+    }
+
+    /// Moves the next close to `delay_ms` from now, and asserts that a trade settles in that batch
+    /// although every gateway gets the call after the funding timeout.
+    async fn settle_moved_batch_with_late_calls(&self, delay_ms: u64) {
         let TradeAck::Accepted(trade) = submit_trades(&self.seller, 0..1).await[0] else {
             panic!()
         };
-        let first_close_ms = (self.fixture.cluster.wall_clock)() + 60_000;
+        let first_close_ms = (self.fixture.cluster.wall_clock)() + delay_ms;
         self.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
-        sleep(Duration::from_secs(55)).await;
+        sleep(Duration::from_millis(delay_ms - 5_000)).await;
         // The delay grows in steps, so that no stream is silent for long.
         for delay in (1..=10).map(|step| Duration::from_millis(300 * step)) {
             for gateway in &self.gateways {
@@ -208,20 +212,14 @@ async fn member_reads_a_postponed_call_from_a_replica_if_every_gateway_is_late()
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_funds_a_close_that_was_moved_forward_although_its_gateway_is_silent() {
+async fn member_funds_a_close_that_was_moved_forward_although_its_gateway_is_late() {
     let network = Network::start(&[1]).await;
     let parameters = Parameters { batch_interval_ms: 10_000, ..Parameters::default() };
     network.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
     for _ in 0..4 {
         wait_for_batches(&network.buyer, 1).await;
     }
-    let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else { panic!() };
-    let first_close_ms = (network.fixture.cluster.wall_clock)() + 1_000;
-    network.operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
-    sleep(Duration::from_millis(950)).await;
-    network.fixture.cluster.network.set_host_isolated(&get_host(GatewayId(1)), true);
-    await_bounded(network.buyer.wait_for_batch(trade.batch_id())).await.unwrap();
-    assert_buyer_books(&network.buyer, 10, 0).await;
+    network.settle_moved_batch_with_late_calls(5_000).await;
 }
 
 #[tokio::test(start_paused = true)]
