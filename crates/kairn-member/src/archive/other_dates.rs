@@ -5,6 +5,7 @@
 //! under `earlier/` are hard links, because a backlog can span every batch of a day.
 
 use std::{
+    collections::BTreeMap,
     ops::RangeInclusive,
     path::{Path, PathBuf},
 };
@@ -13,7 +14,7 @@ use kairn_protocol::{BatchId, CertifiedStatement, TradeDate};
 
 use super::{
     STATEMENTS_DIRECTORY, get_day_directory, get_opening_file, ignore_corruption,
-    statements::get_statement_file,
+    statements::parse_batch_range,
 };
 use crate::{
     MemberError,
@@ -50,9 +51,9 @@ impl Disk {
     }
 
     fn write_other_dates(&self, opening: &DayOpening) -> Result<(), MemberError> {
-        let DayOpening { date, first_batch, backlog, backlog_source, .. } = opening;
+        let DayOpening { date, first_batch, .. } = opening;
         let previous_batch = BatchId(first_batch.0 - 1);
-        let mut neighbours = Vec::new();
+        let (mut neighbours, mut sources) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for other_date in self.list_dates()?.into_iter().rev().filter(|other| other != date) {
             let directory = get_day_directory(other_date);
             let files = self.list_statement_files(&directory)?;
@@ -60,15 +61,14 @@ impl Disk {
                 neighbours =
                     vec![(other_date, previous_batch, *date), (*date, *first_batch, other_date)];
             }
-            let has_pending_trades = |batches: &&RangeInclusive<u64>| {
-                (*batches).clone().any(|batch_id| backlog.get_table(BatchId(batch_id)).is_some())
-            };
-            let needed = files.iter().filter(has_pending_trades);
-            let source = backlog_source.filter(|(source_date, _)| *source_date == other_date);
-            let needed = needed
-                .map(|batches| get_statement_file(&directory, batches))
-                .chain(source.map(|(_, batch_id)| get_opening_file(other_date, Some(batch_id))));
-            self.link_files(*date, &directory, needed.collect())?;
+            sources.entry(other_date).or_default().insert(0, directory);
+            // The files of a removed date remain only as the links of later dates.
+            for (linked_date, directory) in self.list_link_directories(other_date)? {
+                sources.entry(linked_date).or_default().push(directory);
+            }
+        }
+        for (source_date, directories) in sources {
+            self.link_files(opening, source_date, &directories)?;
         }
         for (source_date, batch_id, target_date) in neighbours {
             if let Some(record) = self.read_statement(source_date, batch_id)? {
@@ -78,22 +78,39 @@ impl Disk {
         Ok(())
     }
 
-    /// Links `files`, which are in `directory`, into the directory of `date`.
+    /// Links the files of `source_date` that `opening` needs into the directory of its date, each
+    /// from the first of `directories` that has it.
     fn link_files(
         &self,
-        date: TradeDate,
-        directory: &Path,
-        files: Vec<ValueFile>,
+        opening: &DayOpening,
+        source_date: TradeDate,
+        directories: &[PathBuf],
     ) -> Result<(), MemberError> {
-        if files.is_empty() {
+        let file_system = &self.environment.file_system;
+        let has_pending_trades = |batches: &RangeInclusive<u64>| {
+            batches.clone().any(|batch_id| opening.backlog.get_table(BatchId(batch_id)).is_some())
+        };
+        let backlog_source = (opening.backlog_source.filter(|(date, _)| *date == source_date))
+            .map(|(date, batch_id)| get_opening_file(date, Some(batch_id)).path);
+        let mut paths_by_name = BTreeMap::new();
+        for directory in directories {
+            for name in file_system.list_directory(&self.resolve(directory))? {
+                if parse_batch_range(&name).is_some_and(|batches| has_pending_trades(&batches))
+                    || backlog_source.as_ref().is_some_and(|path| path.ends_with(&name))
+                {
+                    let path = self.resolve(directory.join(&name));
+                    paths_by_name.entry(name).or_insert(path);
+                }
+            }
+        }
+        if paths_by_name.is_empty() {
             return Ok(());
         }
-        let file_system = &self.environment.file_system;
-        let link_directory = self.resolve(get_link_path(date, directory));
+        let link_directory =
+            self.resolve(get_link_path(opening.date, &get_day_directory(source_date)));
         file_system.create_directory(&link_directory)?;
-        for ValueFile { path, .. } in files {
-            file_system
-                .link_file(&self.resolve(&path), &self.resolve(get_link_path(date, &path)))?;
+        for (name, path) in paths_by_name {
+            file_system.link_file(&path, &link_directory.join(name))?;
         }
         Ok(file_system.sync_directory(&link_directory)?)
     }
@@ -107,15 +124,22 @@ impl Disk {
         ignore_corruption(self.read(&get_neighbour_file(date, batch_id)))
     }
 
-    pub fn list_linked_files(&self, date: TradeDate) -> Result<Vec<LinkedFile>, MemberError> {
+    /// Returns each date to whose files the directory of `date` has links, and their directory.
+    fn list_link_directories(
+        &self,
+        date: TradeDate,
+    ) -> Result<Vec<(TradeDate, PathBuf)>, MemberError> {
         let parent = get_day_directory(date).join(LINK_DIRECTORY);
         let names = match self.environment.file_system.list_directory(&self.resolve(&parent)) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
             result => result?,
         };
+        Ok(names.iter().filter_map(|name| Some((name.parse().ok()?, parent.join(name)))).collect())
+    }
+
+    pub fn list_linked_files(&self, date: TradeDate) -> Result<Vec<LinkedFile>, MemberError> {
         let mut files = Vec::new();
-        for date in names.iter().filter_map(|name| name.parse::<TradeDate>().ok()) {
-            let directory = parent.join(date.to_string());
+        for (date, directory) in self.list_link_directories(date)? {
             let ranges = self.list_statement_files(&directory)?.into_iter();
             files.extend(ranges.map(|batches| LinkedFile {
                 batches,

@@ -17,12 +17,18 @@ const MAX_FILE_BYTES: usize = 8 << 20;
 pub(crate) type StatementCache = parking_lot::Mutex<Vec<StatementRecord>>;
 
 /// A file of one batch holds its record, and any other a list of records.
-pub(super) fn get_statement_file(directory: &Path, batches: &RangeInclusive<u64>) -> ValueFile {
+fn get_statement_file(directory: &Path, batches: &RangeInclusive<u64>) -> ValueFile {
     let (first, last) = (batches.start(), batches.end());
     match first == last {
         true => ValueFile::new(directory.join(format!("{first:020}")), b"KAIRNMST"),
         false => ValueFile::new(directory.join(format!("{first:020}-{last:020}")), b"KAIRNMSL"),
     }
+}
+
+/// Returns the batches of the file `name`, if it is one of statements.
+pub(super) fn parse_batch_range(name: &str) -> Option<RangeInclusive<u64>> {
+    let (first, last) = name.split_once('-').unwrap_or((name, name));
+    Some(first.parse().ok()?..=last.parse().ok()?)
 }
 
 impl Disk {
@@ -126,11 +132,7 @@ impl Disk {
         directory: &Path,
     ) -> Result<Vec<RangeInclusive<u64>>, MemberError> {
         let names = self.environment.file_system.list_directory(&self.resolve(directory))?;
-        let ranges = names.iter().filter_map(|name| {
-            let (first, last) = name.split_once('-').unwrap_or((name, name));
-            Some(first.parse().ok()?..=last.parse().ok()?)
-        });
-        Ok(ranges.collect())
+        Ok(names.iter().filter_map(|name| parse_batch_range(name)).collect())
     }
 
     /// Returns the batches of `date`, which [`Self::list_dates`] lists, in ascending order.

@@ -111,3 +111,48 @@ async fn statement_needs_no_directory_of_another_date() {
         "internal"
     );
 }
+
+/// The backlog is large enough for the last two dates to share the opening of the second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statement_survives_the_daily_removal_of_the_previous_date() {
+    const TRADE_COUNT: usize = 10_000;
+    let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
+    let fixture = ProcessFixture::start(today.to_time_ms() - 7 * DAY_MS / 2).await;
+    let (buyer, seller) = fixture.start_members().await;
+    let (api, operator) = (&buyer.api, fixture.connect("operator"));
+    operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let trades: Vec<_> =
+        (0..TRADE_COUNT).map(|index| fixture.create_trade(&format!("T{index}"), 1)).collect();
+    seller.api.submit_trades(&trades).await.unwrap();
+    let references = trades.iter().map(|trade| TradeReference {
+        trade_id: trade.trade_id.clone(),
+        trade_date: Some(fixture.date.to_string()),
+    });
+    let hold = InstructionRequest {
+        instruction: InstructionKind::Hold,
+        counterparty: None,
+        trades: Some(references.collect()),
+    };
+    assert_eq!(api.instruct_trades(hold).await.unwrap().applied_count, TRADE_COUNT as u64);
+    seller.api.submit_trades(&[fixture.create_trade("first", 10)]).await.unwrap();
+    operator.execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    wait_for_state(api, "first", TradeState::Settled).await;
+
+    let get_date = |day_count| TradeDate(fixture.date.0 + day_count).to_string();
+    let archive_directory = buyer.config.data_directory.join("statements");
+    for day_count in 1..=3 {
+        let (date, previous_date) = (get_date(day_count), get_date(day_count - 1));
+        fixture.clock_offset_ms.fetch_add(DAY_MS, std::sync::atomic::Ordering::Relaxed);
+        // The previous date is complete once the archive has the first batch of `date`.
+        wait_until(async || {
+            api.get_statement(&previous_date).await.ok().filter(|it| it.is_complete)
+        })
+        .await;
+        api.get_statement(&date).await.unwrap();
+        fs::remove_dir_all(archive_directory.join(previous_date)).unwrap();
+        let statement = api.get_statement(&date).await.unwrap();
+        verify_daily_statement(&statement, &fixture.network.genesis).unwrap();
+    }
+    let mut entries = fs::read_dir(archive_directory.join(get_date(3))).unwrap();
+    assert!(entries.any(|it| it.unwrap().file_name().as_encoded_bytes().starts_with(b"backlog-")));
+}
