@@ -14,7 +14,8 @@ field whose lines would be whole rows without the quotes.
 **Rejected.** Checking in the block splitter, which does not know the columns, and would have to refuse a note that says `12"`. Refusing every line break
 in a field, which spreadsheets write for ordinary notes.
 
-**Cost.** A second pass over each record, only in blocks that contain a quote. A note whose last line has as many separators as precede its column is refused.
+**Cost.** A second pass over each record, only in blocks that contain a quote. A note whose last line has as many separators as precede its column is refused, unless
+they are [punctuation](bug-F102-valid-hold-file-refused.md).
 The test of block boundaries had expected `"d"e"f` to pass; it now uses valid quoting.
 
 **Tests.** `file_with_one_damaged_character_is_refused_or_gives_its_rows` deletes, inserts and replaces a separator, quote or line end at every offset of 50 seeded

@@ -72,10 +72,23 @@ fn has_whole_row(content: &[u8], index: usize, layout: &Layout) -> bool {
     if memchr(b'\n', content).is_none() {
         return false;
     }
+    // The opening quote follows a separator, so the rows of this file put no space after one.
+    if index > 0 && is_prose(content, layout.separator) {
+        return false;
+    }
     let lines = content.split(|byte| *byte == b'\n');
     let counts: Vec<_> = lines.map(|line| memchr_iter(layout.separator, line).count()).collect();
     let [first, middle @ .., last] = &counts[..] else { return false };
     let row_separator_count = layout.field_count - 1;
     index + first >= row_separator_count
         && (*last == index || middle.contains(&row_separator_count))
+}
+
+/// Returns whether each `separator` in `content` has the form of punctuation: `Call Bob, then Al`.
+fn is_prose(content: &[u8], separator: u8) -> bool {
+    memchr_iter(separator, content).all(|offset| {
+        let is_after_text = content[..offset].last().is_some_and(|it| !it.is_ascii_whitespace());
+        is_after_text
+            && matches!(content[offset + 1..], [b' ', next, ..] if !next.is_ascii_whitespace())
+    })
 }

@@ -102,3 +102,15 @@ fn file_with_one_damaged_character_is_refused_or_gives_its_rows() {
     }
     assert!(refused_count > accepted_count && accepted_count > 0);
 }
+
+#[test]
+fn separator_in_a_sentence_does_not_make_a_line_of_a_note_a_row() {
+    let read_file = |note: &str| {
+        read_rows(&format!("trade_id,note,quantity,amount\nT1,\"{note}\",1,2\nT2,late,3,4\n"))
+    };
+    assert_eq!(read_file("Price, size, date.\nCall Bob, then Al").unwrap().len(), 2);
+    for note in [",5,6\nT3,", ", 5, 6\nT3, ", "Alpha,5,6\nT3,Beta", "a,5,6\nT3, b,7,8\nT4, c"] {
+        let error = read_file(note).unwrap_err().to_string();
+        assert!(error.contains("line 2") && error.contains("another row"), "{error}");
+    }
+}

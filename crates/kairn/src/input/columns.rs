@@ -338,7 +338,7 @@ impl ExtraColumns {
     fn is_future_date(&self, value: &str, terms: &Terms) -> bool {
         let latest_date = terms.trade_date.map_or(self.today, |date| date.max(self.today));
         terms.issuer.is_none()
-            && terms.instruction.is_none()
+            && !matches!(terms.instruction, Some(InstructionKind::Hold))
             && parse_earliest_date(value).is_some_and(|date| date > latest_date)
     }
 

@@ -25,6 +25,9 @@ pub(super) fn parse_instruction_flag(
     if is_own(&keyword) {
         return Some(InstructionFlag::Requested);
     }
+    if is_refusal(instruction, value) {
+        return Some(InstructionFlag::Declined);
+    }
     // A title such as `To cancel` has its text as both the name and the value.
     if value.is_empty() || value == column_name {
         return None;
@@ -32,26 +35,109 @@ pub(super) fn parse_instruction_flag(
     let mut words = split_words(column_name);
     words.retain(|word| !matches!(&**word, "is" | "to" | "flag" | "indicator"));
     let flag = if keyword == "x" { Some(true) } else { parse_flag(&keyword) };
-    let is_negation = |word: &String| matches!(&**word, "no" | "non" | "not" | "dont" | "never");
-    let is_set = if is_own(&words.concat()) {
+    let count_words =
+        |predicate: &dyn Fn(&str) -> bool| words.iter().filter(|it| predicate(it)).count();
+    let is_named_after_instruction = is_own(&words.concat());
+    let has_own_word = is_named_after_instruction || count_words(&is_own) > 0;
+    let is_declined = matches!(&*keyword, "keep" | "skip" | "ignore" | "release");
+    if is_declined && !has_own_word {
+        return Some(InstructionFlag::Declined);
+    }
+    if is_descriptive_name(&words) {
+        return None;
+    }
+    let is_opposite = |word: &str| is_opposite_word(instruction, word, has_own_word);
+    let is_negated = count_words(&is_negation) > 0;
+    let is_decision = |word: &str| is_own(word) || is_decision_word(word);
+    let is_set = if is_named_after_instruction {
         flag == Some(true)
-    } else if !words.iter().any(|word| is_own(word)) {
-        let is_declined = matches!(&*keyword, "keep" | "skip" | "ignore" | "release");
+    } else if !has_own_word {
+        let is_declined = count_words(&is_opposite) > 0 && flag == Some(!is_negated)
+            || is_denial(&keyword) && count_words(&is_decision_word) > 0;
         return is_declined.then_some(InstructionFlag::Declined);
-    } else if words.iter().any(is_negation) {
+    } else if is_negated != (count_words(&is_opposite) > 0) {
         return Some(if flag? { InstructionFlag::Declined } else { InstructionFlag::Permitted });
+    } else if count_words(&is_decision) + count_words(&is_filler_word) == words.len() {
+        // Any other value of `cancel_approved`, such as `pending`, is no approval.
+        flag.unwrap_or_else(|| is_approval(&keyword))
     } else {
-        // A column such as `cancel_reason` holds no flag.
-        flag?
+        // A column such as `cancel_source` holds no flag.
+        flag.or(is_denial(&keyword).then_some(false))?
     };
     Some(if is_set { InstructionFlag::Requested } else { InstructionFlag::Declined })
+}
+
+/// Returns whether `value` is only a phrase such as `do not cancel` or `keep on hold`.
+fn is_refusal(instruction: InstructionKind, value: &str) -> bool {
+    let mut words = split_words(value);
+    words.retain(|word| !is_filler_word(word) && word != "on");
+    let [first, second] = &words[..] else { return false };
+    if is_instruction_keyword(instruction, second) {
+        is_negation(first) || is_opposite_word(instruction, first, true)
+    } else {
+        is_retention_word(first) && is_instruction_keyword(InstructionKind::Hold, second)
+    }
+}
+
+/// Returns whether a column with these `words` describes the trade, so that `0` or `false` in it
+/// declines nothing: `hold_reason_code`, `days_on_hold` or `is_held_by_counterparty`.
+fn is_descriptive_name(words: &[String]) -> bool {
+    let is_descriptive_word = |word: &String| {
+        matches!(&**word, "reason" | "days" | "count" | "age" | "duration" | "was" | "previously")
+            || matches!(&**word, "id" | "ref" | "reference" | "number" | "type" | "priority")
+    };
+    let is_pending_trade_field = matches!(
+        &*words.concat(),
+        "heldbycounterparty" | "heldforconflict" | "cancelrequestedbycounterparty"
+    );
+    is_pending_trade_field || words.iter().any(is_descriptive_word)
+}
+
+/// Returns whether a true flag under a name with `word` asks for the opposite of `instruction`.
+fn is_opposite_word(instruction: InstructionKind, word: &str, has_own_word: bool) -> bool {
+    let is_hold_word = is_instruction_keyword(InstructionKind::Hold, word);
+    // `keep_on_hold` requests a hold, and `release_hold` a release.
+    let is_state_kept =
+        is_retention_word(word) || is_hold_word && matches!(instruction, InstructionKind::Release);
+    matches!(word, "skip" | "exclude" | "excluded" | "ignore" | "omit")
+        || is_state_kept && !has_own_word
+}
+
+fn is_retention_word(word: &str) -> bool {
+    matches!(word, "keep" | "retain" | "remain" | "stay")
+}
+
+fn is_negation(word: &str) -> bool {
+    matches!(word, "no" | "non" | "not" | "dont" | "never")
+}
+
+fn is_filler_word(word: &str) -> bool {
+    matches!(word, "do" | "to" | "be" | "for" | "yet" | "please" | "this" | "trade")
+}
+
+fn is_decision_word(word: &str) -> bool {
+    is_approval(word) || matches!(word, "approval" | "request" | "confirmation" | "decision")
+}
+
+#[rustfmt::skip]
+fn is_approval(keyword: &str) -> bool {
+    matches!(keyword,
+        "approved" | "approve" | "requested" | "confirmed" | "authorised" | "authorized" | "agreed"
+        | "accepted" | "allowed" | "granted" | "ok")
+}
+
+fn is_denial(keyword: &str) -> bool {
+    let negated = keyword.strip_prefix("not").or_else(|| keyword.strip_prefix("un"));
+    matches!(keyword, "denied" | "declined" | "refused") || negated.is_some_and(is_approval)
 }
 
 #[rustfmt::skip]
 fn is_instruction_keyword(instruction: InstructionKind, keyword: &str) -> bool {
     match instruction {
         InstructionKind::Hold => matches!(keyword, "hold" | "held" | "onhold" | "donotsettle"),
-        InstructionKind::Release => matches!(keyword, "release" | "released" | "unhold"),
+        InstructionKind::Release => matches!(keyword,
+            "release" | "released" | "unhold" | "removehold" | "lifthold" | "clearhold" | "offhold"
+            | "holdremoved" | "holdlifted" | "holdcleared"),
         InstructionKind::Cancel => matches!(keyword,
             "cancel" | "cancelled" | "canceled" | "cancellation" | "canc" | "cxl" | "void" | "voided"
             | "delete" | "deleted"),

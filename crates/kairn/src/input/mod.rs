@@ -120,8 +120,8 @@ impl InputFile {
         let mut control_totals =
             ControlTotal::from_options(args.expected_count, args.expected_total);
         for title in extra_columns.iter_titles() {
-            let total = ControlTotal::from_title(title, currency);
-            control_totals.extend(total.map_err(|cause| self.build_error(title.line, cause))?);
+            let totals = ControlTotal::from_title(title, currency);
+            control_totals.extend(totals.map_err(|cause| self.build_error(title.line, cause))?);
         }
         let hasher = DefaultHashBuilder::default();
         let parse_row = move |row: Row| {

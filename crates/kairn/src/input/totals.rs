@@ -5,7 +5,10 @@ use std::fmt;
 use kairn_table::{InputError, Row, normalize_name};
 use serde::Serialize;
 
-use super::columns::{Terms, Title, split_words};
+use super::{
+    columns::{Terms, Title, split_words},
+    dates::parse_earliest_date,
+};
 
 /// The labels of a row of totals, normalised.
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "grandtotal", "controltotal", "sum"];
@@ -53,6 +56,29 @@ enum Measure {
     Quantity,
 }
 
+/// `label` is normalised.
+fn parse_measure(label: &str) -> Option<Measure> {
+    match label {
+        "count" | "rowcount" | "recordcount" | "tradecount" | "rows" | "records"
+        | "numberofrecords" | "numberoftrades" | "numberofrows" | "totalrows" | "totalrecords"
+        | "totaltrades" | "totalcount" | "nboftxs" => Some(Measure::RowCount),
+        "total" | "totals" | "sum" | "totalamount" | "grandtotal" | "controltotal"
+        | "controlsum" | "ctrlsum" => Some(Measure::Amount),
+        "totalquantity" | "totalqty" => Some(Measure::Quantity),
+        _ => None,
+    }
+}
+
+/// Returns the text before the first number of `text`, that number, and the text after it. A number
+/// extends to the next label, so that neither `125 000` nor a final `125 thousand` reads as 125.
+fn split_first_number(text: &str) -> Option<(&str, &str, &str)> {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let (label, rest) = text.split_at(text.find(is_digit)?);
+    let end = rest.find(char::is_alphabetic).filter(|end| rest[*end..].contains(is_digit));
+    let (number, rest) = rest.split_at(end.unwrap_or(rest.len()));
+    Some((label, number, rest))
+}
+
 /// What an option, a title row or a row of totals says that the rows add up to.
 pub(super) struct ControlTotal {
     measure: Measure,
@@ -71,34 +97,40 @@ impl ControlTotal {
             .collect()
     }
 
-    /// Reads `Total: 125007`, `Total EUR 125007` or `Total amount (EUR),125007`. A title that states
-    /// a total in any other form is an error, because the user relies on its check.
-    pub(super) fn from_title(title: &Title, currency: &str) -> Result<Option<Self>, String> {
+    /// Reads each `Total: 125007`, `Total EUR 125007` or `Total amount (EUR),125007` of `title`. A
+    /// title that states a total in any other form is an error, because the user relies on its check.
+    pub(super) fn from_title(title: &Title, currency: &str) -> Result<Vec<Self>, String> {
         let Title { name, value, line } = title;
         let text = if name == value { name.clone() } else { format!("{name} {value}") };
-        let Some(start) = text.find(|it: char| it.is_ascii_digit()) else { return Ok(None) };
-        let mut words = split_words(&text[..start]);
-        words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
-        let is_unit = |it: char| it.is_whitespace() || matches!(it, '€' | '£' | '$' | '¥');
-        let expected = text[start..].trim_end_matches(currency).trim_end_matches(is_unit);
-        let is_number = !expected.contains(char::is_alphabetic);
-        let measure = match words.concat().as_str() {
-            "count" | "rowcount" | "recordcount" | "tradecount" | "rows" | "records"
-            | "numberofrecords" | "numberoftrades" | "numberofrows" | "totalrows"
-            | "totalrecords" | "totaltrades" | "totalcount" | "nboftxs" => Measure::RowCount,
-            "total" | "totals" | "sum" | "totalamount" | "grandtotal" | "controltotal"
-            | "controlsum" | "ctrlsum" => Measure::Amount,
-            "totalquantity" | "totalqty" => Measure::Quantity,
-            _ if is_number && words.iter().any(|it| is_total_label(it) || it == "count") => {
+        let is_suffix = |it: char| it.is_whitespace() || "€£$¥:,;|".contains(it);
+        let (mut totals, mut remaining, mut has_unknown_label) = (Vec::new(), &*text, false);
+        while let Some((label, number, rest)) = split_first_number(remaining) {
+            remaining = rest;
+            let number = number.trim_end_matches(currency).trim_end_matches(is_suffix);
+            let mut words = split_words(label);
+            words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
+            if let Some(measure) = parse_measure(&words.concat()) {
+                let sign = if label.ends_with('-') { "-" } else { "" };
+                totals.push(Self {
+                    measure,
+                    expected: format!("{sign}{number}"),
+                    line: Some(*line),
+                });
+                continue;
+            }
+            has_unknown_label |= words.iter().any(|it| is_total_label(it) || it == "count");
+            let mut tokens = number.split_whitespace().map(|it| it.trim_end_matches(is_suffix));
+            let is_date = tokens.all(|token| {
+                parse_earliest_date(token).is_some() || !token.contains(char::is_numeric)
+            });
+            if has_unknown_label && !is_date {
                 return Err(format!(
                     "{text:.80} may be a control total, but would not be checked; write it as \
                      Count, Total or Total quantity, or pass --ignore-column \"{name:.80}\""
                 ));
             }
-            _ => return Ok(None),
-        };
-        let sign = if text[..start].ends_with('-') { "-" } else { "" };
-        Ok(Some(Self { measure, expected: format!("{sign}{expected}"), line: Some(*line) }))
+        }
+        Ok(totals)
     }
 
     /// Returns `None` unless `columns` hold nothing but a label such as `Total`, and sums.

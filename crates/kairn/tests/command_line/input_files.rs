@@ -107,6 +107,12 @@ fn control_totals_reveal_a_truncated_file() {
         ("Total: EUR 125007\n", "", "", "line 1: the total amount is 132"),
         ("Total (EUR) 125007\n", "", "", "line 1: the total amount is 132"),
         ("Total value: 125007\n", "", "", "line 1: Total value 125007 may be a control total"),
+        ("Total value: 125007 cents\n", "", "", "may be a control total"),
+        ("Total for 2027-01-09 is 125007\n", "", "", "may be a control total"),
+        ("2027-01-09 Total: 125007\n", "", "", "line 1: the total amount is 132"),
+        ("Export 2027-01-09,Count,2,Total,125007\n", "", "", "line 1: the total amount is 132"),
+        ("Total,132,000,Count,2\n", "", "", "line 1: the total amount is 132"),
+        ("File 7,Record count,3\n", "", "", "line 1: the row count is 2"),
         ("Record count,3\n", "", "", "line 1: the row count is 2"),
         ("", "\nTotal,,,,3,125007", "", "line 4: the total amount is 132"),
         ("", "\nTotal,,,,4,132", "", "line 4: the total quantity is 3"),
@@ -118,6 +124,9 @@ fn control_totals_reveal_a_truncated_file() {
 
     workspace.write_file("trades.csv", &text);
     assert!(workspace.get_text(&submit).contains("rows read: 2; total amount: 132\n2 accepted"));
+    let titles = "Total Return Fund 2027-01-09\nFile 7,Total,132 EUR,Count,2\n";
+    workspace.write_file("trades.csv", &format!("{titles}{text}"));
+    assert_eq!(workspace.get_json(&submit)["row_count"], 2);
     workspace
         .write_file("trades.csv", &format!("Count: 2\nTotal: EUR 132\n{text}\nTotal,,,,3,132\n"));
     let report = workspace.get_json(&format!("{submit} --expected-count 2 --expected-total 132"));

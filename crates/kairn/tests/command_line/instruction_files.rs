@@ -92,6 +92,64 @@ fn a_column_named_after_the_instruction_must_request_it_in_every_row() {
 }
 
 #[test]
+fn a_row_that_defers_or_declines_its_instruction_refuses_the_file() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1", "T2"]);
+    for (instruction, name, value) in [
+        ("release", "release_date", "2099-02-01"),
+        ("release", "hold_until", "2099-02-01"),
+        ("release", "keep_on_hold", "Y"),
+        ("release", "Legal Hold", "x"),
+        ("release", "release_approved", "denied"),
+        ("release", "release_approved_by_counterparty", "N"),
+        ("release", "action", "Keep on hold"),
+        ("cancel", "cancel_on", "1.2.2099"),
+        ("cancel", "cancel_approved", "pending"),
+        ("cancel", "decision", "Not approved"),
+        ("cancel", "keep", "Y"),
+        ("cancel", "action", "do not cancel"),
+        ("hold", "skip_hold", "true"),
+        ("hold", "exclude", "1"),
+    ] {
+        let command =
+            prepare_command(&workspace, instruction, &format!("trade_id,{name}\nT1,{value}\n"));
+        workspace.expect_error(&command, 1, &format!("line 2: {name} is \"{value}\", but"));
+    }
+    let text = "trade_id,cancel_request\nT1,requested\nT2,\n";
+    let command = prepare_command(&workspace, "cancel", text);
+    workspace.expect_error(&command, 1, "line 3: an extra column requests the instruction");
+    assert_no_trade_is_instructed(&workspace);
+}
+
+#[test]
+fn a_descriptive_column_is_not_a_flag_of_the_instruction() {
+    let workspace = Workspace::start_trading_network("");
+    workspace.submit_purchases(&["T1", "T2"]);
+    for (instruction, name, [first, second]) in [
+        ("hold", "is_held_by_counterparty", ["false", "true"]),
+        ("hold", "is_held_for_conflict", ["false", "false"]),
+        ("hold", "hold_reason_code", ["1", "2"]),
+        ("hold", "days_on_hold", ["0", "1"]),
+        ("hold", "hold_until", ["2099-02-01", ""]),
+        ("hold", "keep_on_hold", ["Y", "Y"]),
+        ("hold", "reason", ["\"Disputed price.\nCall Bob, then Al\"", "client does not hold it"]),
+        ("release", "days_on_hold", ["1", "0"]),
+        ("release", "is_held_by_counterparty", ["true", "false"]),
+        ("release", "hold_id", ["1", "2"]),
+        ("release", "remove_hold", ["Y", "Y"]),
+        ("release", "release_date", ["$D", ""]),
+        ("release", "release_approved", ["approved", "Y"]),
+        ("release", "release_approved_by", ["Bob", "Al"]),
+        ("cancel", "keep", ["N", ""]),
+        ("cancel", "is_cancel_requested_by_counterparty", ["false", "true"]),
+    ] {
+        let text = format!("trade_id,{name}\nT1,{first}\nT2,{second}\n");
+        let report = workspace.get_json(&prepare_command(&workspace, instruction, &text));
+        assert_eq!(report["applied_count"], 2, "{instruction} with {name}");
+    }
+}
+
+#[test]
 fn an_id_is_never_skipped_as_a_title_or_a_total() {
     let workspace = Workspace::start_trading_network("");
     workspace.submit_purchases(&["BND-1", "ALPHA", "EQ 7", "SUM", "XS-3"]);
