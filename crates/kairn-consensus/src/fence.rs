@@ -86,6 +86,18 @@ impl Fence {
         self.state.lock().0.accept_floors(generation)
     }
 
+    /// Returns `vector` without the generation of `sender`, if that is above the known one.
+    pub fn remove_new_generation(
+        &self,
+        sender: ReplicaId,
+        vector: &EncodedVector,
+    ) -> Option<EncodedVector> {
+        let mut vector: GenerationVector = decode(&vector.0).ok()?;
+        let generation = vector.remove(&sender)?;
+        let is_new = self.state.lock().0.get_vector().get(&sender) < Some(&generation);
+        is_new.then(|| EncodedVector(encode(&vector).into()))
+    }
+
     /// Merges the `vector` of a message from `sender`. Fails if either process has been superseded.
     pub fn check_message(&self, sender: ReplicaId, vector: &[u8]) -> Result<(), Status> {
         let state = &mut *self.state.lock();

@@ -60,6 +60,8 @@ pub(crate) struct Node {
     pub closed_streams: watch::Sender<BTreeSet<ReplicaId>>,
     /// The replicas that should lead only if no other can.
     pub lagging_replicas: Mutex<BTreeSet<ReplicaId>>,
+    /// The callers that are being polled at their address.
+    pub pending_verifications: Mutex<BTreeSet<ReplicaId>>,
     pub last_proposal_time: Mutex<Option<Instant>>,
     pub proposals: mpsc::Sender<PendingProposal>,
     pub reads: mpsc::Sender<PendingRead>,

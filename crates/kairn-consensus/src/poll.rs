@@ -58,10 +58,16 @@ pub(crate) fn answer_poll(
         report: encode(&build_report(node)).into(),
         stamp: Some(node.incarnation.issue_stamp()),
         time_ms: Some(node.clock.get_own_time_ms()),
+        is_caller_unverified: false,
     })
 }
 
 pub(crate) async fn poll_replica(node: &Node, peer: ReplicaId) -> Result<Report, Status> {
+    request_report(node, peer).await.map(|(report, _)| report)
+}
+
+/// Also returns whether `peer` refuses every older process of this replica.
+pub(crate) async fn request_report(node: &Node, peer: ReplicaId) -> Result<(Report, bool), Status> {
     let request = PollRequest { last_stamp: node.incarnation.get_peer_stamp(peer) };
     let send_request = |mut client: Client| async move { client.poll(request).await };
     let start = Instant::now();
@@ -72,7 +78,20 @@ pub(crate) async fn poll_replica(node: &Node, peer: ReplicaId) -> Result<Report,
     if let Some(stamp) = reply.stamp {
         node.incarnation.record_peer_stamp(peer, stamp);
     }
-    decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))
+    let report =
+        decode(&reply.report).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    Ok((report, !reply.is_caller_unverified))
+}
+
+/// Polls `caller` at its address in the background, which shows the generation that runs there.
+pub(crate) fn start_verification(node: &Arc<Node>, caller: ReplicaId) {
+    if node.pending_verifications.lock().insert(caller) {
+        let task_node = node.clone();
+        node.spawn(async move {
+            poll_replica(&task_node, caller).await.ok();
+            task_node.pending_verifications.lock().remove(&caller);
+        });
+    }
 }
 
 /// Keeps the readings of the voters' clocks current.

@@ -16,7 +16,7 @@ use crate::{
     entry::{Entry, PAGE_BYTES, get_next_index},
     error::FatalError,
     node::Node,
-    poll::{build_report, poll_replica},
+    poll::{build_report, request_report},
     raft::{Raft, wait_for_raft_error},
     transport::{Client, ConnectionKind, ControlMethod, PAGE_TIMEOUT},
     wire::{self, CopyContents, CopyPage, Envelope},
@@ -193,10 +193,6 @@ impl<'a> Poller<'a> {
             match result {
                 Ok(outcome) => return Ok(outcome),
                 Err(Blocker::Forked(witness)) => return Err(FatalError::Forked { witness }),
-                Err(Blocker::AbandonedEpoch) => {
-                    let index = own_report.last_log_id.unwrap_or_default().index;
-                    return Err(FatalError::AbandonedHistory { index });
-                }
                 Err(Blocker::Unconfirmed) if !was_unconfirmed => was_unconfirmed = true,
                 Err(blocker) => {
                     was_unconfirmed = false;
@@ -211,9 +207,9 @@ impl<'a> Poller<'a> {
 
     async fn poll_peers(&self) -> BTreeMap<ReplicaId, Report> {
         let polls = self.list_peers().into_iter().map(|peer| async move {
-            let report = poll_replica(self.node, peer).await.ok()?;
+            let (report, is_fenced) = request_report(self.node, peer).await.ok()?;
             self.known_replicas.lock().extend(report.voter_sets.iter().flatten());
-            Some((peer, report))
+            is_fenced.then_some((peer, report))
         });
         future::join_all(polls).await.into_iter().flatten().collect()
     }

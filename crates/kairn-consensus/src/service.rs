@@ -25,7 +25,7 @@ use crate::{
     fence::EncodedVector,
     node::Node,
     output::SnapshotPoint,
-    poll::answer_poll,
+    poll::{answer_poll, start_verification},
     raft::{Raft, read_metrics},
     raft_types::*,
     reads::ReadScope,
@@ -62,6 +62,22 @@ impl Service {
     fn get_node(&self) -> Result<Arc<Node>, Status> {
         let node = self.0.upgrade().filter(|node| !node.lifecycle.is_stopped());
         node.ok_or_else(|| Status::aborted("consensus has stopped"))
+    }
+
+    /// Authorises a call that a process makes before it has floors, and returns whether its generation
+    /// is known. A new one counts only once it answers at the replica's address. Otherwise a start on
+    /// a moved replica's old machine, which cannot serve, would stop the process that does.
+    fn authorize_rejoin<T>(&self, mut request: Request<T>) -> Result<(Call<T>, bool), Status> {
+        let node = self.get_node()?;
+        let caller = node.transport.authorize_caller(&Caller::from_request(&request)?.0)?;
+        let vector = EncodedVector::from_metadata(request.metadata());
+        let reduced = node.transport.fence.remove_new_generation(caller, &vector);
+        let reduced = reduced.filter(|_| node.transport.get_endpoint(caller).is_ok());
+        if let Some(vector) = &reduced {
+            vector.insert_header(request.metadata_mut());
+            start_verification(&node, caller);
+        }
+        Ok((self.authorize(request)?, reduced.is_none()))
     }
 
     fn authorize<T>(&self, request: Request<T>) -> Result<Call<T>, Status> {
@@ -289,13 +305,16 @@ impl raft_server::Raft for Service {
     }
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollReply>, Status> {
-        let call = self.authorize(request)?;
+        let (call, is_verified) = self.authorize_rejoin(request)?;
         call.node.transport.fence.wait_until_saved().await.map_err(to_refusal)?;
-        call.reply(answer_poll(&call.node, call.caller, &call.message).map_err(to_refusal)?)
+        let reply = answer_poll(&call.node, call.caller, &call.message).map_err(to_refusal)?;
+        call.reply(PollReply { is_caller_unverified: !is_verified, ..reply })
     }
 
     async fn get_floors(&self, request: Request<Envelope>) -> Reply {
-        let call = self.authorize(request)?;
+        let (call, true) = self.authorize_rejoin(request)? else {
+            return Err(to_refusal("the caller has not answered at its address"));
+        };
         let result = call.get_raft()?.write_blank().await;
         let log_id = result.map(|response| from_raft_log_id(response.log_id));
         call.reply_with(log_id.map(|log| Floors { vote: log.ballot, log }))

@@ -99,6 +99,7 @@ impl Consensus {
             status,
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),
+            pending_verifications: Mutex::default(),
             last_proposal_time: Mutex::default(),
             proposals,
             reads,

@@ -107,15 +107,15 @@ impl Report {
         self.last_log_id.map_or(0, |log_id| compute_epoch(log_id.ballot.term))
     }
 
-    /// Returns whether a majority of this log's voters has since been restored, with an earlier clock.
+    /// Returns whether a majority of this log's voters is in an epoch that another restore began.
     ///
-    /// A majority has stored the term of the log's last entry, and only a restore takes that back.
-    /// `reports` must have been read after the log had reached `epoch`.
-    fn is_abandoned(&self, epoch: u64, reports: &BTreeMap<ReplicaId, &Report>) -> bool {
+    /// Either they are on old disks, or that restore came later, with an earlier clock. No report tells
+    /// which. `reports` must have been read after the log had reached `epoch`.
+    fn has_rival_epoch(&self, epoch: u64, reports: &BTreeMap<ReplicaId, &Report>) -> bool {
         let is_earlier = |id: &&ReplicaId| {
-            reports
-                .get(id)
-                .is_some_and(|it| !it.has_lost_disk && compute_epoch(it.vote.term) < epoch)
+            reports.get(id).is_some_and(|it| {
+                !it.has_lost_disk && (1..epoch).contains(&compute_epoch(it.vote.term))
+            })
         };
         let voters = self.voter_sets.first();
         voters.is_some_and(|voters| voters.iter().filter(is_earlier).count() > voters.len() / 2)
@@ -157,8 +157,11 @@ pub enum Blocker {
          data directory away, keep it as evidence, and start again"
     )]
     Forked(ReplicaId),
-    #[error("a majority has continued in an earlier history epoch than this replica's log")]
-    AbandonedEpoch,
+    #[error(
+        "the log of replica {0} is from another restore than a majority's, so one of them missed a \
+         restore; move away the data directory of each replica that the last restore left out"
+    )]
+    RivalEpochs(ReplicaId),
 }
 
 /// What the caller must do after a poll that gave floors.
@@ -256,13 +259,19 @@ impl Rejoin {
         if let Some((&witness, _)) = reports.iter().find(|(_, it)| own_report.is_fork_of(it)) {
             return Err(Blocker::Forked(witness));
         }
-        // Before the first floors, the own log has not changed since the poll was sent.
-        if self.floors.is_none() && own_report.is_abandoned(own_report.get_log_epoch(), &reports) {
-            return Err(Blocker::AbandonedEpoch);
+        for (&id, report) in &reports {
+            let epoch = match previous.get(&id) {
+                Some(&(_, epoch)) => epoch.min(report.get_log_epoch()),
+                // Before the first floors, the own log has not changed since the poll was sent.
+                None if id == own_id && self.floors.is_none() => report.get_log_epoch(),
+                None => continue,
+            };
+            if report.has_rival_epoch(epoch, &reports) {
+                return Err(Blocker::RivalEpochs(id));
+            }
         }
-        let is_in_history = |(id, report): &(&ReplicaId, &&Report)| {
+        let is_in_history = |(_, report): &(&ReplicaId, &&Report)| {
             !reports.values().any(|other| report.is_fork_of(other))
-                && previous.get(id).is_none_or(|(_, epoch)| !report.is_abandoned(*epoch, &reports))
         };
         let sources: BTreeMap<_, _> =
             reports.iter().filter(is_in_history).map(|(&id, &report)| (id, report)).collect();

@@ -5,10 +5,10 @@ use std::{
 };
 
 use kairn_coordinator::rejoin::compute_epoch;
-use kairn_platform::{Environment, FileSystem};
+use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
 
 use super::cluster::*;
-use crate::{Consensus, FatalError};
+use crate::{Consensus, FatalError, SnapshotPoint};
 
 /// Returns the leader, and two followers that alone share its last acknowledged payloads. The other
 /// two followers are killed.
@@ -338,40 +338,89 @@ async fn older_process_stays_fenced_after_a_power_loss_on_all_other_machines() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn log_of_a_later_epoch_that_a_second_restore_has_abandoned_is_not_copied() {
+async fn process_at_another_address_does_not_stop_the_one_that_serves() {
     let mut cluster = Cluster::launch(3).await;
-    cluster.take_snapshot(1);
-    let backup = cluster.lock_machine(1).snapshot.clone();
-    // The first restore has the later clock, and the second leaves out replica 3.
-    for (ids, time_ms) in [(1..=3, 2_000_003_600_000), (1..=2, 2_000_000_000_000)] {
-        for id in 1..=3 {
-            cluster.kill(id).await;
-        }
-        cluster.acknowledged.truncate(5);
-        cluster.forget_history();
-        for id in ids.clone() {
-            cluster.erase_disk(id).await;
-            cluster.lock_machine(id).snapshot = backup.clone();
-            cluster.allow_lost_majority(id);
-            cluster.get_replica(id).config.lost_replicas = to_replica_ids(ids.end() + 1..=3);
-        }
-        for id in ids {
-            let seed = cluster.generate_number();
-            let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, seed);
-            environment.wall_clock = Arc::new(move || time_ms);
-            cluster.start_in(id, environment).await;
-        }
-        cluster.write(3).await;
-        cluster.check_convergence().await;
+    let status = cluster.get_status(3);
+    let connector = cluster.network.create_connector("old-machine", NETWORK_ID, &get_key(3));
+    let mut environment = Environment::in_memory(&MemoryFileSystem::new(0), 0);
+    environment.wall_clock = Arc::new(|| 1_000_000);
+    let (config, peers) = (cluster.replicas[&3].config.clone(), Arc::new(TestPeers::default()));
+    let (output, _outputs) = tokio::sync::mpsc::channel(4);
+    let second =
+        Consensus::start(config, environment, connector, peers, None, output).await.unwrap();
+    sleep_ms(10_000).await;
+    assert_eq!(cluster.get_status(3), status);
+    assert_eq!(second.node.rejoin.lock().get_floors(), None);
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+}
+
+/// Restores replicas 1 to `last_id` from `backup` at the Unix time `time_ms`, writes, and stops them.
+async fn restore_replicas(
+    cluster: &mut Cluster,
+    backup: &SnapshotPoint,
+    last_id: u64,
+    time_ms: u64,
+) {
+    for id in 1..=3 {
+        cluster.kill(id).await;
     }
-    for id in 1..=2 {
+    cluster.acknowledged.truncate(5);
+    cluster.forget_history();
+    for id in 1..=last_id {
+        cluster.erase_disk(id).await;
+        cluster.lock_machine(id).snapshot = Some(backup.clone());
+        cluster.allow_lost_majority(id);
+        cluster.get_replica(id).config.lost_replicas = to_replica_ids(last_id + 1..=3);
+        let seed = cluster.generate_number();
+        let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, seed);
+        environment.wall_clock = Arc::new(move || time_ms);
+        cluster.start_in(id, environment).await;
+    }
+    cluster.write(3).await;
+    cluster.check_convergence().await;
+    for id in 1..=last_id {
         cluster.kill(id).await;
         cluster.get_replica(id).config.lost_replicas.clear();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_of_a_later_epoch_that_a_second_restore_has_abandoned_is_not_copied() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.take_snapshot(1);
+    let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+    restore_replicas(&mut cluster, &backup, 3, 2_000_003_600_000).await;
+    restore_replicas(&mut cluster, &backup, 2, 2_000_000_000_000).await;
     cluster.start_all(1..=3).await;
-    let error = wait_for_fatal_error(cluster.get_consensus(3)).await;
-    assert!(matches!(error, FatalError::AbandonedHistory { .. }), "{error}");
-    cluster.kill(3).await;
+    cluster.check_no_commit().await;
+    assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("missed a restore"));
+    cluster.erase_disk(3).await;
+    cluster.start(3).await;
     cluster.write(1).await;
     cluster.check_convergence().await;
+}
+
+/// Replica 3 has missed the last restore, and replica 2 returns on an image from before it.
+#[tokio::test(start_paused = true)]
+async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
+    for has_earlier_restore in [false, true] {
+        let mut cluster = Cluster::launch(3).await;
+        cluster.take_snapshot(1);
+        let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+        if has_earlier_restore {
+            restore_replicas(&mut cluster, &backup, 3, 2_000_000_000_000).await;
+        }
+        let image = cluster.copy_disk(2);
+        restore_replicas(&mut cluster, &backup, 2, 2_000_003_600_000).await;
+        cluster.replace_disk(2, image).await;
+        cluster.start_all(1..=3).await;
+        if has_earlier_restore {
+            cluster.check_no_commit().await;
+            cluster.erase_disk(3).await;
+            cluster.start(3).await;
+        }
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+    }
 }

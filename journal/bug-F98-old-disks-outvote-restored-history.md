@@ -1,0 +1,15 @@
+# F98: two disks from before a restore replaced the restored history
+
+Status: fixed
+
+A model testing the first fix of F83 found it. Replica 3 had missed a restore, and replica 2 booted from an image that preceded it. The only current replica stopped, and a confirmed withdrawal was undone.
+
+**Cause.** That fix took a majority in an earlier epoch as proof of a later restore. Old disks give the same reports.
+
+**Fix.** Epoch 0 precedes every restore, so it is no evidence, and the best log is copied. Between two restores no report shows which came last, so the replicas wait for the operator, and choose neither.
+
+**Rejected.** Sending each log's list of epochs. It would spare that wait only if the old disks' epoch is an ancestor, and two restores of one backup stay ambiguous.
+
+**Cost.** A majority of old disks from an earlier restore's epoch waits until one of them is emptied.
+
+**Test.** `two_disks_from_before_a_restore_do_not_replace_the_restored_history`.
