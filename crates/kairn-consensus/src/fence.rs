@@ -1,10 +1,5 @@
 //! The I/O around [`kairn_coordinator::generations`]: the vector in each message, and its file.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
-};
-
 use bytes::Bytes;
 use kairn_coordinator::generations::{Generation, GenerationVector, Generations};
 use kairn_protocol::{ReplicaId, decode, encode};
@@ -43,7 +38,6 @@ impl Interceptor for EncodedVector {
 
 pub(crate) struct Fence {
     state: Mutex<(Generations, EncodedVector)>,
-    unsaved_count: Arc<AtomicUsize>,
     log: LogStore,
     lifecycle: Lifecycle,
 }
@@ -51,26 +45,20 @@ pub(crate) struct Fence {
 impl Fence {
     pub fn new(generations: Generations, log: LogStore, lifecycle: Lifecycle) -> Self {
         let state = Mutex::new((generations, EncodedVector::default()));
-        let fence = Self { state, unsaved_count: Arc::default(), log, lifecycle };
+        let fence = Self { state, log, lifecycle };
         fence.publish_change(&mut fence.state.lock());
         fence
     }
 
-    /// The log's writer stores the vector before any later entry or vote.
+    /// The log's writer stores the vector before any later entry or vote. No answer waits for that: a
+    /// replica that forgets the vector has acknowledged nothing since, and learns it again in Rejoin.
     fn publish_change(&self, (generations, encoded): &mut (Generations, EncodedVector)) {
         let bytes = encode(generations.get_vector());
         if encoded.0 != bytes {
             encoded.0 = bytes.into();
-            let unsaved_count = self.unsaved_count.clone();
-            unsaved_count.fetch_add(1, SeqCst);
-            let callback = Box::new(move || _ = unsaved_count.fetch_sub(1, SeqCst));
             // A writer that has stopped also fails every later write and flush.
-            self.log.save_generations(generations.get_vector().clone(), callback).ok();
+            self.log.save_generations(generations.get_vector().clone()).ok();
         }
-    }
-
-    pub async fn wait_until_saved(&self) -> std::io::Result<()> {
-        if self.unsaved_count.load(SeqCst) > 0 { self.log.flush().await } else { Ok(()) }
     }
 
     pub fn get_vector(&self) -> EncodedVector {

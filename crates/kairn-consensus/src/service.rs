@@ -306,7 +306,6 @@ impl raft_server::Raft for Service {
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollReply>, Status> {
         let (call, is_verified) = self.authorize_rejoin(request)?;
-        call.node.transport.fence.wait_until_saved().await.map_err(to_refusal)?;
         let reply = answer_poll(&call.node, call.caller, &call.message).map_err(to_refusal)?;
         call.reply(PollReply { is_caller_unverified: !is_verified, ..reply })
     }

@@ -2,7 +2,7 @@
 //!
 //! Rejoin bounds what earlier processes *have* promised. One that still runs would go on promising.
 //! So each process has a [`Generation`] above those of its predecessors, and every message carries
-//! the highest generation that its sender knows of each replica. A receiver merges and stores that
+//! the highest generation that its sender knows of each replica. A receiver merges that
 //! vector first, and discards the requests and replies of a lower generation.
 //!
 //! A process gets its floors from every other voter, or by an entry that a majority of them commits.

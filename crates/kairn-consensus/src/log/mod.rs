@@ -215,9 +215,9 @@ impl LogStore {
         self.execute(Operation::SaveVote { vote, is_committed }).await
     }
 
-    /// Stores `vector` before any later change, and then calls `callback`.
-    pub fn save_generations(&self, vector: GenerationVector, callback: Callback) -> io::Result<()> {
-        self.enqueue(Operation::SaveGenerations(vector), callback)
+    /// Stores `vector` before any later change, without waiting.
+    pub fn save_generations(&self, vector: GenerationVector) -> io::Result<()> {
+        self.enqueue(Operation::SaveGenerations(vector), Box::new(|| {}))
     }
 
     /// Makes the vote at least `floor`. Raft must be stopped.

@@ -424,3 +424,14 @@ async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
         cluster.check_convergence().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_rejoins_while_the_disk_of_the_other_hangs() {
+    let mut cluster = Cluster::launch(3).await;
+    let followers = cluster.list_followers(cluster.wait_for_leader().await);
+    cluster.get_consensus(followers[0]).set_sync_delay(Duration::from_secs(600));
+    cluster.write(2).await;
+    cluster.kill(followers[1]).await;
+    cluster.start(followers[1]).await;
+    cluster.write(1).await;
+}
