@@ -11,7 +11,7 @@ Status: fixed
 
 **Fix.** `RotationFiles` generates a key for every attempt. An earlier attempt's key is renamed, not removed, because its command may still apply, and nobody can recover the
 operator's key. If it turns out to be registered, it is installed, and `key rotate` then rotates again. `key recover` refuses a file that exists, and creates it only once the ledger has the key.
-Both commands lock the directory, since a concurrent run would otherwise rename the other's key.
+Both commands lock `FILE.lock` (F107), since a concurrent run would otherwise rename the other's key.
 
 **Cost.** A repeat of an applied `key rotate` rotates once more. `key recover` no longer takes a key that was generated elsewhere: copy the one that it writes.
 

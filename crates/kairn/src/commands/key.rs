@@ -1,7 +1,7 @@
 //! `kairn key`: shows, rotates and recovers keys.
 
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -68,13 +68,23 @@ pub fn run(args: KeyArgs, output: Output) -> anyhow::Result<()> {
     }
 }
 
-/// Also returns the locked directory, because a concurrent run would rename or remove the new key.
+/// Also returns the locked `FILE.lock`, because a concurrent run would rename or remove the new key.
 fn lock_rotation_files(key_file: &Path) -> anyhow::Result<(RotationFiles, File)> {
     let files = RotationFiles::new(Arc::new(LocalFileSystem), key_file, "new");
     LocalFileSystem.create_directory(files.get_directory())?;
-    let directory = File::open(files.get_directory())?;
-    directory.lock()?;
-    Ok((files, directory))
+    let path = key_file.with_added_extension("lock");
+    // An earlier run of another user may have left a file that this one can only read.
+    let lock_file = File::open(&path).or_else(|_| File::create(&path));
+    let lock_file = lock_file.with_context(|| format!("cannot create {}", path.display()))?;
+    match lock_file.try_lock() {
+        Ok(()) => Ok((files, lock_file)),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another command is replacing {}; nothing changed", key_file.display())
+        }
+        Err(TryLockError::Error(error)) => {
+            Err(error).with_context(|| format!("cannot lock {}", path.display()))
+        }
+    }
 }
 
 async fn rotate_key(session: &SessionArgs, key_file: &Path) -> anyhow::Result<PublicKey> {

@@ -143,3 +143,16 @@ fn a_member_rotates_its_key_after_every_replica_of_its_network_file_has_stopped(
     workspace.wait_until(&format!("authorise EUR 1 --idempotency-key b --as {BUYER}"), |_| true);
     workspace.get_text(&format!("rotate-key --as {BUYER}"));
 }
+
+#[test]
+fn a_rotation_ignores_the_lock_of_its_directory_and_refuses_a_concurrent_one() {
+    let workspace = Workspace::start_network();
+    // A running node or cluster holds this lock on its directory.
+    let directory = fs::File::open(workspace.get_path("network/operator")).unwrap();
+    directory.lock_shared().unwrap();
+    let lock_file = fs::File::create(workspace.get_path("network/operator/key.pem.lock")).unwrap();
+    lock_file.lock().unwrap();
+    workspace.expect_error("key rotate --as operator", 1, "another command is replacing");
+    lock_file.unlock().unwrap();
+    workspace.get_text("key rotate --as operator");
+}
