@@ -4,7 +4,7 @@ mod issuer;
 
 use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
-    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query,
+    Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query, RULES_4,
     ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
     limits::MAX_TRADE_LOOKUPS,
 };
@@ -101,7 +101,9 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
             access.synchronize_admission().await?;
             check_member_exists(access, member)?;
             let read_node = move |node: &Node| node.admission.lock().get_node(member, None);
-            let reported_rules = access.run_read(read_node).await.reported_rules;
+            let view = access.run_read(read_node).await;
+            // Only a node of rules 4 claims an epoch. One of release 0.5.0 does not report active rules.
+            let reported_rules = view.reported_rules.max(view.node.map_or(0, |_| RULES_4));
             Answer::Node(NodeView { reported_rules, ..NodeView::default() })
         }
         Query::Node { member } => {

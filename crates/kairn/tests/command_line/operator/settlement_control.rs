@@ -123,6 +123,33 @@ fn an_activation_reports_its_true_batch_and_keeps_an_outdated_member_suspended()
 }
 
 #[test]
+fn a_member_whose_node_claimed_an_epoch_is_reinstated_under_rules_4_without_a_report() {
+    use kairn_protocol::{Command, NodeEpoch, NodeId, SignedCommand};
+
+    let workspace = Workspace::start_network_with_rules(3);
+    for bic in [BUYER, SELLER] {
+        workspace.get_text(&format!("operator suspend {bic}"));
+    }
+    workspace.wait_until("operator activate-rules 4", |_| true);
+    workspace.start_batches();
+    workspace.wait_until("batch", |batch| batch["certificate"]["result"]["rules_version"] == 4);
+    let network = NetworkConfig::load(&workspace.get_path("network/network.toml")).unwrap();
+    let key =
+        kairn_api::load_key(&workspace.get_path(&format!("network/members/{SELLER}/key.pem")));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = kairn_client::Client::new_tls(&network, key.unwrap());
+        let claim = Command::ClaimEpoch { node: NodeId(1), is_promoted: false, nonce: 1 };
+        let (signer, sequence) =
+            (client.get_principal().await.unwrap(), NodeEpoch(1).claim_sequence());
+        let claim =
+            SignedCommand::sign(client.network_id(), signer, sequence, &claim, client.key());
+        client.submit(claim).await.unwrap();
+    });
+    workspace.expect_error(&format!("operator reinstate {BUYER}"), 1, "has not reported rules 4");
+    workspace.get_text(&format!("operator reinstate {SELLER}"));
+}
+
+#[test]
 fn the_clock_step_stays_at_twice_the_interval_under_earlier_rules() {
     let workspace = Workspace::start_network_with_rules(3);
     let change = "operator parameters --batch-interval-ms 3600000";
