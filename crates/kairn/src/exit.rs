@@ -13,8 +13,9 @@ use std::{
 };
 
 use anyhow::anyhow;
+use futures::future::OptionFuture;
 use kairn_client::WriteObserver;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::output::{Output, print_diagnostic};
 
@@ -64,13 +65,14 @@ impl WriteRecord {
     fn install_signal_handlers(&self) -> io::Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        let mut hangup = signal(SignalKind::hangup())?;
+        let mut hangup =
+            (!is_hangup_ignored()).then(|| signal(SignalKind::hangup())).transpose()?;
         let output = self.output.get().copied().unwrap_or(Output { is_json: false });
         tokio::spawn(async move {
             tokio::select! {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
-                _ = hangup.recv() => {}
+                Some(_) = OptionFuture::from(hangup.as_mut().map(Signal::recv)) => {}
             }
             // The command keeps running until the exit, so it could send a further write.
             print_error(&anyhow!("a signal interrupted the command"), true, output);
@@ -78,6 +80,14 @@ impl WriteRecord {
         });
         Ok(())
     }
+}
+
+/// Returns whether the process ignores SIGHUP, as under `nohup`. Without `/proc` it returns false.
+fn is_hangup_ignored() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & (1 << (SignalKind::hangup().as_raw_value() - 1)) != 0)
 }
 
 impl WriteObserver for WriteRecord {

@@ -118,6 +118,24 @@ fn an_interrupted_withdrawal_prints_the_key_with_which_it_applies_once() {
 }
 
 #[test]
+fn a_command_under_nohup_survives_sighup() {
+    let mut workspace = Workspace::start_trading_network("");
+    (1..=2).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
+    let withdrawal = workspace.create_command(&format!("withdraw EUR 100 --as {BUYER}"));
+    let mut command = std::process::Command::new("nohup");
+    command.arg(withdrawal.get_program()).args(withdrawal.get_args());
+    command.current_dir(workspace.get_path(".")).env_clear();
+    let process = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_interrupt_handler(&process);
+    for id in 1..=2 {
+        kill_process(Pid::from_child(&process), Signal::HUP).unwrap();
+        workspace.start_replica(id);
+    }
+    let message = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(!message.contains("a signal"), "{message}");
+}
+
+#[test]
 fn a_withdrawal_that_is_repeated_after_sigkill_with_its_printed_key_applies_once() {
     let mut workspace = Workspace::start_trading_network("");
     (1..=2).for_each(|id| workspace.kill_node(&format!("replicas/{id}")));
