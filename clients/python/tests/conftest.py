@@ -138,7 +138,7 @@ class FaultHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         proxy = self.server
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.path == "/v1/order-token":
+        if self.path.startswith("/v1/order-token"):
             fault = None if proxy.has_order_tokens else (404, {"code": "not_found", "message": ""})
         else:
             proxy.request_bodies.append(body)

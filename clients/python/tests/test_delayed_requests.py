@@ -8,6 +8,7 @@ import pytest
 import kairn
 
 BUYER, SELLER = "KAAADEFF", "KAABDEFF"
+STALE_TOKEN_RESPONSE = (409, {"code": "stale_order_token", "message": "stale_order_token"})
 
 
 @contextmanager
@@ -68,6 +69,21 @@ def test_delayed_request_of_the_command_line_is_superseded(proxy, earlier, later
         proxy.run_command(*earlier)
     proxy.run_command(*later)
     assert deliver_delayed_request(proxy) == "superseded"
+
+
+def test_request_with_a_stale_token_is_not_repeated_with_a_new_one(proxy):
+    proxy.faults.append(STALE_TOKEN_RESPONSE)
+    with pytest.raises(subprocess.CalledProcessError) as caught:
+        proxy.run_command("funding", "resume")
+    assert caught.value.returncode == 1
+    with proxy.connect() as client:
+        proxy.faults.append(STALE_TOKEN_RESPONSE)
+        with pytest.raises(kairn.UnavailableError, match="stale_order_token"):
+            client.set_funding_enabled(True)
+        proxy.faults += ["delay", STALE_TOKEN_RESPONSE]
+        with pytest.raises(kairn.OutcomeUnknownError, match="stale_order_token"):
+            client.set_agreements({SELLER: "unlimited"})
+    assert proxy.request_paths == ["/v1/funding"] * 2 + ["/v1/commands"] * 2
 
 
 def test_delayed_submission_of_the_command_line_is_refused(cluster, proxy, create_trade):

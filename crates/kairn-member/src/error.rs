@@ -22,7 +22,8 @@ pub enum MemberError {
     #[error("a later request has changed the same trade or setting, so this one changed nothing")]
     RequestSuperseded,
     #[error(
-        "the request's Order-Token is outdated, so it changed nothing: repeat it with a new one"
+        "the request's Order-Token predates a restart, a takeover or a later answer, so it changed \
+         nothing: repeat the request unless a later one has replaced it"
     )]
     StaleOrderToken,
     #[error("this node is a standby: send the request to the active node, or promote this one")]

@@ -30,7 +30,7 @@ const MAX_RECORDED_CHANGES: usize = 1 << 19;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position(u64);
 
-/// A [`Position`] as a client holds it. Another process or node epoch lacks the changes since then.
+/// A [`Position`] as a client holds it. A restart or a takeover loses the changes since then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct OrderToken {
     process_id: u64,
@@ -67,19 +67,11 @@ pub(crate) struct RequestStart {
     token: Option<Option<OrderToken>>,
 }
 
-impl RequestStart {
-    /// Returns the position of the request's token, if it has one.
-    pub fn get_token_position(&self, epoch: NodeEpoch) -> Result<Option<Position>, MemberError> {
-        match self.token {
-            None => Ok(None),
-            Some(Some(token)) if token.epoch == epoch => Ok(Some(token.position)),
-            Some(_) => Err(MemberError::StaleOrderToken),
-        }
-    }
-
-    pub fn get_position(&self, epoch: NodeEpoch) -> Result<Position, MemberError> {
-        Ok(self.get_token_position(epoch)?.unwrap_or(self.arrival))
-    }
+/// The tokens from `first_position` on are valid in `epoch`, because no other node has claimed one since.
+#[derive(Clone, Copy)]
+struct TokenValidity {
+    first_position: Position,
+    epoch: NodeEpoch,
 }
 
 /// A hash of a trade's date and id.
@@ -161,9 +153,23 @@ impl Change {
     }
 }
 
-/// The position and the value of the latest change of each key.
+#[derive(Clone, Copy)]
+struct LatestChange {
+    position: Position,
+    value: u64,
+    /// The position of the latest change to another value than `value`.
+    other_value_position: Position,
+}
+
+impl LatestChange {
+    /// Returns the position of the latest change to another value than `value`.
+    fn get_conflict_position(&self, value: u64) -> Position {
+        if self.value == value { self.other_value_position } else { self.position }
+    }
+}
+
 struct ChangeTable<K> {
-    changes: FxHashMap<K, (Position, u64)>,
+    changes: FxHashMap<K, LatestChange>,
     /// The highest evicted position.
     floor: Position,
 }
@@ -178,16 +184,22 @@ impl<K: Eq + Hash> ChangeTable<K> {
     /// Returns whether `key` may have been set to another value than `value` after `position`.
     fn has_later_change(&self, key: &K, value: u64, position: Position) -> bool {
         position < self.floor
-            || self.changes.get(key).is_some_and(|it| it.0 > position && it.1 != value)
+            || self.changes.get(key).is_some_and(|it| it.get_conflict_position(value) > position)
     }
 
     fn record_change(&mut self, key: K, value: u64, position: Position) {
-        let latest = self.changes.entry(key).or_insert((position, value));
-        *latest = (position, value).max(*latest);
+        let change = LatestChange { position, value, other_value_position: Position(0) };
+        let latest = self.changes.entry(key).or_insert(change);
+        if position >= latest.position {
+            *latest = LatestChange {
+                other_value_position: latest.get_conflict_position(value),
+                ..change
+            };
+        }
         if self.changes.len() > MAX_RECORDED_CHANGES {
-            let mut positions: Vec<_> = self.changes.values().map(|it| it.0).collect();
+            let mut positions: Vec<_> = self.changes.values().map(|it| it.position).collect();
             let median = *positions.select_nth_unstable(MAX_RECORDED_CHANGES / 2).1;
-            self.changes.retain(|_, it| it.0 > median);
+            self.changes.retain(|_, it| it.position > median);
             self.floor = self.floor.max(median);
         }
     }
@@ -196,6 +208,8 @@ impl<K: Eq + Hash> ChangeTable<K> {
 pub(crate) struct RequestOrder {
     process_id: u64,
     last_position: AtomicU64,
+    /// `None` until the node has a role.
+    validity: Mutex<Option<TokenValidity>>,
     changes: Mutex<ChangeTable<Subject>>,
     /// When each trade was last rejected or released. A submission from before then must not apply.
     submission_barriers: Mutex<ChangeTable<TradeSubject>>,
@@ -203,8 +217,8 @@ pub(crate) struct RequestOrder {
 
 impl RequestOrder {
     pub fn new(process_id: u64) -> Arc<Self> {
-        let (last_position, changes, submission_barriers) = Default::default();
-        Arc::new(Self { process_id, last_position, changes, submission_barriers })
+        let (last_position, validity, changes, submission_barriers) = Default::default();
+        Arc::new(Self { process_id, last_position, validity, changes, submission_barriers })
     }
 
     fn take_position(&self) -> Position {
@@ -220,6 +234,46 @@ impl RequestOrder {
         let arrival = self.take_position();
         let is_issued = |it: &OrderToken| it.process_id == self.process_id && it.position < arrival;
         RequestStart { arrival, token: token.map(|text| text.parse().ok().filter(is_issued)) }
+    }
+
+    /// Takes the node's new `epoch`. `is_renewal` says that the node claimed it without a promotion.
+    pub fn record_epoch(&self, epoch: NodeEpoch, is_renewal: bool) {
+        let mut validity = self.validity.lock();
+        let first_position = match *validity {
+            None => Position(0),
+            Some(it) if it.epoch == epoch || (is_renewal && it.epoch.next() == epoch) => {
+                it.first_position
+            }
+            Some(_) => self.take_position(),
+        };
+        *validity = Some(TokenValidity { first_position, epoch });
+    }
+
+    /// Returns the position of the token of `start`, if it has one.
+    pub fn get_token_position(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+    ) -> Result<Option<Position>, MemberError> {
+        let is_valid = |token: &OrderToken| {
+            let validity = self.validity.lock();
+            token.epoch == epoch
+                || validity
+                    .is_some_and(|it| it.epoch == epoch && token.position >= it.first_position)
+        };
+        match start.token {
+            None => Ok(None),
+            Some(Some(token)) if is_valid(&token) => Ok(Some(token.position)),
+            Some(_) => Err(MemberError::StaleOrderToken),
+        }
+    }
+
+    pub fn get_position(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+    ) -> Result<Position, MemberError> {
+        Ok(self.get_token_position(start, epoch)?.unwrap_or(start.arrival))
     }
 
     pub fn is_superseded(&self, change: &Change, position: Position) -> bool {
@@ -284,11 +338,24 @@ mod tests {
     fn token_is_valid_only_in_its_process_and_epoch() {
         let (order, epoch) = (RequestOrder::new(1), NodeEpoch(3));
         let token = order.issue_token(epoch);
-        let get_position = |text: &str, epoch| order.start_request(Some(text)).get_position(epoch);
+        let get_position =
+            |text: &str, epoch| order.get_position(&order.start_request(Some(text)), epoch);
         assert_eq!(get_position(&token.to_string(), epoch).unwrap(), token.position);
         assert!(get_position(&token.to_string(), epoch.next()).is_err());
         for text in ["", "none", "2-3-1", "1-3-999", "1-3-1-1"] {
             assert!(get_position(text, epoch).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn token_of_a_starting_node_is_valid_until_another_node_claims_an_epoch() {
+        let order = RequestOrder::new(1);
+        let start = order.start_request(Some(&order.issue_token(NodeEpoch(0)).to_string()));
+        for (epoch, is_renewal, is_valid) in
+            [(5, true, true), (6, true, true), (7, false, false), (8, true, false)]
+        {
+            order.record_epoch(NodeEpoch(epoch), is_renewal);
+            assert_eq!(order.get_position(&start, NodeEpoch(epoch)).is_ok(), is_valid, "{epoch}");
         }
     }
 }

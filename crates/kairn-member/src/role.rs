@@ -179,8 +179,9 @@ impl RoleManager {
             }
             let is_promotion = !is_active && promotion.is_some_and(|it| !it.reply.is_closed());
             // A delayed promotion must not undo that of another node.
-            if let Some(Err(error)) =
-                promotion.filter(|_| is_promotion).map(|it| it.start.get_position(view.epoch))
+            if let Some(Err(error)) = promotion
+                .filter(|_| is_promotion)
+                .map(|it| self.context.order.get_position(&it.start, view.epoch))
             {
                 return Ok(Err(error));
             }
@@ -264,6 +265,7 @@ impl RoleManager {
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
+        context.order.record_epoch(state.epoch, !is_promotion);
         self.publish_state(state);
         Ok(true)
     }
@@ -290,6 +292,7 @@ impl RoleManager {
 
     async fn deactivate(&mut self, role: NodeRole, epoch: NodeEpoch) -> Result<(), MemberError> {
         let state = RoleState { role, epoch, claim_index: 0 };
+        self.context.order.record_epoch(epoch, false);
         self.publish_state(state);
         if let Err(error @ MemberError::Superseded { .. }) = state.check_active() {
             tracing::error!(member = %self.context.member, "{error}");

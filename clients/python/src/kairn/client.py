@@ -138,7 +138,7 @@ class MemberClient:
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
         # An order token of any age protects a submission, so submissions share one.
-        self._submission_order = OrderToken()
+        self._submission_order = OrderToken(is_renewable=True)
         self._combiners: dict[
             tuple[int, bool | None], RequestCombiner[_EncodedTrade, TradeResult]
         ] = {}
@@ -472,7 +472,9 @@ class MemberClient:
 
     def promote_node(self) -> int:
         """Make this node the member's active one, and return its node epoch."""
-        response = self._transport.send_request("POST", "/v1/promotion", self._timeout_seconds)
+        response = self._transport.send_request(
+            "POST", "/v1/promotion", self._timeout_seconds, order=OrderToken(is_for_promotion=True)
+        )
         return int(decode_json(response, dict[str, Any])["node_epoch"])
 
     def list_queued_trades(self, *, holds_conflicts: bool | None = None) -> list[Trade]:

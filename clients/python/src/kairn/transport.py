@@ -57,9 +57,14 @@ class _ErrorBody:
 
 @dataclass(slots=True)
 class OrderToken:
-    """Tells the node when a write began. The transport fetches a value that is absent or stale."""
+    """Tells the node when a write began. The transport fetches a value that is absent.
+
+    Only a submission sets `is_renewable`. With a new value, another write could undo a later one.
+    """
 
     value: str | None = None
+    is_renewable: bool = False
+    is_for_promotion: bool = False
 
 
 def iterate_attempts(timeout_seconds: float) -> Iterator[float]:
@@ -116,9 +121,10 @@ class Transport:
     def close(self) -> None:
         self._pool.close()
 
-    def _fetch_order_token(self, timeout_seconds: float) -> str:
+    def _fetch_order_token(self, order: OrderToken, timeout_seconds: float) -> str:
+        query = {"is_for_promotion": "true" if order.is_for_promotion else None}
         try:
-            response = self.send_request("GET", "/v1/order-token", timeout_seconds)
+            response = self.send_request("GET", "/v1/order-token", timeout_seconds, query=query)
         except NotFoundError:
             return NO_ORDER_TOKEN
         return decode_json(response, dict[str, str])["order_token"]
@@ -155,7 +161,7 @@ class Transport:
         for remaining_seconds in iterate_attempts(timeout_seconds):
             if is_write:
                 try:
-                    order_token = order.value or self._fetch_order_token(remaining_seconds)
+                    order_token = order.value or self._fetch_order_token(order, remaining_seconds)
                 except (ApiError, UnavailableError) as error:
                     if not may_be_applied:
                         raise
@@ -189,6 +195,8 @@ class Transport:
                 delay = response.getheader("Retry-After", "")
                 time.sleep(min(int(delay) if delay.isdecimal() else 0, remaining_seconds))
             elif failure.code == "stale_order_token":
+                if not order.is_renewable:
+                    break
                 order.value = None
             # The node gives this code to a write without a key only before it has changed anything.
             elif failure.code == "unavailable" and not is_repeatable:

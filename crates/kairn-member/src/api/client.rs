@@ -33,7 +33,7 @@ const TRADES_PER_REQUEST: usize = 50_000;
 const MAX_OPEN_SUBMISSIONS: usize = 4;
 /// How often a submission is repeated, once a second, while the outbox is full.
 const MAX_OUTBOX_RETRIES: usize = 15;
-/// How often a request is repeated with a new order token.
+/// How often a submission is repeated with a new order token.
 const MAX_TOKEN_RETRIES: usize = 15;
 /// Stands in for the order token of release 0.5.0, which has none. A later release takes it for stale.
 const NO_ORDER_TOKEN: &str = "none";
@@ -188,54 +188,52 @@ impl ApiClient {
         check_response(result?).await
     }
 
-    async fn fetch_order_token(&self) -> Result<String, ApiClientError> {
-        match self.get(&["order-token"], &()).await {
+    async fn fetch_order_token(&self, is_for_promotion: bool) -> Result<String, ApiClientError> {
+        let query = [("is_for_promotion", is_for_promotion.then_some(true))];
+        match self.get(&["order-token"], &query).await {
             Ok(OrderTokenResponse { order_token }) => Ok(order_token),
             Err(ApiClientError::Response { status: 404, .. }) => Ok(NO_ORDER_TOKEN.to_owned()),
             Err(error) => Err(error),
         }
     }
 
-    /// Sends a write that overrides no later one. It fetches `order_token` if that is absent or stale.
+    /// Sends a write that overrides no later one. It fetches `order_token` if that is absent.
     async fn send_ordered_write(
         &self,
         request: &RequestBuilder,
         order_token: &mut Option<String>,
     ) -> Result<Response, ApiClientError> {
-        let mut retry_count = 0;
-        loop {
-            let token = match order_token {
-                Some(token) => token,
-                None => order_token.insert(self.fetch_order_token().await?),
-            };
-            let copy = request
-                .try_clone()
-                .ok_or_else(|| create_configuration_error("a header of the request is invalid"))?;
-            match self.send_write(copy.header(ORDER_TOKEN_HEADER, &*token)).await {
-                Err(ApiClientError::Response { code, .. })
-                    if code == STALE_TOKEN_CODE && retry_count < MAX_TOKEN_RETRIES =>
-                {
-                    (*order_token, retry_count) = (None, retry_count + 1);
-                }
-                result => return result,
-            }
-        }
+        let token = match order_token {
+            Some(token) => token,
+            None => order_token.insert(self.fetch_order_token(false).await?),
+        };
+        let copy = request
+            .try_clone()
+            .ok_or_else(|| create_configuration_error("a header of the request is invalid"))?;
+        self.send_write(copy.header(ORDER_TOKEN_HEADER, &*token)).await
     }
 
+    /// Only a submission replaces a stale token. Another write would then override a later one.
     async fn send_submission(self, request: RequestBuilder) -> Result<Response, ApiClientError> {
-        let (mut order_token, mut retry_count) = (self.submission_token.lock().clone(), 0);
+        let mut order_token = self.submission_token.lock().clone();
+        let (mut retry_count, mut token_retry_count) = (0, 0);
         loop {
             let result = self.send_ordered_write(&request, &mut order_token).await;
             self.submission_token.lock().clone_from(&order_token);
             match result {
+                Err(ApiClientError::Response { code, .. })
+                    if code == STALE_TOKEN_CODE && token_retry_count < MAX_TOKEN_RETRIES =>
+                {
+                    (order_token, token_retry_count) = (None, token_retry_count + 1);
+                }
                 Err(ApiClientError::Response { status: 429, .. })
                     if retry_count < MAX_OUTBOX_RETRIES =>
                 {
-                    retry_count += 1
+                    retry_count += 1;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
                 }
                 result => return result,
             }
-            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 
@@ -372,7 +370,8 @@ impl ApiClient {
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
         let request = self.create_request(Method::POST, &["promotion"]);
-        Ok(self.send_ordered_write(&request, &mut None).await?.json().await?)
+        let mut order_token = Some(self.fetch_order_token(true).await?);
+        Ok(self.send_ordered_write(&request, &mut order_token).await?.json().await?)
     }
 
     pub async fn list_queued(&self) -> Result<QueuedPage, ApiClientError> {

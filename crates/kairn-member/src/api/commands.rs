@@ -290,7 +290,7 @@ pub(super) async fn set_funding(
 /// Stops funding while the node waits for the cluster, which gives an unknown outcome. `Ok` means that
 /// the node has just started, and nothing changed.
 async fn stop_early(state: &ApiState, start: RequestStart) -> Result<(), ApiError> {
-    let position = start.get_position(NodeEpoch(0))?;
+    let position = state.order.get_position(&start, NodeEpoch(0))?;
     state.order.record_changes(&[Change::from_funding_setting(false)], position)?;
     match state.early_stop.request_stop().await.map_err(ApiError::outcome_unknown)? {
         true => Err(ApiError::outcome_unknown(

@@ -46,7 +46,7 @@ pub(super) async fn instruct_trades(
 ) -> ApiResult<InstructionReport> {
     let node = state.get_current_node().await?;
     node.context().role.check_active()?;
-    let position = start.get_position(node.node_epoch())?;
+    let position = state.order.get_position(&start, node.node_epoch())?;
     let instruction = match request.instruction {
         InstructionKind::Hold => Instruction::Hold,
         InstructionKind::Release => Instruction::Release,
@@ -159,7 +159,7 @@ async fn send_command(
 ) -> Result<Vec<TradeResult>, MemberError> {
     let context = node.context();
     let receipt = loop {
-        let position = start.get_position(node.node_epoch())?;
+        let position = context.order.get_position(&start, node.node_epoch())?;
         let (mut trades, mut changes) = (Vec::new(), Vec::new());
         for target in &mut targets {
             let Ok((number, subject)) = *target else { continue };

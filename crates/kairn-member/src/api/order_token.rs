@@ -1,6 +1,6 @@
 //! The order token, with which a client tells when a request began.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -9,13 +9,23 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
+use super::{ApiState, error::Query};
 
 pub(super) const ORDER_TOKEN_HEADER: &str = "Order-Token";
-/// The error code of a request that must be repeated with a new token.
+/// The error code of a request whose token the node cannot order.
 pub(super) const STALE_TOKEN_CODE: &str = "stale_order_token";
+
+const EPOCH_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OrderTokenParameters {
+    /// Set it for `POST /v1/promotion`. The node then asks the network for takeovers that it has not seen.
+    is_for_promotion: Option<bool>,
+}
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(super) struct OrderTokenResponse {
@@ -38,11 +48,19 @@ pub(super) async fn record_request_start(
 ///
 /// Send it in the `Order-Token` header of a request that changes something. If that request is
 /// delayed, it then overrides no later one.
-#[utoipa::path(get, path = "/v1/order-token",
+#[utoipa::path(get, path = "/v1/order-token", params(OrderTokenParameters),
     responses((status = OK, description = "The token", body = OrderTokenResponse)))]
 pub(super) async fn get_order_token(
     State(state): State<Arc<ApiState>>,
+    Query(parameters): Query<OrderTokenParameters>,
 ) -> Json<OrderTokenResponse> {
-    let epoch = state.get_node().map(|node| node.node_epoch()).unwrap_or_default();
+    let node = state.get_node().ok();
+    let mut epoch = node.as_ref().map(|node| node.node_epoch()).unwrap_or_default();
+    if let Some(node) = node.filter(|_| parameters.is_for_promotion == Some(true))
+        && let Ok(view) =
+            node.client().with_timeout(EPOCH_QUERY_TIMEOUT).get_node(node.member_id()).await
+    {
+        epoch = view.epoch;
+    }
     Json(OrderTokenResponse { order_token: state.order.issue_token(epoch).to_string() })
 }

@@ -105,7 +105,7 @@ impl FundingSwitch {
         // The outbox's lock orders concurrent requests.
         context.outbox.read(|outbox| {
             let start = start.unwrap_or_else(|| context.order.start_request(None));
-            let position = start.get_position(epoch)?;
+            let position = context.order.get_position(&start, epoch)?;
             context.order.record_changes(&[Change::from_funding_setting(is_enabled)], position)?;
             let next_sequence = outbox.next_sequence().max(epoch.claim_sequence());
             self.request.send_modify(|request| {

@@ -179,7 +179,7 @@ impl Outbox {
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
             state.check_active()?;
-            if let Some(position) = start.get_token_position(state.role.epoch)? {
+            if let Some(position) = state.order.get_token_position(&start, state.role.epoch)? {
                 state.order.check_submission(ids.iter().map(|id| id.subject), position)?;
             }
             if state.is_role_outdated() {

@@ -44,8 +44,7 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
             continue;
         }
         let start_time = Instant::now();
-        let rows =
-            Arc::new(context.outbox.read(|it| Vec::from_iter(it.unanswered.iter_ids().copied())));
+        let rows = Arc::new(context.outbox.read(|it| Vec::from_iter(it.unanswered.iter_ids())));
         let trades = find_known_trades(context, rows.clone()).await;
         interval = MIN_SEARCH_INTERVAL.max(start_time.elapsed() * IDLE_TIME_FACTOR);
         if trades.is_empty() {

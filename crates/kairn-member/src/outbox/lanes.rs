@@ -166,13 +166,20 @@ impl OutboxState {
 
     /// Returns a lane whose next group can be sent now.
     pub(super) fn find_due_lane(&self) -> Option<MemberId> {
-        let (counterparty, _) = self.lanes.iter().find(|(_, lane)| !lane.has_open_group)?;
+        let is_due = |lane: &Lane| !lane.has_open_group && !self.is_blocked_by_variant(&lane.queue);
+        let (counterparty, _) = self.lanes.iter().find(|(_, lane)| is_due(lane))?;
         self.has_room_for_unordered_group().then_some(*counterparty)
     }
 
     pub(super) fn send_lane_groups(&mut self) {
         while let Some(counterparty) = self.find_due_lane() {
+            let Lane { queue, max_group_rows, .. } = &self.lanes[&counterparty];
+            let blocking_sequence = self.find_blocking_sequence(queue, *max_group_rows, |_| true);
             let lane = self.lanes.get_mut(&counterparty).expect("the lane is due");
+            lane.queue.blocking_sequence = blocking_sequence;
+            if blocking_sequence.is_some() {
+                continue;
+            }
             lane.has_open_group = true;
             let (chunk, sources) = lane.queue.take_rows(lane.max_group_rows);
             self.send_group(chunk, Route::Lane(counterparty), false);
@@ -230,8 +237,11 @@ impl OutboxState {
         };
         let (trades, holds_conflicts) =
             (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
-        let (selected, others): (Vec<_>, Vec<_>) = (trades.into_iter())
-            .partition(|it| subjects.contains(&TradeSubject::new(it.trade_date, &it.trade_id)));
+        let variants = self.index_open_variants(&trades);
+        let (selected, others): (Vec<_>, Vec<_>) = trades.into_iter().partition(|trade| {
+            subjects.contains(&TradeSubject::new(trade.trade_date, &trade.trade_id))
+                && variants.as_ref().is_none_or(|it| it.find_sequence(trade).is_none())
+        });
         if !selected.is_empty() {
             self.send_group(Chunk::new(&selected, holds_conflicts), Route::Ahead, false);
             let lane = self.lanes.get_mut(&counterparty).expect("the lane has the chunk");

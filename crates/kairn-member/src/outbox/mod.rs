@@ -29,6 +29,7 @@ mod state;
 mod submission;
 mod takeover;
 mod unanswered;
+mod variants;
 mod window;
 
 pub(crate) use command::{CommandRequest, Precondition, Signer};

@@ -82,6 +82,8 @@ pub(super) struct TradeQueue {
     trade_count: usize,
     /// Since when the queue has not been empty.
     start_time: Option<Instant>,
+    /// The next group waits while this sequence is open; see [`super::variants`].
+    pub blocking_sequence: Option<u64>,
 }
 
 impl TradeQueue {
@@ -183,6 +185,12 @@ impl TradeQueue {
             (chunk_count, trade_count) = (chunk_count + 1, trade_count + count);
         }
         (chunk_count, trade_count)
+    }
+
+    /// Returns the trades that [`Self::take_group`] would take.
+    pub fn iter_next_group(&self, max_count: usize) -> impl Iterator<Item = NewTrade> {
+        let sealed = self.chunks.iter().flat_map(|chunk| unpack_trades(&chunk.stored.group));
+        sealed.chain(self.open.trades.iter().copied()).take(self.measure_next_group(max_count).1)
     }
 
     /// Returns whether no further trade can join the next group.

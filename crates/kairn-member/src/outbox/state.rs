@@ -187,7 +187,7 @@ impl OutboxState {
     pub(super) fn get_group_deadline(&self) -> Option<Instant> {
         let start_time = self.queue.start_time()?;
         let is_partial = !self.queue.is_next_group_complete(self.windows.get_group_limit());
-        let is_due = self.has_room(is_partial);
+        let is_due = self.has_room(is_partial) && !self.is_blocked_by_variant(&self.queue);
         is_due.then(|| match is_partial {
             true => get_partial_group_deadline(start_time, self.last_group_time, self.group_tick),
             false => start_time,
@@ -203,6 +203,13 @@ impl OutboxState {
                 break;
             }
             let max_count = self.windows.get_group_limit();
+            self.queue.blocking_sequence =
+                self.find_blocking_sequence(&self.queue, max_count, |trade| {
+                    !self.lanes.contains_key(&trade.terms.counterparty)
+                });
+            if self.queue.blocking_sequence.is_some() {
+                break;
+            }
             let is_partial = !self.queue.is_next_group_complete(max_count);
             let (chunk, sources) = self.queue.take_group(max_count);
             if let Some(chunk) = self.route_rows(chunk, now) {
@@ -269,7 +276,7 @@ impl OutboxState {
             }
         }
         let Some((start, changes)) = &precondition.request else { return Ok(()) };
-        self.order.record_changes(changes, start.get_position(self.role.epoch)?)
+        self.order.record_changes(changes, self.order.get_position(start, self.role.epoch)?)
     }
 
     fn reject_sequence(&self, replies: Vec<CommandReply>) {

@@ -45,27 +45,42 @@ impl RowId {
 
 #[derive(Default)]
 pub(super) struct UnansweredRows {
-    /// A row that was read from the disk has no waiter.
-    rows: FxHashMap<RowId, Option<Waiter>>,
+    /// One row of each subject, with its `terms`. A row that was read from the disk has no waiter.
+    rows: FxHashMap<TradeSubject, (u64, Option<Waiter>)>,
+    /// The rows that arrived while `rows` had their subject with other `terms`.
+    variants: FxHashMap<TradeSubject, FxHashMap<u64, Option<Waiter>>>,
     repeats: FxHashMap<RowId, Vec<Waiter>>,
 }
 
 impl UnansweredRows {
+    /// Returns the waiter of the row, and whether the row is new.
+    fn get_or_insert_row(&mut self, id: RowId) -> (&mut Option<Waiter>, bool) {
+        let is_variant = self.has_variant_row(&id);
+        match self.rows.entry(id.subject) {
+            Entry::Vacant(entry) if !is_variant => (&mut entry.insert((id.terms, None)).1, true),
+            Entry::Occupied(entry) if entry.get().0 == id.terms => (&mut entry.into_mut().1, false),
+            _ => {
+                let variants = self.variants.entry(id.subject).or_default();
+                (variants.entry(id.terms).or_default(), !is_variant)
+            }
+        }
+    }
+
     /// Returns whether the row is new, and must be queued.
     pub fn insert_row(&mut self, id: RowId, waiter: Waiter) -> bool {
-        let Entry::Vacant(entry) = self.rows.entry(id) else {
-            let repeats = self.repeats.entry(id).or_insert_with(|| Vec::with_capacity(1));
-            while repeats.pop_if(|last| last.is_abandoned()).is_some() {}
-            repeats.push(waiter);
-            return false;
-        };
-        entry.insert(Some(waiter));
-        true
+        if let (first_waiter, true) = self.get_or_insert_row(id) {
+            *first_waiter = Some(waiter);
+            return true;
+        }
+        let repeats = self.repeats.entry(id).or_insert_with(|| Vec::with_capacity(1));
+        while repeats.pop_if(|last| last.is_abandoned()).is_some() {}
+        repeats.push(waiter);
+        false
     }
 
     /// Adds a row that is older than any copy which this process has queued.
     pub fn insert_inherited_row(&mut self, id: RowId) {
-        if let Some(waiter) = self.rows.insert(id, None).flatten() {
+        if let Some(waiter) = self.get_or_insert_row(id).0.take() {
             self.repeats.entry(id).or_default().push(waiter);
         }
     }
@@ -73,7 +88,20 @@ impl UnansweredRows {
     /// Returns the waiter that queued the row, and those that repeated it.
     pub fn remove_row(&mut self, id: RowId) -> (Option<Waiter>, Vec<Waiter>) {
         let repeats = if self.repeats.is_empty() { None } else { self.repeats.remove(&id) };
-        (self.rows.remove(&id).flatten(), repeats.unwrap_or_default())
+        let waiter = match self.rows.entry(id.subject) {
+            Entry::Occupied(entry) if entry.get().0 == id.terms => entry.remove().1,
+            _ => self.remove_variant_row(id),
+        };
+        (waiter, repeats.unwrap_or_default())
+    }
+
+    fn remove_variant_row(&mut self, id: RowId) -> Option<Waiter> {
+        let variants = self.variants.get_mut(&id.subject)?;
+        let waiter = variants.remove(&id.terms).flatten();
+        if variants.is_empty() {
+            self.variants.remove(&id.subject);
+        }
+        waiter
     }
 
     /// Returns the memory of a past backlog.
@@ -81,15 +109,33 @@ impl UnansweredRows {
         const MIN_CAPACITY: usize = 1 << 14;
         if self.rows.capacity() > 16 * self.rows.len().max(MIN_CAPACITY) {
             self.rows.shrink_to(MIN_CAPACITY);
+            self.variants.shrink_to_fit();
             self.repeats.shrink_to_fit();
         }
     }
 
-    pub fn has_row(&self, id: &RowId) -> bool {
-        self.rows.contains_key(id)
+    fn has_variant_row(&self, id: &RowId) -> bool {
+        self.variants.get(&id.subject).is_some_and(|variants| variants.contains_key(&id.terms))
     }
 
-    pub fn iter_ids(&self) -> impl Iterator<Item = &RowId> {
-        self.rows.keys()
+    pub fn has_row(&self, id: &RowId) -> bool {
+        self.rows.get(&id.subject).is_some_and(|row| row.0 == id.terms) || self.has_variant_row(id)
+    }
+
+    /// Returns false only if no two rows have the same subject.
+    pub fn has_any_variant(&self) -> bool {
+        !self.variants.is_empty()
+    }
+
+    /// Returns false only if at most one row has `subject`.
+    pub fn has_variant(&self, subject: TradeSubject) -> bool {
+        self.variants.contains_key(&subject)
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = RowId> {
+        let rows = self.rows.iter().map(|(&subject, &(terms, _))| RowId { subject, terms });
+        rows.chain(self.variants.iter().flat_map(|(&subject, variants)| {
+            variants.keys().map(move |&terms| RowId { subject, terms })
+        }))
     }
 }

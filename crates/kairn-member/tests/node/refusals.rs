@@ -96,6 +96,28 @@ async fn row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejec
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_row() {
+    // The repeat arrives before the refusal does, or between the refusal and the group's split.
+    let cases = [0, 1, 5, 50].map(|delay_ms| [(0, false, delay_ms), (1, true, delay_ms)]);
+    for (amount_increment, holds_conflicts, delay_ms) in cases.concat() {
+        let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
+        let operator = fixture.connect("operator");
+        let mut trade = create_third_member_trade(2001);
+        let group = [create_trades(BUYER, 2000..2001)[0], trade];
+        buyer.submit_trades_with_flag(&group, Some(true)).await.unwrap();
+        sleep(Duration::from_millis(delay_ms)).await;
+        trade.terms.amount += amount_increment;
+        let repeat = buyer.submit_trades_with_flag(&[trade], Some(holds_conflicts)).await.unwrap();
+        let acks = await_bounded(repeat.wait_for_acks()).await.unwrap();
+        assert!(!matches!(acks[..], [TradeAck::Accepted(_)]), "{delay_ms} ms: {acks:?}");
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), group[..1]);
+        operator.execute(&Command::SetParameters(create_parameters())).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        assert_eq!(list_pending(&buyer, THIRD_MEMBER).await, [trade.trade_id]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn match_passes_the_rows_that_a_quota_refuses() {
     let (mut fixture, buyer) = start_at_pair_quota(RULES_VERSION).await;
     buyer

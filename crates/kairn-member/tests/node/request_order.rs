@@ -106,6 +106,11 @@ async fn delayed_command_or_funding_setting_is_superseded_by_a_later_one() {
         assert_refused(delayed, "superseded").await;
         assert_eq!(send_request(delayed_copy).await.0, StatusCode::OK);
     }
+    // A further hold does not make a superseded cancellation valid again.
+    let delayed = begin_request(&buyer, "commands", instruct("cancel")).await;
+    confirm_request(&buyer, "commands", instruct("release")).await;
+    confirm_request(&buyer, "commands", instruct("hold")).await;
+    assert_refused(delayed, "superseded").await;
     assert!(is_held(&buyer, "T").await);
     assert!(!buyer.api.get_status().await.unwrap().is_funding_enabled);
 
@@ -118,6 +123,18 @@ async fn delayed_command_or_funding_setting_is_superseded_by_a_later_one() {
     let (_, request) = applied.build_split();
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     assert_eq!(client.execute(request.unwrap()).await.unwrap().status(), StatusCode::OK);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_keeps_its_position_across_a_key_rotation() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let resume = begin_request(&buyer, "funding", json!({ "is_enabled": true })).await;
+    let stop = begin_request(&buyer, "funding", json!({ "is_enabled": false })).await;
+    buyer.api.rotate_key().await.unwrap();
+    wait_until(async || buyer.api.get_projection(None).await.ok()).await;
+    assert_eq!(send_request(stop).await.0, StatusCode::OK);
+    assert_refused(resume, "superseded").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,60 @@
+//! Keeps the order of *variants*: rows with one date, id and counterparty, but other terms or another
+//! conflict flag.
+//!
+//! A group in flight can overtake an earlier one. A variant could then be rejected before the earlier
+//! row is accepted, so no row is signed while an open group has a variant of it.
+
+use kairn_protocol::MemberId;
+use rustc_hash::FxHashMap;
+
+use super::{
+    NewTrade, OutboxState,
+    queue::{TradeQueue, unpack_trades},
+};
+use crate::request_order::TradeSubject;
+
+/// The sequence of the open group that has each subject and counterparty.
+pub(super) struct OpenVariants(FxHashMap<(TradeSubject, MemberId), u64>);
+
+fn get_variant_key(trade: &NewTrade) -> (TradeSubject, MemberId) {
+    (TradeSubject::new(trade.trade_date, &trade.trade_id), trade.terms.counterparty)
+}
+
+impl OpenVariants {
+    /// Returns the sequence of an open group that has a variant of `trade`.
+    pub fn find_sequence(&self, trade: &NewTrade) -> Option<u64> {
+        self.0.get(&get_variant_key(trade)).copied()
+    }
+}
+
+impl OutboxState {
+    /// Returns `None`, without decoding a group, if none of `trades` has a variant.
+    pub(super) fn index_open_variants(&self, trades: &[NewTrade]) -> Option<OpenVariants> {
+        trades.iter().find(|trade| self.unanswered.has_variant(get_variant_key(trade).0))?;
+        let rows = self.open.iter().flat_map(|(&sequence, open)| {
+            let trades = open.decode_group().map(|group| unpack_trades(&group));
+            trades.into_iter().flatten().map(move |trade| (get_variant_key(&trade), sequence))
+        });
+        Some(OpenVariants(rows.filter(|(key, _)| self.unanswered.has_variant(key.0)).collect()))
+    }
+
+    /// Returns the sequence of an open group that has a variant of a row in the next group of `queue`.
+    /// It considers only the rows for which `is_sent` is true.
+    pub(super) fn find_blocking_sequence(
+        &self,
+        queue: &TradeQueue,
+        max_count: usize,
+        is_sent: impl Fn(&NewTrade) -> bool,
+    ) -> Option<u64> {
+        if !self.unanswered.has_any_variant() {
+            return None;
+        }
+        let trades = Vec::from_iter(queue.iter_next_group(max_count).filter(is_sent));
+        let variants = self.index_open_variants(&trades)?;
+        trades.iter().filter_map(|trade| variants.find_sequence(trade)).max()
+    }
+
+    pub(super) fn is_blocked_by_variant(&self, queue: &TradeQueue) -> bool {
+        queue.blocking_sequence.is_some_and(|sequence| self.open.contains_key(&sequence))
+    }
+}
