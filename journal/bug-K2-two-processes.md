@@ -14,8 +14,8 @@ Floors count only for the generation under which they were requested. In the sim
 **Rejected.** Refusing the old process only at the peers that the new one has called: with five replicas, an uninformed leader counts it together with an informed follower.
 Plain counters: an empty disk starts below an aborted predecessor that only a stopped peer remembers, and exits when that peer returns. A generation is therefore at least the Unix time.
 
-**Limits.** The fence is complete only when no replica runs 0.5.0, and a sole replica has no peer to keep it. If a predecessor's clock was ahead and every record of it was lost,
-as in a restore, a returning peer can stop a sound process once; its restart repairs that.
+**Limits.** The fence is complete only when no replica runs 0.5.0, and a sole replica has no peer to keep it. If a predecessor's clock was ahead, and only a stopped peer
+has a record of it, that peer's return stops the one sound successor; its restart repairs that.
 
 **Cost.** About 90 bytes in each append and reply with five replicas, and one synced file on each replica when a peer starts.
 

@@ -1,7 +1,10 @@
 //! The I/O around [`kairn_coordinator::generations`]: the vector in each message, and its file.
 
 use bytes::Bytes;
-use kairn_coordinator::generations::{Generation, GenerationVector, Generations};
+use kairn_coordinator::{
+    generations::{Generation, GenerationVector, Generations},
+    rejoin::compute_epoch,
+};
 use kairn_protocol::{ReplicaId, decode, encode};
 use parking_lot::Mutex;
 use tonic::{
@@ -89,12 +92,17 @@ impl Fence {
     /// Merges the `vector` of a message from `sender`. Fails if either process has been superseded.
     pub fn check_message(&self, sender: ReplicaId, vector: &[u8]) -> Result<(), Status> {
         let state = &mut *self.state.lock();
+        let epoch = compute_epoch(self.log.get_vote().term);
+        if epoch > state.0.get_epoch() {
+            state.0.enter_epoch(epoch);
+            self.publish_change(state);
+        }
         if vector.is_empty() || vector == state.1.0 {
             return Ok(());
         }
         let vector: GenerationVector =
             decode(vector).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        if state.0.merge(&vector).is_err() {
+        if state.0.merge(sender, &vector).is_err() {
             self.lifecycle.fail(FatalError::Superseded { witness: sender });
             return Err(Status::aborted("this process has been superseded"));
         }

@@ -22,6 +22,13 @@ pub struct Generation {
 
 pub type GenerationVector = BTreeMap<ReplicaId, Generation>;
 
+/// No replica has this id. Its entry's number is the history epoch to which the vector belongs.
+const EPOCH_KEY: ReplicaId = ReplicaId(0);
+
+fn get_epoch(vector: &GenerationVector) -> u64 {
+    vector.get(&EPOCH_KEY).map_or(0, |entry| entry.number)
+}
+
 /// A newer process of this replica has started, and this one must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superseded;
@@ -53,6 +60,10 @@ impl Generations {
         &self.vector
     }
 
+    pub fn get_epoch(&self) -> u64 {
+        get_epoch(&self.vector)
+    }
+
     pub fn get_own(&self) -> Generation {
         self.vector[&self.own_id]
     }
@@ -64,14 +75,28 @@ impl Generations {
         is_current
     }
 
-    /// Takes the vector of a message. A process without floors moves above any rival.
-    pub fn merge(&mut self, other: &GenerationVector) -> Result<(), Superseded> {
-        let own = self.get_own();
+    /// Forgets the other replicas' generations if `epoch` is later than the vector's. A restore erases
+    /// the record of them on most replicas, so their successors may have lower ones.
+    pub fn enter_epoch(&mut self, epoch: u64) {
+        if epoch > get_epoch(&self.vector) {
+            self.vector.retain(|id, _| *id == self.own_id);
+            self.vector.insert(EPOCH_KEY, Generation { number: epoch, incarnation: 0 });
+        }
+    }
+
+    /// Takes the vector of a message from `sender`. Of another epoch's vector, only the sender's own
+    /// generation counts. A process without floors moves above any rival.
+    pub fn merge(&mut self, sender: ReplicaId, other: &GenerationVector) -> Result<(), Superseded> {
+        if !self.has_floors {
+            self.enter_epoch(get_epoch(other));
+        }
+        let (own, is_same_epoch) = (self.get_own(), get_epoch(other) == get_epoch(&self.vector));
         let rival = other.get(&self.own_id).filter(|generation| **generation > own);
+        let rival = rival.filter(|_| is_same_epoch || !self.has_floors);
         if rival.is_some() && self.has_floors {
             return Err(Superseded);
         }
-        for (&id, &generation) in other {
+        for (&id, &generation) in other.iter().filter(|(id, _)| is_same_epoch || **id == sender) {
             let known = self.vector.entry(id).or_insert(generation);
             *known = generation.max(*known);
         }

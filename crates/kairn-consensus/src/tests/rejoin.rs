@@ -435,3 +435,32 @@ async fn follower_rejoins_while_the_disk_of_the_other_hangs() {
     cluster.start(followers[1]).await;
     cluster.write(1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn generations_from_before_a_restore_stop_no_replica() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.take_snapshot(1);
+    let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        let mut environment = Environment::in_memory(&cluster.replicas[&id].disk, id);
+        environment.wall_clock = Arc::new(|| 2_000_003_600_000);
+        cluster.start_in(id, environment).await;
+    }
+    cluster.check_convergence().await;
+    restore_replicas(&mut cluster, &backup, 2, 2_000_000_000_000).await;
+    // The two need a third voter's answer to restart, so one on an empty disk stands in for it.
+    let old_disk = cluster.copy_disk(3);
+    cluster.erase_disk(3).await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        cluster.start(id).await;
+    }
+    cluster.check_convergence().await;
+    cluster.replace_disk(3, old_disk).await;
+    cluster.write(1).await;
+    cluster.start(3).await;
+    sleep_ms(10_000).await;
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+}

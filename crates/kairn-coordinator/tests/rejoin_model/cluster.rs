@@ -272,7 +272,7 @@ impl Cluster {
                 return false;
             }
             let own_generation = known.get_own();
-            receiver.is_stopped = known.merge(sent.get_vector()).is_err();
+            receiver.is_stopped = known.merge(to_replica_id(sender_id), sent.get_vector()).is_err();
             is_accepted &= !receiver.is_stopped
                 && known.is_current(to_replica_id(sender_id), sent.get_vector());
             if let Some(recovery) =

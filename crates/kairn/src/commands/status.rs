@@ -10,7 +10,7 @@ use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     Answer, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query,
-    ReplicaId, ReplicaInfo, ReplicaStatus, StorageStatus,
+    ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
 };
 use serde::Serialize;
 
@@ -136,9 +136,8 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
     let replicas = join_all(replicas.into_iter().map(|it| query_replica(client, it)));
     let (replicas, gateways) = tokio::join!(replicas, list_gateways(client));
     let is_available = has_serving_majority(&replicas);
-    // A replica that missed a restore can have the highest index, but not the highest term.
     let views = replicas.iter().filter_map(|it| it.status.as_ref().zip(it.network.as_ref()));
-    let view = views.max_by_key(|(it, _)| (it.term, it.applied_index)).map(|(_, view)| view);
+    let view = views.max_by_key(|(status, _)| rank_status(status)).map(|(_, view)| view);
     let storage: Vec<_> = replicas.iter().flat_map(|replica| &replica.storage).collect();
     NetworkStatus {
         network_id: client.network_id(),
@@ -152,11 +151,17 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
     }
 }
 
+/// The newest state ranks highest. A replica that missed a restore can have the highest index, and
+/// after a wrong clock the highest term, but then does not rejoin.
+fn rank_status(status: &ReplicaStatus) -> impl Ord + use<> {
+    (status.role != ReplicaRole::Rejoining, status.term, status.applied_index)
+}
+
 /// An added replica counts only once it votes.
 fn has_serving_majority(replicas: &[ReplicaEntry]) -> bool {
     let serving: Vec<_> = replicas.iter().filter(|it| it.is_caught_up()).collect();
     let statuses = serving.iter().flat_map(|replica| &replica.status);
-    let newest = statuses.max_by_key(|status| (status.term, status.applied_index));
+    let newest = statuses.max_by_key(|status| rank_status(status));
     let is_majority = |voters: &[ReplicaId]| {
         serving.iter().filter(|replica| voters.contains(&replica.id)).count() > voters.len() / 2
     };
@@ -224,5 +229,36 @@ async fn query_replica(client: &Client, replica: ReplicaInfo) -> ReplicaEntry {
         problems: if let Ok(Answer::Problems(problems)) = problems { problems } else { Vec::new() },
         storage: if let Ok(Answer::Storage(storage)) = storage { Some(storage) } else { None },
         network: if let Ok(Answer::Network(view)) = network { Some(view) } else { None },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{Digest, PipelineState};
+
+    use super::*;
+
+    #[test]
+    fn rejoining_replica_ranks_below_a_follower_with_a_lower_term() {
+        let follower = ReplicaStatus {
+            replica: ReplicaId(1),
+            role: ReplicaRole::Follower,
+            term: 1,
+            leader: None,
+            voters: Vec::new(),
+            is_serving: true,
+            applied_index: 1,
+            snapshot_index: 0,
+            pipeline: PipelineState::default(),
+            settled_digest: Digest::ZERO,
+            max_batches_in_flight: 0,
+            accepted_trade_count: 0,
+            settled_trade_count: 0,
+            cpu_time_ms: 0,
+            peak_rss_bytes: 0,
+            version: String::new(),
+        };
+        let rejoining = ReplicaStatus { role: ReplicaRole::Rejoining, term: 2, ..follower.clone() };
+        assert!(rank_status(&rejoining) < rank_status(&follower));
     }
 }

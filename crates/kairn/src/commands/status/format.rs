@@ -2,7 +2,7 @@
 
 use kairn_protocol::{GatewayStatus, GatewayView, HistoryCopies, ReplicaStatus};
 
-use super::{NetworkStatus, ReplicaEntry};
+use super::{NetworkStatus, ReplicaEntry, rank_status};
 use crate::output::{
     format_fields, format_flag, format_optional, format_problem, format_table, format_time,
 };
@@ -58,7 +58,7 @@ fn format_copies(network: &NetworkStatus, copies: HistoryCopies) -> String {
 fn format_summary(network: &NetworkStatus) -> String {
     let mut fields = vec![("network", network.network_id.to_string())];
     let statuses = network.replicas.iter().flat_map(|replica| &replica.status);
-    if let Some(newest) = statuses.max_by_key(|status| (status.term, status.applied_index)) {
+    if let Some(newest) = statuses.max_by_key(|status| rank_status(status)) {
         let pipeline = newest.pipeline;
         let close = match (network.is_paused, pipeline.next_close_ms) {
             (Some(true), _) => "settlement is PAUSED; run `kairn operator resume`".to_owned(),
