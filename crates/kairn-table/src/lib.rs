@@ -236,16 +236,27 @@ mod tests {
 
     #[test]
     fn block_boundary_never_splits_a_record_or_shifts_a_line_number() {
-        let records = "\"a\"\"\n,\"\"\n\",1\r\n\"b\"\"c\",2\r\r\"de\"\"f\",3\n\u{feff}g,4\n";
+        let plain = "\"a\"\"\n,\"\"\n\",1\r\n\"b\"\"c\",2\r\r\"de\"\"f\",3\n\u{feff}g,4\n";
+        // In an extra column, a double quote inside a field opens nothing.
+        let with_notes =
+            "\"a\"\"\n,\"\"\n\",1,12\"\n\"b\"\"c\",2,\n\n\"de\"\"f\",3,x\"y\n\u{feff}g,4,3\"\n";
         let expected = [("a\"\n,\"\n", 1), ("b\"c", 2), ("de\"f", 3), ("\u{feff}g", 4)];
         // The first block holds two reads.
-        for offset in 0..=records.len() {
-            let padding = "x".repeat(2 * blocks::BLOCK_BYTES - 19 - offset);
-            let text = format!("trade_id,amount\n{padding},0\n{records}");
-            let rows = read_table(&*text).unwrap();
-            assert!(rows[1..].iter().map(|(id, amount)| (&**id, *amount)).eq(expected), "{offset}");
-            let error = read_table(text + "h,x\n").unwrap_err();
-            assert!(error.starts_with("a.csv, line 10: amount"), "{offset}: {error}");
+        for (header, note, records) in
+            [("trade_id,amount", "", plain), ("trade_id,amount,note", ",", with_notes)]
+        {
+            for offset in 0..=records.len() {
+                let padding =
+                    "x".repeat(2 * blocks::BLOCK_BYTES - header.len() - note.len() - 4 - offset);
+                let text = format!("{header}\n{padding},0{note}\n{records}");
+                let rows = read_table(&*text).unwrap();
+                assert!(
+                    rows[1..].iter().map(|(id, amount)| (&**id, *amount)).eq(expected),
+                    "{offset}"
+                );
+                let error = read_table(format!("{text}h,x{note}\n")).unwrap_err();
+                assert!(error.starts_with("a.csv, line 10: amount"), "{offset}: {error}");
+            }
         }
     }
 

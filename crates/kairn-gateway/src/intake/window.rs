@@ -290,6 +290,20 @@ mod tests {
     }
 
     #[test]
+    fn resends_an_overtaken_command_after_the_timeout_if_answers_are_prompt() {
+        let mut fixture = Fixture::new();
+        let keys = [(); 2].map(|()| fixture.insert_command(0, TRADES, 50).unwrap());
+        assert_eq!(fixture.take_sequences(), [1, 2]);
+        fixture.answer_command(keys[1]);
+        let resent = [(); 3].map(|()| {
+            fixture.now += RESEND_TIMEOUT / 3;
+            fixture.window.resend_commands(Resend::Lost, fixture.now);
+            fixture.take_sequences()
+        });
+        assert_eq!(resent, [vec![], vec![], vec![1]]);
+    }
+
+    #[test]
     fn resends_a_command_only_once_it_has_waited_longer_than_the_answered_ones() {
         let mut fixture = Fixture::new();
         let keys = Vec::from_iter((0..20).map(|member| fixture.insert_command(member, TRADES, 50)));

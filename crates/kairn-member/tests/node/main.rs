@@ -2,6 +2,7 @@
 
 mod api;
 mod backlog_api;
+mod cached_names;
 mod complete_statements;
 mod earlier_spelling;
 mod exactly_once;

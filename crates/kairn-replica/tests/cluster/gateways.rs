@@ -1,5 +1,6 @@
 //! Standalone gateways, with honest and faulty parties on either side. Durations are virtual.
 
+mod logged_tags;
 mod malformed_messages;
 mod mock_gateway;
 

@@ -181,6 +181,50 @@ async fn date_of_format_1_continues_beside_format_2_after_a_crash_at_any_step() 
 }
 
 #[tokio::test]
+async fn crash_during_the_rewrite_of_small_runs_keeps_the_published_checkpoint() {
+    // First the number of runs causes the rewrite, and then a larger setting.
+    for (run_bits, max_small_runs) in [(6, 2), (7, usize::MAX)] {
+        let reopen_index = |environment: &Environment| {
+            let store = open_store(environment)?;
+            let latest = store.get_latest().map(|snapshot| (snapshot.index, snapshot.index_files));
+            let (trade_count, files) = latest.unwrap_or_default();
+            let options = TradeIndexOptions { run_bits, max_small_runs };
+            let index = TradeIndex::open(environment, &store, options, &files)?;
+            index.get_reader().enable_format_2();
+            Result::Ok((store, index, trade_count))
+        };
+        crash_at_every_operation(
+            4,
+            |environment, _, published_count: &mut u64| {
+                let (store, mut index, _) = open_latest(environment)?;
+                insert_trades(&mut index, 0..400)?;
+                publish_checkpoint(&store, index.checkpoint(), 400)?;
+                *published_count = 400;
+                let small_runs = store.get_latest().unwrap().index_files;
+                let small_runs = Vec::from_iter(small_runs.iter().map(|file| file.get_info()));
+                drop((store, index));
+                let (store, mut index, _) = reopen_index(environment)?;
+                insert_trades(&mut index, 400..600)?;
+                publish_checkpoint(&store, index.checkpoint(), 600)?;
+                *published_count = 600;
+                let files = store.get_latest().unwrap().index_files;
+                assert!(files.iter().all(|file| !small_runs.contains(&file.get_info())));
+                store.remove_unused_files().map(drop)
+            },
+            |environment, published_count| {
+                let (store, mut index, trade_count) = reopen_index(environment).unwrap();
+                assert!(trade_count >= *published_count);
+                check_contents(&index, trade_count).unwrap();
+                *published_count = trade_count + 170;
+                insert_trades(&mut index, trade_count..*published_count).unwrap();
+                publish_checkpoint(&store, index.checkpoint(), *published_count).unwrap();
+                check_contents(&index, *published_count).unwrap();
+            },
+        );
+    }
+}
+
+#[tokio::test]
 async fn packed_run_distinguishes_keys_that_differ_in_any_one_bit() {
     let (_store, mut index, _) = open_latest(&create_environment(0).1).unwrap();
     let build_record = |bit: u32| TradeRecord {

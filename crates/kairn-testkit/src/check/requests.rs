@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::{
     Checker, LatencyNames, Verdict, check, has_majority_clock_fault, hash_trade_id,
+    iter_applied_commands,
     replay::{LogPosition, MemberHistory, sum_amounts},
 };
 use crate::record::{Exchange, Record, compute_checksum};
@@ -157,7 +158,28 @@ impl Checker<'_> {
         }));
     }
 
+    /// A recovery blocks exactly the withdrawals that precede its `AllowWithdrawals`.
+    fn check_recovery_withdrawals(&self, verdict: &mut Verdict) {
+        let allowances = iter_applied_commands(&self.network_events)
+            .filter(|(_, command)| matches!(command, Command::AllowWithdrawals));
+        let allowances = Vec::from_iter(allowances.map(|(position, _)| position));
+        for &(reset_index, position, is_blocked) in
+            self.histories.iter().flat_map(|history| &history.recovery_withdrawals)
+        {
+            let is_allowed = allowances.iter().any(|it| ((reset_index, 0)..position).contains(it));
+            let name = if is_blocked { "withdrawals_blocked" } else { "withdrawals_allowed" };
+            verdict.add_count(name, 1);
+            check!(
+                verdict,
+                Authorisation,
+                is_blocked != is_allowed,
+                "the withdrawal at {position:?} has is_blocked {is_blocked}, but is_allowed {is_allowed}"
+            );
+        }
+    }
+
     pub(super) fn check_commands(&self, records: &[Record], verdict: &mut Verdict) {
+        self.check_recovery_withdrawals(verdict);
         let mut requests = HashMap::<MemberId, Requests>::new();
         let (mut deposits, mut references) = (Vec::new(), HashSet::new());
         let has_wrong_clocks = has_majority_clock_fault(records);
@@ -239,7 +261,9 @@ impl<'a> Requests<'a> {
                 | Command::ReportRules { .. } => {}
                 _ if matches!(outcome, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
                 // It is no answer to its key, so the member repeats it.
-                _ if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {}
+                Command::Withdraw(_)
+                    if *has_key && *outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked) => {
+                }
                 Command::Hold { .. }
                 | Command::Release { .. }
                 | Command::RequireMatch { .. }

@@ -99,12 +99,21 @@ impl Replay {
         let has_key = parts.get_effective_key().is_some();
         let PayloadParts { command, holds_conflicts, .. } = parts;
         self.check_order(&command, &outcome);
+        let is_blocked = outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked);
+        if self.is_recovering
+            && matches!(command, Command::Withdraw(_))
+            && (is_blocked || matches!(outcome, Outcome::Applied(_)))
+        {
+            let withdrawal = (self.reset_index, self.last_position, is_blocked);
+            self.history.recovery_withdrawals.push(withdrawal);
+        }
         match (&command, &outcome) {
             (Command::SubmitTrades(group), Outcome::Applied(Receipt::Trades(acks))) => {
                 return self.apply_trades(group, acks, holds_conflicts);
             }
             (_, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}
-            (_, Outcome::Rejected(Rejection::WithdrawalsBlocked)) if self.is_recovering => {}
+            // `Checker::check_recovery_withdrawals` compares it with the operator's commands.
+            (Command::Withdraw(_), _) if is_blocked && self.is_recovering => {}
             (&Command::Withdraw(AssetAmount { asset, amount }), outcome) => {
                 self.apply_withdrawal(asset, amount.into(), outcome);
             }

@@ -54,6 +54,9 @@ pub struct MemberHistory {
     pub accepted: Vec<AcceptedTrade>,
     /// The commands other than trade groups, and whether each has a key of the back office.
     pub commands: Vec<(Command, Outcome, bool)>,
+    /// Each withdrawal of a recovery, with the log index of its `PermissionsReset`, and whether it
+    /// was rejected as blocked.
+    pub recovery_withdrawals: Vec<(LogIndex, LogPosition, bool)>,
     pub command_checksums: FxHashSet<u128>,
     pub deposits: Vec<AssetAmount>,
     /// The cash that the batches of each date debited under their batch caps.
@@ -125,6 +128,8 @@ struct Replay {
     is_funding_stopped: bool,
     /// Set from a `PermissionsReset` until settlement resumes.
     is_recovering: bool,
+    /// The log index of the last `PermissionsReset`.
+    reset_index: LogIndex,
     suspended_members: FxHashSet<MemberId>,
     backlog_count: i64,
     /// The new trades of the collecting batch, and their digests.
@@ -225,6 +230,7 @@ impl Replay {
             }
             Event::PermissionsReset => {
                 (self.is_recovering, self.is_funding_stopped) = (true, true);
+                self.reset_index = self.last_position.0;
                 self.agreements.values_mut().flatten().for_each(|it| *it = AgreementMode::Matched);
                 self.account.revoke_standing_caps();
                 self.open_batches.values_mut().for_each(|batch| batch.authorisation = None);
