@@ -76,22 +76,64 @@ def sum_standing_caps(history: History, bic: str, time: float) -> int:
     return increase - revoked
 
 
+def sum_draws(history: History, bic: str, after_batch: int) -> dict[int, int]:
+    """Return the running total of the cash drawn from the standing cap, by batch."""
+    batch_limit = history.record.members[bic].batch_cash_limit or 0
+    totals, total = {after_batch: 0}, 0
+    for batch_id, event in history.members[bic].settlements.items():
+        if batch_id > after_batch:
+            total += max(0, -sum_transfers(event)[CURRENCY] - batch_limit)
+            totals[batch_id] = total
+    return totals
+
+
+def check_standing_caps(history: History, report: Report, bic: str) -> None:
+    """A loss of data revokes an unknown amount, so the count restarts at each baseline."""
+    record, check = history.record, report.check_rule
+    loss_times = [interval.start for interval in record.list_intervals("data_loss")]
+    last_batches = [batch_id for _, batch_id in record.cap_baselines[1:]]
+    for (start, first_batch), last_batch in zip(
+        record.cap_baselines, [*last_batches, math.inf], strict=True
+    ):
+        end = min((time for time in loss_times if time > start), default=math.inf)
+        baseline = sum_standing_caps(history, bic, start)
+        draws = sum_draws(history, bic, first_batch)
+        for batch_id, drawn_amount in draws.items():
+            if first_batch < batch_id <= last_batch:
+                cap = sum_standing_caps(history, bic, history.settlement_times[batch_id]) - baseline
+                evidence = (bic, batch_id, drawn_amount, cap)
+                check("Authorisation", "a debit within the caps", drawn_amount <= cap, evidence)
+        if record.members[bic].batch_cash_limit is not None:
+            continue
+        for revocation in history.list_applied("revoke"):
+            is_in_period = start < revocation.end < end
+            if is_in_period and (revocation.member, revocation.subject) == (bic, CURRENCY):
+                # What it did not return was drawn, at least by the batches that had settled.
+                spent = sum_standing_caps(history, bic, revocation.end) - baseline
+                send_time = history.first_attempts[revocation.key].start
+                settled = [item for item in draws if history.settlement_times[item] <= send_time]
+                minimum = draws[max(settled, default=first_batch)]
+                is_exact = spent >= minimum and spent in draws.values()
+                check("Authorisation", "the revoked cap", is_exact, revocation, spent, minimum)
+        if last_batch == math.inf:
+            holdings = record.final_balances[bic].holdings
+            actual = sum(item.standing_cap for item in holdings if item.asset == CURRENCY)
+            expected = sum_standing_caps(history, bic, math.inf) - baseline - max(draws.values())
+            check("Authorisation", "the undrawn cap", actual == expected, bic, actual, expected)
+
+
 def check_cash_caps(history: History, report: Report) -> None:
     record, check = history.record, report.check_rule
     for bic, member in history.members.items():
         settings = record.members[bic]
-        baseline_time, baseline_batch = record.cap_baseline
-        drawn_amount, baseline_amount, daily_debits = 0, 0, Counter[int]()
+        check_standing_caps(history, report, bic)
+        daily_debits = Counter[int]()
         for batch_id, event in member.settlements.items():
             debit = -sum_transfers(event)[CURRENCY]
             if debit <= 0:
                 continue
             cap = sum_standing_caps(history, bic, history.settlement_times[batch_id])
-            drawn_amount += max(0, debit - (settings.batch_cash_limit or 0))
-            if batch_id <= baseline_batch:
-                baseline_amount = drawn_amount
-            evidence = (bic, batch_id, debit, drawn_amount, cap)
-            check("Authorisation", "a debit within the caps", drawn_amount <= cap, evidence)
+            evidence = (bic, batch_id, debit, cap)
             if settings.daily_cash_limit is not None and batch_id in member.calls:
                 day = member.calls[batch_id].close_time_ms // DAY_MS
                 daily_debits[day] += debit
@@ -102,13 +144,6 @@ def check_cash_caps(history: History, report: Report) -> None:
                 if cap == 0:
                     percent = 100 * daily_debits[day] // settings.daily_cash_limit
                     report.totals["percent of the daily limit used"] = percent
-        if settings.batch_cash_limit is None:
-            holdings = record.final_balances[bic].holdings
-            actual = sum(item.standing_cap for item in holdings if item.asset == CURRENCY)
-            expected = sum_standing_caps(history, bic, math.inf) - drawn_amount
-            if baseline_time:
-                expected -= sum_standing_caps(history, bic, baseline_time) - baseline_amount
-            check("Authorisation", "the undrawn cap", actual == expected, bic, actual, expected)
 
 
 def check_funding_stops(history: History, report: Report) -> None:

@@ -156,8 +156,9 @@ class Record:
     intervals: list[Interval] = field(default_factory=list)
     suspensions: list[Suspension] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
-    # A time at which the standing cap on cash was 0, and the last batch that had drawn on it.
-    cap_baseline: tuple[float, int] = (0.0, 0)
+    # For the start and each recovery: a time at which the standing cap on cash was 0, and the last
+    # batch that had drawn on it.
+    cap_baselines: list[tuple[float, int]] = field(default_factory=lambda: [(-math.inf, 0)])
     audit_totals: dict[str, int] = field(default_factory=dict)
     # What the issuers read after the run. A movement is a member, an asset and a signed amount.
     supplies: dict[str, int] = field(default_factory=dict)

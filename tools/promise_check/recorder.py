@@ -59,6 +59,8 @@ class Recorder:
         # By thread: the time of each answer, and a function that repeats the request.
         self._requests: dict[int, list[tuple[float, Callable[[], object]]]] = defaultdict(list)
         self._postponed_withdrawals: list[Command] = []
+        # When every member node had settled a batch that froze after the last loss of data.
+        self.recovery_end_time = 0.0
 
     def print_step(self, message: str) -> None:
         clock = f"{datetime.now(UTC):%H:%M:%S}"
@@ -178,10 +180,11 @@ class Recorder:
             self._requests[threading.get_ident()].append((attempt.end, repeat_request))
             return attempt
 
+        start = self.record.get_time()
         attempt = self.retry_call(str(command), get_final_attempt)
         is_incomplete = attempt.action == "cancel" and attempt.value is False
-        if is_incomplete and self.record.list_intervals("data_loss"):
-            # After a loss of data, an incomplete cancellation holds its trade.
+        if is_incomplete and start < self.recovery_end_time:
+            # During a recovery, an incomplete cancellation holds its trade.
             self.send_command(command.member, "release", command.subject)
         return attempt
 

@@ -1,5 +1,6 @@
 """Faults that lose data, and their runbooks in docs/backup.md."""
 
+import math
 import shutil
 import subprocess
 import time
@@ -113,6 +114,7 @@ def recover_network(
 ) -> None:
     """Restart the replicas, and follow "After a loss of data"."""
     recorder, network, record = injector.recorder, injector.network, injector.record
+    recorder.recovery_end_time = math.inf
     # By then, every request that began before the loss has ended.
     request_deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
     nodes = [node for bic in MEMBERS for node in list_member_nodes(bic)]
@@ -161,7 +163,7 @@ def recover_network(
             # The loss revoked an unknown amount, so the checker counts from a cap of 0.
             recorder.complete_cap_commands()
             recorder.send_command(bic, "revoke", CURRENCY)
-            record.cap_baseline = (record.get_time(), last_closed)
+            record.cap_baselines.append((record.get_time(), last_closed))
         recorder.send_command(bic, "resume_funding")
 
     map_concurrently(restart_account, MEMBERS, REPLAY_THREAD_PREFIX)
@@ -169,4 +171,11 @@ def recover_network(
     record.add_observation("Restore", subject, network.get_last_batch("last_frozen"), last_frozen)
     network.run_operator_command("resume")
     recorder.online_event.set()
+
+    def check_recovered() -> None:
+        batches = [recorder.get_node_client(node).get_status().settled_batch for node in nodes]
+        check_equal("whether every node has a new batch", min(batches) > last_frozen, True)
+
+    recorder.retry_call("the first batch of the new history epoch", check_recovered)
+    recorder.recovery_end_time = record.get_time()
     map_concurrently(recorder.complete_command, withdrawals)

@@ -195,7 +195,15 @@ def add_interval(*fields):
 
 
 HALF_PAYMENT = Movement(1, "transfer", "EUR", "B", -5)
+
+
 # By the rule that must fail.
+def add_revocation(record, amount):
+    """After batch 2, the undrawn cap is 1."""
+    revocation = Command("A", "revoke", "revocation", "EUR", start=22, end=23, value=amount)
+    record.commands.append(replace(revocation, outcome="applied"))
+
+
 CORRUPTIONS = {
     "a stored trade": change_duplicate_result(batch_id=2),
     "wrong clocks": change_duplicate_result(status="rejected", reason="outside the window"),
@@ -252,6 +260,7 @@ CORRUPTIONS = {
     "a debit within the caps": change_command("cap", start=11),
     "debits within the limit": change_command("cap", amount=28),
     "the undrawn cap": change_command("cap", amount=62),
+    "the revoked cap": lambda record: add_revocation(record, 2),
     "no debit": change_command("stop", value=1),
     "no effect": change_event(0, 1, amount=8),
     "one event if applied": lambda record: record.pages["A"][3].events.append(Withdrawn("EUR", 7)),
@@ -306,6 +315,18 @@ def test_restore_may_lose_only_what_was_answered_after_the_backup(backup_time, e
     change_duplicate_result(batch_id=2)(record)
     add_interval("data_loss", backup_time, 3.5)(record)
     assert check_record(record).has_passed() == expected
+
+
+@pytest.mark.parametrize(("amount", "expected"), [(1, True), (0, False), (21, False)])
+def test_revoked_cap_is_checked_before_a_loss_of_data(amount, expected):
+    record = build_record()
+    add_revocation(record, amount)
+    add_interval("data_loss", 50, 51)(record)
+    record.cap_baselines.append((52, 3))
+    record.final_balances["A"].holdings[0] = Holding("EUR", 63, 0)
+    violations = check_record(record).violations["Authorisation"]
+    assert ("the revoked cap" not in {rule for rule, _ in violations}) == expected
+    assert not violations or not expected
 
 
 @pytest.mark.parametrize(
