@@ -16,7 +16,7 @@ fn promises_hold_under_every_kind_of_fault() {
     let kinds = FaultKind::ALL.iter().filter(|kind| kind.can_overlap());
     let faults = kinds.map(|kind| format!("faults.{kind}"));
     let outcomes = "trades_settled trades_cancelled duplicates shared_ids withdrawals_rejected \
-        revocations withdrawals repeated_deposits superseded_commands \
+        revocations withdrawals withdrawals_blocked withdrawals_allowed repeated_deposits superseded_commands \
         rolled.OwnCash rolled.OwnSecurities rolled.OwnHold rolled.OwnUnmatched rolled.Suspended \
         rejected.AgreementLimitExceeded rejected.ConflictingTerms rejected.ConflictingTermsHeld \
         rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
