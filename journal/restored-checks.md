@@ -7,6 +7,7 @@ Second readers found these in the fixes of 0.6.0 and in the records of 0.5.0. No
 | check | what it had lost | now |
 |---|---|---|
 | The simulation's checker | It accepted `WithdrawalsBlocked` for any command, throughout a restore's pause. | A withdrawal of the pause is blocked exactly if it precedes `AllowWithdrawals`, which the `restore` fault sends halfway through. |
+| The simulation's operator and issuers | They repeated a command after `WrongHistoryEpoch` without a limit. | Each repeat needs a further history epoch. |
 | `promise_check`, standing caps | Only the period after the last loss of data had an exact check, and a cap that a loss revoked still covered debits. | Each period between losses counts from its own baseline, and each revocation must return exactly the undrawn cap. What is left at the moment of a loss has no exact check, because nothing reports it. |
 | `promise_check`, cancellations | After any loss it released every incomplete cancellation, which would hide a spurious hold. | It releases only until every node has settled a batch of the new epoch. |
 | `block_boundary_never_splits...` | The unescaped quote inside a field | It is back, in an extra column. |
@@ -14,6 +15,8 @@ Second readers found these in the fixes of 0.6.0 and in the records of 0.5.0. No
 | Tags that a 0.5.0 leader logged | No test reached the replica's check. | `logged_tags.rs` writes them into the logs of stopped replicas. |
 | U1, cached names after a key rotation | It never had a test. | `cached_names.rs` changes the history between the two nodes of one process. |
 | W4, the gateway's resend | Nothing required a resend after 3 s. | `resends_an_overtaken_command...` requires it while answers are prompt. With slow answers the product waits longer, on purpose. |
+
+`promise_check --seed 1` showed F104 in two runs of two before its fix: a replica had once started with a clock 30 days ahead.
 
 ## Not restored
 

@@ -69,12 +69,21 @@ impl Authorities {
     /// Signs `command` with `sequence`, or else with a free one, and records its final outcome.
     pub async fn submit_command(&self, command: Command, sequence: Option<u64>) -> Result<Outcome> {
         let client = self.get_client(&command);
+        let mut repeated_epoch = HistoryEpochId(0);
         let result = match sequence {
             Some(sequence) => client.execute_with_sequence(&command, sequence).await,
             None => loop {
                 match client.execute(&command).await {
                     // A restore rejects a command that was in flight, and its sender repeats it.
-                    Err(ClientError::Rejected(Rejection::WrongHistoryEpoch)) => {}
+                    Err(ClientError::Rejected(Rejection::WrongHistoryEpoch)) => {
+                        let network = client.get_network().await?;
+                        let epoch = network.epochs.last().map_or(repeated_epoch, |it| it.id);
+                        ensure!(
+                            epoch != repeated_epoch,
+                            "{command:?} got WrongHistoryEpoch, but the epoch is still {epoch:?}"
+                        );
+                        repeated_epoch = epoch;
+                    }
                     result => break result,
                 }
             },
