@@ -217,5 +217,9 @@ async fn kill_at_freeze(
         fault.monitor.wait_for_leader().await?;
     }
     fault.update_replica(claim.replica, -stop_count)?;
+    if has_died && !fault.is_overlapping {
+        // On a busy host the exit can come after the failover, and only the claim explains it.
+        fault.monitor.wait_until_healthy().await?;
+    }
     Ok(leader.filter(|_| has_died))
 }
