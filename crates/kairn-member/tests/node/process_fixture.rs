@@ -4,7 +4,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU16, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -170,8 +170,12 @@ impl Drop for ProcessFixture {
     }
 }
 
+/// Each call has its own port below the ephemeral range, so that no other socket takes it first.
 pub fn find_free_address() -> SocketAddr {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(30_100);
+    let ports = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed));
+    let mut addresses = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    addresses.find(|address| std::net::TcpListener::bind(address).is_ok()).unwrap()
 }
 
 pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
