@@ -178,6 +178,8 @@ def check_rejoined_replica(injector: Injector, node: str, abandoned_chunks: dict
             digests = (audit["settlement_digest"], batch["settlement_digest"])
             record.add_observation("Restore", f"the last digest of {subject}", *digests)
     paths = [path for key, path in hash_files(directory, "**/*").items() if key in abandoned_chunks]
+    # A replica keeps these as evidence. The two audits show that it does not read them.
+    paths = [path for path in paths if path.suffix != ".rejected"]
     record.add_observation("Restore", f"the abandoned chunks that {node} stores", paths, [])
     # A replica publishes a snapshot only if a majority has the same state.
     network.wait_for_snapshots()
