@@ -111,6 +111,9 @@ def hash_files(directory: Path, pattern: str) -> dict[str, Path]:
     """Return the paths by digest. A file that the replica removes meanwhile is omitted."""
     paths = {}
     for path in directory.glob(pattern):
+        # A replica keeps these as evidence, and the audits show that it does not read them.
+        if path.suffix == ".rejected":
+            continue
         try:
             paths[hashlib.sha256(path.read_bytes()).hexdigest()] = path
         except (FileNotFoundError, IsADirectoryError):
@@ -178,8 +181,6 @@ def check_rejoined_replica(injector: Injector, node: str, abandoned_chunks: dict
             digests = (audit["settlement_digest"], batch["settlement_digest"])
             record.add_observation("Restore", f"the last digest of {subject}", *digests)
     paths = [path for key, path in hash_files(directory, "**/*").items() if key in abandoned_chunks]
-    # A replica keeps these as evidence. The two audits show that it does not read them.
-    paths = [path for path in paths if path.suffix != ".rejected"]
     record.add_observation("Restore", f"the abandoned chunks that {node} stores", paths, [])
     # A replica publishes a snapshot only if a majority has the same state.
     network.wait_for_snapshots()
