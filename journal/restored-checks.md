@@ -26,3 +26,7 @@ Second readers found these in the fixes of 0.6.0 and in the records of 0.5.0. No
   form needs a key for it, and there was no time to run the seeds with one. Until then, no fault overlaps the opening caps.
 - **W7.** The drain's slowest answer includes a linearizable read of the sequence, long after the last fault, and carries over 1% of the trades. A p99 that
   includes it measures that read. The 50 ms apply to the whole load, and 100 ms to every answer, which the earlier form did not bound.
+
+## Planted defects
+
+Every planted defect is caught by the random seeds. `no-rejoin` is no longer caught by the run with only `old-disk`, so `experiments/planted-defects/run` fails. The cause has not been traced.

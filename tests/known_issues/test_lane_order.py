@@ -9,7 +9,7 @@ def set_max_pending_trades(network, trade_count):
     network.run_command("operator", "parameters", f"--max-pending-trades={trade_count}")
 
 
-@mark_known_issue("F116")
+@mark_known_issue("F116", is_race=True)
 def test_repeat_with_other_terms_does_not_overtake_its_queued_copy_after_a_restart(network):
     # The quota of one pair of members is then one trade.
     set_max_pending_trades(network, 4)
