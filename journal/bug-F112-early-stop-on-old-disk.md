@@ -1,6 +1,6 @@
 # F112: on an old disk, a restart drops a funding stop that the node took during an outage
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F59](bug-F59-start-during-outage.md) found it.
 
@@ -10,7 +10,11 @@ it paid for the next trade. It needs a `funding resume` in a node epoch after th
 **Cause.** `EarlyStop::request_stop` stores the first sequence after the node epoch in `last-run`, which is out of date on an old disk. The earlier resumption has a higher sequence, so it
 counts as a later one, and lifts the stop.
 
-**Proposed fix.** Store `u64::MAX`, as for a directory without `last-run`. A copy that is taken while the file exists could then bring back a lifted stop, which is visible and pays nothing.
-To keep that promise too, store the stop's time, and compare it with the batch time of the last resumption.
+**Fix.** The file holds a random id for each stop. The node that first finds an id sends the stop with that id as its request key, before any other setting. So a stop applies
+exactly if the ledger lacks its key, whatever the age of the disk.
 
-**Test.** `test_stop_during_an_outage_survives_a_restart_on_an_old_disk` in `tests/known_issues/test_early_stop.py` is expected to fail.
+**Rejected.** Always applying the file lets an old copy bring back a lifted stop. Comparing times depends on two clocks, and a wrong one would drop the stop.
+
+**Limit.** A copy of the file still stops funding if its stop never reached the ledger, or did so before rules 4. That pays nothing, and `status` shows it.
+
+**Tests.** `stop_during_an_outage_survives_a_restart_on_an_old_disk` and `stop_applies_if_the_node_is_still_waiting_for_the_cluster` (kairn-member).

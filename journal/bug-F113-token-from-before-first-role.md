@@ -1,6 +1,6 @@
 # F113: an order token from before a node's first role survives another node's takeover
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F106](bug-F106-stale-token-renewed.md) found it. That fix caused it.
 
@@ -10,6 +10,11 @@ Likewise, a delayed `PUT /v1/funding` at a node that started on an empty directo
 
 **Cause.** `RequestOrder::record_epoch` sets `first_position` to 0 for the first role of a process. So every earlier token is valid in that epoch, whoever has claimed one or signed a command meanwhile.
 
-**Proposed fix.** Keep those tokens only if the node becomes active and the previous epoch was its own directory's: its stored role is active, and `NodeView` has its node id. Otherwise call `take_position`.
+**Fix.** Those tokens stay valid only if the node becomes active, and either no epoch was ever claimed or `last-run` shows that the previous one was claimed on this directory, at this path and machine.
+That process has ended, because this one holds the directory's lock.
 
-**Tests.** Both tests in `tests/known_issues/test_startup_token.py` are expected to fail.
+**Rejected.** Comparing node ids: a copy of the directory has the same id, and its original may still confirm requests.
+
+**Cost.** A command that waits for the start of a standby, or of a node on a new, copied or 0.5.0 directory, fails with a stale token, and its caller repeats it.
+
+**Tests.** `token_of_a_starting_node_undoes_no_later_takeover` and `token_of_a_starting_node_is_valid_only_if_its_directory_was_the_last_active_one` (kairn-member).

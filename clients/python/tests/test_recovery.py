@@ -41,7 +41,8 @@ def test_standby_takes_over_on_one_command(create_cluster, create_trade):
             second.submit_trade(create_trade())
 
         assert "this node is active" in cluster.run_command("promote", "--config", config)
-        assert second.get_status().node_epoch == second.promote_node()
+        next_epoch = second.get_status().node_epoch + 1
+        assert second.promote_node() == second.get_status().node_epoch == next_epoch
         second.withdraw("EUR", 100, idempotency_key="payment")
         with pytest.raises((kairn.NotActiveError, kairn.OutcomeUnknownError)):
             first.withdraw("EUR", 1, idempotency_key="late")

@@ -1,6 +1,6 @@
 //! What the data directory knows of the last process that was active on it.
 
-use kairn_protocol::{HistoryEpochId, NodeEpoch};
+use kairn_protocol::{Digest, HistoryEpochId, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -10,14 +10,16 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LastRun {
+struct LastRun {
     history_epoch: HistoryEpochId,
-    pub node_epoch: NodeEpoch,
+    node_epoch: NodeEpoch,
+    /// See [`Disk::compute_location_digest`].
+    location: Digest,
     /// Answers do not wait for the disk, so only an orderly stop leaves all of them in the outbox.
     has_stored_answers: bool,
 }
 
-pub(crate) fn get_run_file() -> ValueFile {
+fn get_run_file() -> ValueFile {
     ValueFile::new("last-run", b"KAIRNMLR")
 }
 
@@ -36,9 +38,28 @@ pub(crate) async fn check_last_run(context: &Context) -> Result<(), MemberError>
 
 /// It must precede the first answer that the node gives in `node_epoch`.
 pub(crate) async fn begin_run(context: &Context, node_epoch: NodeEpoch) -> Result<(), MemberError> {
-    let run =
-        LastRun { history_epoch: context.history_epoch, node_epoch, has_stored_answers: false };
-    context.disk.run(move |disk| disk.write(&get_run_file(), &run)).await
+    let history_epoch = context.history_epoch;
+    let store = move |disk: &Disk| {
+        let location = disk.compute_location_digest();
+        let run = LastRun { history_epoch, node_epoch, location, has_stored_answers: false };
+        disk.write(&get_run_file(), &run)
+    };
+    context.disk.run(store).await
+}
+
+/// Returns whether the process that claimed `node_epoch` ran on this directory, and not on another
+/// copy of it. That process has then ended.
+pub(crate) async fn has_run_in_epoch(
+    context: &Context,
+    node_epoch: NodeEpoch,
+) -> Result<bool, MemberError> {
+    let history_epoch = context.history_epoch;
+    let compare = move |disk: &Disk| {
+        let expected = (history_epoch, node_epoch, disk.compute_location_digest());
+        let run = disk.read::<LastRun>(&get_run_file())?;
+        Ok(run.is_some_and(|run| (run.history_epoch, run.node_epoch, run.location) == expected))
+    };
+    context.disk.run(compare).await
 }
 
 /// Stores the outbox. The node's tasks must have ended.

@@ -27,7 +27,7 @@ use crate::{
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
     event_consumer::consume_events,
-    funding::{EarlyStop, Funder, FundingSwitch},
+    funding::{EarlyStop, Funder, FundingSwitch, send_early_stops},
     last_run::{check_last_run, end_run},
     metrics::Metrics,
     migration::migrate_directory,
@@ -199,9 +199,10 @@ impl MemberNode {
             retry_query(|| context.directory.refresh(&context.client)).await?;
         }
         let role_manager = RoleManager::start(context.clone(), options.is_standby).await?;
-        if let Some(early_stop) = early_stop {
-            early_stop.transfer_stop(&context).await?;
-        }
+        let early_stop_keys = match early_stop {
+            Some(early_stop) => early_stop.transfer_stop(&context).await?,
+            None => Vec::new(),
+        };
 
         let requires_own_record = config.funding.requires_own_record;
         let funder = Funder::new(context.clone(), config.funding, config.funding_rule);
@@ -210,7 +211,8 @@ impl MemberNode {
         tasks.spawn(funder.run());
         let (promotions, promotion_receiver) = mpsc::channel(1);
         tasks.spawn(role_manager.run(promotion_receiver));
-        tasks.spawn(send_policy_commands(context.clone(), config.network.genesis.rules_version));
+        let genesis_rules = config.network.genesis.rules_version;
+        tasks.spawn(send_policy_commands(context.clone(), genesis_rules, early_stop_keys));
         tasks.spawn(maintain_books(context.clone(), config.network.genesis, backfill));
         let stop_request = CancellationToken::new();
         let (failure_sender, failure) = watch::channel(None);
@@ -430,8 +432,12 @@ async fn maintain_books(
 async fn send_policy_commands(
     context: Arc<Context>,
     genesis_rules: u32,
+    early_stop_keys: Vec<RequestKey>,
 ) -> Result<(), MemberError> {
-    let settings = context.funding_switch.send_settings(&context);
+    let settings = async {
+        send_early_stops(&context, early_stop_keys).await?;
+        context.funding_switch.send_settings(&context).await
+    };
     tokio::try_join!(
         settings,
         report_rules(&context, genesis_rules),

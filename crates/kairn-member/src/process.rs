@@ -16,6 +16,7 @@ use crate::{
     api::{self, ApiState, RotationReply},
     continuity::wait_for_identity,
     funding::EarlyStop,
+    request_order::RequestStart,
 };
 
 /// Runs the node until SIGTERM or SIGINT, or until it fails.
@@ -94,7 +95,7 @@ impl Process<'_> {
     /// the network knows it. A crash at any point therefore leaves a key that works.
     async fn run_nodes(
         &mut self,
-        mut rotations: mpsc::Receiver<RotationReply>,
+        mut rotations: mpsc::Receiver<(RequestStart, RotationReply)>,
     ) -> anyhow::Result<()> {
         let mut rotation: Option<(RotationReply, PublicKey)> = None;
         self.complete_rotation().await?;
@@ -135,11 +136,12 @@ impl Process<'_> {
     async fn serve_rotations(
         &self,
         node: &MemberNode,
-        rotations: &mut mpsc::Receiver<RotationReply>,
+        rotations: &mut mpsc::Receiver<(RequestStart, RotationReply)>,
         rotation: &mut Option<(RotationReply, PublicKey)>,
     ) {
-        while let Some(reply) = rotations.recv().await {
+        while let Some((start, reply)) = rotations.recv().await {
             let new_key = node.context().role.check_active().and_then(|()| {
+                self.state.order.record_key_rotation(&start, node.node_epoch())?;
                 let key = self.key_files.generate_candidate();
                 Ok(key.map_err(|error| MemberError::KeyFile(error.to_string()))?.public_key())
             });

@@ -205,20 +205,22 @@ impl<K: Eq + Hash> ChangeTable<K> {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct RequestOrder {
     process_id: u64,
     last_position: AtomicU64,
     /// `None` until the node has a role.
     validity: Mutex<Option<TokenValidity>>,
     changes: Mutex<ChangeTable<Subject>>,
+    /// When the last key rotation began.
+    last_rotation: Mutex<Position>,
     /// When each trade was last rejected or released. A submission from before then must not apply.
     submission_barriers: Mutex<ChangeTable<TradeSubject>>,
 }
 
 impl RequestOrder {
     pub fn new(process_id: u64) -> Arc<Self> {
-        let (last_position, validity, changes, submission_barriers) = Default::default();
-        Arc::new(Self { process_id, last_position, validity, changes, submission_barriers })
+        Arc::new(Self { process_id, ..Self::default() })
     }
 
     fn take_position(&self) -> Position {
@@ -236,15 +238,15 @@ impl RequestOrder {
         RequestStart { arrival, token: token.map(|text| text.parse().ok().filter(is_issued)) }
     }
 
-    /// Takes the node's new `epoch`. `is_renewal` says that the node claimed it without a promotion.
+    /// Takes the node's new `epoch`. `is_renewal` says that no other node was active just before it.
     pub fn record_epoch(&self, epoch: NodeEpoch, is_renewal: bool) {
         let mut validity = self.validity.lock();
         let first_position = match *validity {
-            None => Position(0),
+            None if is_renewal => Position(0),
             Some(it) if it.epoch == epoch || (is_renewal && it.epoch.next() == epoch) => {
                 it.first_position
             }
-            Some(_) => self.take_position(),
+            _ => self.take_position(),
         };
         *validity = Some(TokenValidity { first_position, epoch });
     }
@@ -294,6 +296,21 @@ impl RequestOrder {
         for change in changes.iter().filter(|change| change.is_superseding) {
             table.record_change(change.subject, change.value, position);
         }
+        Ok(())
+    }
+
+    /// Fails if the node has begun a key rotation since `start`.
+    pub fn record_key_rotation(
+        &self,
+        start: &RequestStart,
+        epoch: NodeEpoch,
+    ) -> Result<(), MemberError> {
+        let (position, mut last_rotation) =
+            (self.get_position(start, epoch)?, self.last_rotation.lock());
+        if position < *last_rotation {
+            return Err(MemberError::RequestSuperseded);
+        }
+        *last_rotation = self.take_position();
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
     disk::{Disk, ValueFile},
-    last_run::begin_run,
+    last_run::{begin_run, has_run_in_epoch},
     outbox::OutboxState,
     request_order::RequestStart,
 };
@@ -177,16 +177,18 @@ impl RoleManager {
                 self.deactivate(role, view.epoch).await?;
                 continue;
             }
-            let is_promotion = !is_active && promotion.is_some_and(|it| !it.reply.is_closed());
-            // A delayed promotion must not undo that of another node.
-            if let Some(Err(error)) = promotion
-                .filter(|_| is_promotion)
-                .map(|it| self.context.order.get_position(&it.start, view.epoch))
-            {
-                return Ok(Err(error));
-            }
-            let is_claim_due = is_promotion || (is_active && !state.has_rules_4());
-            if !is_claim_due || self.activate(Some(view), is_promotion).await? {
+            let position = promotion
+                .filter(|it| !it.reply.is_closed())
+                .map(|it| self.context.order.get_token_position(&it.start, view.epoch));
+            let is_claim_due = match position {
+                // A new epoch makes the token of another node's delayed promotion stale.
+                _ if is_active => !state.has_rules_4() || matches!(position, Some(Ok(Some(_)))),
+                // A delayed promotion must not undo that of another node.
+                Some(Err(error)) => return Ok(Err(error)),
+                Some(Ok(_)) => true,
+                None => false,
+            };
+            if !is_claim_due || self.activate(Some(view), !is_active).await? {
                 return Ok(Ok(self.context.role.get_state().epoch));
             }
         }
@@ -258,6 +260,11 @@ impl RoleManager {
                 return Ok(false);
             }
         }
+        // Another process may have confirmed requests until this claim, unless its epoch was ours.
+        let is_renewal = !is_promotion
+            && (was_active
+                || previous_epoch == NodeEpoch(0)
+                || has_run_in_epoch(&context, previous_epoch).await?);
         begin_run(&context, state.epoch).await?;
         state.claim_index = wait_for_identity(&context.client).await?.log_index;
         if was_active {
@@ -265,7 +272,7 @@ impl RoleManager {
             context.wait_for_progress(|progress| progress.cursor >= state.claim_index).await;
         }
         tracing::info!(member = %context.member, epoch = %state.epoch, "this node is active");
-        context.order.record_epoch(state.epoch, !is_promotion);
+        context.order.record_epoch(state.epoch, is_renewal);
         self.publish_state(state);
         Ok(true)
     }

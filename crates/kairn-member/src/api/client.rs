@@ -361,11 +361,8 @@ impl ApiClient {
     }
 
     pub async fn rotate_key(&self) -> Result<KeyRotation, ApiClientError> {
-        Ok(self
-            .send_write(self.create_request(Method::POST, &["key-rotation"]))
-            .await?
-            .json()
-            .await?)
+        let request = self.create_request(Method::POST, &["key-rotation"]);
+        Ok(self.send_ordered_write(&request, &mut None).await?.json().await?)
     }
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {

@@ -304,12 +304,15 @@ async fn stop_early(state: &ApiState, start: RequestStart) -> Result<(), ApiErro
 /// Generates a new signing key, registers it, and replaces the node's key file.
 #[utoipa::path(post, path = "/v1/key-rotation",
     responses((status = OK, description = "The new key", body = KeyRotation)))]
-pub(super) async fn rotate_key(State(state): State<Arc<ApiState>>) -> ApiResult<KeyRotation> {
+pub(super) async fn rotate_key(
+    State(state): State<Arc<ApiState>>,
+    Extension(start): Extension<RequestStart>,
+) -> ApiResult<KeyRotation> {
     state.get_node()?;
     let (reply, receiver) = oneshot::channel();
     state
         .rotations
-        .try_send(reply)
+        .try_send((start, reply))
         .map_err(|_| ApiError::unavailable("a key rotation is in progress"))?;
     let result = timeout(NETWORK_TIMEOUT, receiver).await.ok().and_then(Result::ok);
     let result =

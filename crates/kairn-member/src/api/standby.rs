@@ -21,7 +21,8 @@ use crate::{NewTrade, outbox::RowId, request_order::RequestStart};
 
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
-/// On the active node it changes nothing, so repeating it is safe.
+/// Repeating it is safe. With an order token, the active node begins a new node epoch, so that no
+/// earlier promotion of another node can apply.
 #[utoipa::path(post, path = "/v1/promotion",
     responses((status = OK, description = "This node is active", body = Promotion)))]
 pub(super) async fn promote_node(

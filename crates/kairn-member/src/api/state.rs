@@ -15,7 +15,9 @@ use super::{
     types::NetworkState,
 };
 use crate::{
-    FundingPolicy, MemberError, MemberNode, funding::EarlyStop, request_order::RequestOrder,
+    FundingPolicy, MemberError, MemberNode,
+    funding::EarlyStop,
+    request_order::{RequestOrder, RequestStart},
 };
 
 /// How long a request waits for the network before it reports that the outcome is unknown.
@@ -52,7 +54,7 @@ pub(crate) struct ApiState {
     pub node: Mutex<Option<MemberNode>>,
     pub early_stop: Arc<EarlyStop>,
     pub order: Arc<RequestOrder>,
-    pub rotations: mpsc::Sender<RotationReply>,
+    pub rotations: mpsc::Sender<(RequestStart, RotationReply)>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
     /// For responses of up to a few mebibytes.
@@ -69,7 +71,7 @@ impl ApiState {
     pub fn new(
         genesis: Genesis,
         funding: FundingPolicy,
-        rotations: mpsc::Sender<RotationReply>,
+        rotations: mpsc::Sender<(RequestStart, RotationReply)>,
         process_id: u64,
         early_stop: Arc<EarlyStop>,
     ) -> Arc<Self> {

@@ -1,22 +1,21 @@
 //! A funding stop that arrives while the node waits for the cluster.
 //!
 //! A local stop is a sequence, which the node does not know yet. So the request is kept here and in a
-//! file, and becomes a local stop before the node can answer a call.
+//! file, and becomes a local stop before the node can answer a call. The file may be an old copy, so each
+//! stop has an id, which the ledger records as a request key before any later setting.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use kairn_platform::Environment;
+use kairn_protocol::{Command, RequestKey};
 use kairn_storage::{read_value, write_value};
 use tokio::sync::Mutex;
 
-use crate::{
-    MemberError,
-    context::Context,
-    disk::ValueFile,
-    last_run::{LastRun, get_run_file},
-};
+use crate::{MemberError, context::Context, continuity::retry_query, disk::ValueFile};
 
-/// It holds the first sequence of the next node epoch, so an old copy of it undoes no later resumption.
+const STOP_COMMAND: Command = Command::ReportFundingEnabled { is_enabled: false };
+
+/// It holds one stop id for each process that took a stop.
 fn get_early_stop_file() -> ValueFile {
     ValueFile::new("funding-stop-early", b"KAIRNMFE")
 }
@@ -24,7 +23,9 @@ fn get_early_stop_file() -> ValueFile {
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Waiting,
-    StopRequested,
+    StopRequested {
+        stop_id: u64,
+    },
     /// The node has started, and takes requests itself.
     Closed,
 }
@@ -44,39 +45,50 @@ impl EarlyStop {
     pub async fn request_stop(self: &Arc<Self>) -> Result<bool, MemberError> {
         let (stop, mut phase) = (self.clone(), self.phase.clone().lock_owned().await);
         let store = move || {
-            if *phase == Phase::Closed {
-                return Ok(false);
-            }
-            *phase = Phase::StopRequested;
             let Self { environment, data_directory, .. } = &*stop;
-            let (run_file, stop_file) = (get_run_file(), get_early_stop_file());
+            let stop_id = match *phase {
+                Phase::Waiting => environment.generate_u64(),
+                Phase::StopRequested { stop_id } => stop_id,
+                Phase::Closed => return Ok(false),
+            };
+            *phase = Phase::StopRequested { stop_id };
+            let ValueFile { path, format } = get_early_stop_file();
+            let path = data_directory.join(path);
             environment.file_system.create_directory(data_directory)?;
-            let run: Option<LastRun> =
-                read_value(environment, &data_directory.join(run_file.path), run_file.format)?;
-            let sequence = run.map_or(u64::MAX, |run| run.node_epoch.next().claim_sequence());
-            write_value(
-                environment,
-                &data_directory.join(stop_file.path),
-                stop_file.format,
-                &sequence,
-            )?;
+            let mut stop_ids: BTreeSet<u64> =
+                read_value(environment, &path, format)?.unwrap_or_default();
+            stop_ids.insert(stop_id);
+            write_value(environment, &path, format, &stop_ids)?;
             Ok(true)
         };
         self.environment.run_disk_job(store).await
     }
 
     /// Hands any stop to the node of `context`, which has its role and has not started its tasks.
-    pub async fn transfer_stop(&self, context: &Context) -> Result<(), MemberError> {
+    /// Returns the keys for [`send_early_stops`].
+    pub async fn transfer_stop(&self, context: &Context) -> Result<Vec<RequestKey>, MemberError> {
         let mut phase = self.phase.lock().await;
         let stored = context.disk.run(|disk| disk.read(&get_early_stop_file())).await?;
-        if let Some(sequence) = (*phase == Phase::StopRequested).then_some(u64::MAX).or(stored) {
-            if context.role.check_active().is_ok() {
-                context.funding_switch.add_local_stop(context, sequence).await?;
+        let mut stop_ids: BTreeSet<u64> = stored.unwrap_or_default();
+        if let Phase::StopRequested { stop_id } = *phase {
+            stop_ids.insert(stop_id);
+        }
+        let (role, mut keys) = (context.role.get_state(), Vec::new());
+        for stop_id in stop_ids.iter().filter(|_| role.check_active().is_ok()) {
+            let key = RequestKey::new(format!("\0early stop {stop_id}").as_bytes(), &STOP_COMMAND);
+            // Earlier rules record no request key.
+            if !role.has_rules_4() {
+                context.funding_switch.add_local_stop(context).await?;
+            } else if retry_query(|| context.client.get_request(key.key)).await?.is_none() {
+                context.funding_switch.add_local_stop(context).await?;
+                keys.push(key);
             }
-            context.disk.run(|disk| disk.remove(&get_early_stop_file())).await?;
+        }
+        if keys.is_empty() && !stop_ids.is_empty() {
+            remove_stop_file(context).await?;
         }
         *phase = Phase::Closed;
-        Ok(())
+        Ok(keys)
     }
 
     /// Takes requests again, after the node has stopped.
@@ -86,4 +98,22 @@ impl EarlyStop {
             *phase = Phase::Waiting;
         }
     }
+}
+
+/// Sends a stop with each of `keys`. The node must send no other funding setting until this returns.
+pub(crate) async fn send_early_stops(
+    context: &Context,
+    keys: Vec<RequestKey>,
+) -> Result<(), MemberError> {
+    if keys.is_empty() {
+        return Ok(());
+    }
+    for key in keys {
+        context.send_policy_command(STOP_COMMAND, Some(key)).await?;
+    }
+    remove_stop_file(context).await
+}
+
+async fn remove_stop_file(context: &Context) -> Result<(), MemberError> {
+    context.disk.run(|disk| disk.remove(&get_early_stop_file())).await
 }

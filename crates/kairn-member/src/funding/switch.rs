@@ -72,13 +72,12 @@ impl FundingSwitch {
         context.disk.run(store).await
     }
 
-    /// Stops funding until the stream shows a setting from `sequence` on, or from the node's next one.
+    /// Stops funding until the stream shows a setting from the node's next sequence on.
     pub(super) async fn add_local_stop(
         self: &Arc<Self>,
         context: &Context,
-        sequence: u64,
     ) -> Result<(), MemberError> {
-        let sequence = sequence.min(context.outbox.read(|outbox| outbox.next_sequence()));
+        let sequence = context.outbox.read(|outbox| outbox.next_sequence());
         self.request
             .send_modify(|request| request.stop_sequence = request.stop_sequence.max(sequence));
         self.store_local_stop(context).await

@@ -1,39 +1,21 @@
 //! The API of a node that starts during an outage, or just before one.
 
-use kairn_member::{
-    MemberConfig,
-    api::{ApiClient, types::*},
-    run_member,
-};
-use tokio_util::task::AbortOnDropHandle;
+use kairn_member::{MemberConfig, api::types::*};
 
 use crate::{fixture::*, process_fixture::*};
 
-/// Starts a node without requesting its status, which would load the directory.
-async fn spawn_member(config: &MemberConfig) -> (AbortOnDropHandle<anyhow::Result<()>>, ApiClient) {
-    let task = tokio::spawn(run_member(config.clone(), std::future::pending()));
-    let api = wait_until(async || {
-        let api = ApiClient::from_config(config).ok()?;
-        let result = api.list_queued().await;
-        (!matches!(result, Err(kairn_member::api::ApiClientError::Transport(_)))).then_some(api)
-    });
-    (AbortOnDropHandle::new(task), api.await)
+/// Runs a process that takes a stop, and ends before it has reached the cluster.
+async fn stop_funding_during_outage(fixture: &ProcessFixture, config: &MemberConfig) {
+    let (buyer, _) = fixture.spawn_disconnected(config).await;
+    assert_eq!(get_error_code(buyer.api.set_funding_enabled(false).await), "outcome_unknown");
+    buyer.stop().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stop_applies_if_the_node_is_still_waiting_for_the_cluster() {
     let fixture = ProcessFixture::start_today().await;
     let config = MemberProcess::start(fixture.create_config(BUYER)).await.stop().await;
-    let silent_replica = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (mut network, mut cut_off) = (fixture.network.clone(), config.clone());
-    network.replicas[0].address = silent_replica.local_addr().unwrap().to_string();
-    cut_off.network_file = fixture.directory.path().join("cut-off.toml");
-    cut_off.api.as_mut().unwrap().listen_address = find_free_address();
-    network.save(&cut_off.network_file).unwrap();
-    let (task, api) = spawn_member(&cut_off).await;
-    assert_eq!(get_error_code(api.set_funding_enabled(false).await), "outcome_unknown");
-    task.abort();
-    assert!(task.await.unwrap_err().is_cancelled());
+    stop_funding_during_outage(&fixture, &config).await;
     let stop_path = config.data_directory.join("funding-stop-early");
     let old_copy = std::fs::read(&stop_path).unwrap();
 
@@ -41,16 +23,42 @@ async fn stop_applies_if_the_node_is_still_waiting_for_the_cluster() {
     assert!(!buyer.api.get_status().await.unwrap().is_funding_enabled);
     buyer.api.set_funding_enabled(true).await.unwrap();
     let config = buyer.stop().await;
-    std::fs::write(&stop_path, old_copy).unwrap();
+    std::fs::write(&stop_path, &old_copy).unwrap();
     let buyer = MemberProcess::start(config).await;
     assert!(buyer.api.get_status().await.unwrap().is_funding_enabled);
+
+    // A new stop applies, although the file has one that was lifted.
+    let config = buyer.stop().await;
+    std::fs::write(&stop_path, old_copy).unwrap();
+    stop_funding_during_outage(&fixture, &config).await;
+    let buyer = MemberProcess::start(config).await;
+    assert!(!buyer.api.get_status().await.unwrap().is_funding_enabled);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_during_an_outage_survives_a_restart_on_an_old_disk() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, seller) = fixture.start_members().await;
+    let config = buyer.stop().await;
+    let old_directory = config.data_directory.with_file_name("old");
+    copy_directory(&config.data_directory, &old_directory);
+    let buyer = MemberProcess::start(config).await;
+    for is_enabled in [false, true] {
+        buyer.api.set_funding_enabled(is_enabled).await.unwrap();
+    }
+    let config = MemberConfig { data_directory: old_directory, ..buyer.stop().await };
+    stop_funding_during_outage(&fixture, &config).await;
+    let buyer = MemberProcess::start(config).await;
+    assert!(!buyer.api.get_status().await.unwrap().is_funding_enabled);
+    seller.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    wait_for_roll(&buyer.api, "T", "own_not_authorised").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_that_has_served_no_request_queues_a_trade_and_lists_its_conflict_flag() {
     let fixture = ProcessFixture::start_today().await;
     let config = fixture.create_config(BUYER);
-    let (_task, api) = spawn_member(&config).await;
+    let api = &MemberProcess::spawn(config.clone()).await.api;
     wait_until(async || api.list_queued().await.ok()).await;
     fixture.replica_shutdown.cancel();
     let operator = fixture.connect("operator").with_timeout(std::time::Duration::from_millis(200));

@@ -37,15 +37,30 @@ pub struct MemberProcess {
 
 impl MemberProcess {
     pub async fn start(config: MemberConfig) -> Self {
+        let process = Self::spawn(config).await;
+        process.wait_until_ready().await;
+        process
+    }
+
+    /// Waits only for the API. It does not request the status, which would load the directory.
+    pub async fn spawn(config: MemberConfig) -> Self {
         let shutdown = CancellationToken::new();
         let task = tokio::spawn(run_member(config.clone(), shutdown.clone().cancelled_owned()));
         let api = wait_until(async || {
             assert!(!task.is_finished(), "the member node failed");
             let api = ApiClient::from_config(&config).ok()?;
-            api.get_status().await.ok()?.is_ready.then_some(api)
+            (!matches!(api.list_queued().await, Err(ApiClientError::Transport(_)))).then_some(api)
         });
         let api = api.await;
         Self { config, api, shutdown, task }
+    }
+
+    pub async fn wait_until_ready(&self) {
+        wait_until(async || {
+            assert!(!self.task.is_finished(), "the member node failed");
+            self.api.get_status().await.ok()?.is_ready.then_some(())
+        })
+        .await
     }
 
     pub async fn stop(self) -> MemberConfig {
@@ -145,6 +160,33 @@ impl ProcessFixture {
         config
     }
 
+    /// Starts a node that cannot reach the replica until the returned token is cancelled.
+    pub async fn spawn_disconnected(
+        &self,
+        config: &MemberConfig,
+    ) -> (MemberProcess, CancellationToken) {
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut network, mut config) = (self.network.clone(), config.clone());
+        let proxy_address = proxy.local_addr().unwrap().to_string();
+        let address = std::mem::replace(&mut network.replicas[0].address, proxy_address);
+        config.network_file = self.directory.path().join(format!("{}.toml", rand::random::<u64>()));
+        config.api.as_mut().unwrap().listen_address = find_free_address();
+        network.save(&config.network_file).unwrap();
+        let reconnection = CancellationToken::new();
+        let reconnected = reconnection.clone().cancelled_owned();
+        tokio::spawn(async move {
+            reconnected.await;
+            while let Ok((mut client, _)) = proxy.accept().await
+                && let Ok(mut server) = tokio::net::TcpStream::connect(&address).await
+            {
+                tokio::spawn(async move {
+                    tokio::io::copy_bidirectional(&mut client, &mut server).await
+                });
+            }
+        });
+        (MemberProcess::spawn(config).await, reconnection)
+    }
+
     pub async fn start_members(&self) -> (MemberProcess, MemberProcess) {
         let [buyer, seller] =
             [BUYER, SELLER].map(|member| MemberProcess::start(self.create_config(member)));
@@ -210,4 +252,9 @@ pub fn get_error_code<T: std::fmt::Debug>(result: Result<T, ApiClientError>) -> 
         Err(ApiClientError::Response { code, .. }) => code,
         result => panic!("expected an error response, got {result:?}"),
     }
+}
+
+pub fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
+    let status = std::process::Command::new("cp").arg("-r").arg(source).arg(target).status();
+    assert!(status.unwrap().success(), "cannot copy {source:?} to {target:?}");
 }

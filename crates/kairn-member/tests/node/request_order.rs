@@ -1,7 +1,7 @@
 //! A request that was delayed on its way to the ledger overrides no later one.
 
 use kairn_api::load_secret;
-use kairn_member::api::types::*;
+use kairn_member::{MemberConfig, api::types::*};
 use kairn_protocol::{Command, Parameters};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
@@ -43,6 +43,13 @@ async fn assert_refused(request: RequestBuilder, expected_code: &str) {
 async fn is_held(member: &MemberProcess, trade_id: &str) -> bool {
     member.api.get_projection(None).await.unwrap();
     member.api.get_trade(trade_id, None).await.unwrap().pending.unwrap().is_held
+}
+
+async fn start_standby(primary: &MemberProcess) -> MemberProcess {
+    let mut config = primary.config.clone();
+    config.api.as_mut().unwrap().listen_address = find_free_address();
+    config.data_directory.set_file_name("standby");
+    MemberProcess::start(MemberConfig { standby: true, ..config }).await
 }
 
 /// Keeps the collecting batch open for an hour.
@@ -205,10 +212,7 @@ async fn conflicting_row_that_is_queued_or_in_transit_undoes_no_release() {
 async fn delayed_promotion_undoes_no_later_one() {
     let fixture = ProcessFixture::start_today().await;
     let primary = MemberProcess::start(fixture.create_config(BUYER)).await;
-    let mut config = primary.config.clone();
-    config.api.as_mut().unwrap().listen_address = find_free_address();
-    (config.standby, config.data_directory) = (true, fixture.directory.path().join("standby"));
-    let standby = MemberProcess::start(config).await;
+    let standby = start_standby(&primary).await;
     let delayed = begin_request(&standby, "promotion", Value::Null).await;
     standby.api.promote_node().await.unwrap();
     let has_role = async |role| primary.api.get_status().await.unwrap().role == role;
@@ -220,4 +224,103 @@ async fn delayed_promotion_undoes_no_later_one() {
     })
     .await;
     assert_refused(delayed, "stale_order_token").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promotion_of_the_active_node_makes_a_delayed_one_of_the_standby_stale() {
+    let fixture = ProcessFixture::start_today().await;
+    let primary = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let standby = start_standby(&primary).await;
+    let delayed = begin_request(&standby, "promotion", Value::Null).await;
+    let stop = begin_request(&primary, "funding", json!({ "is_enabled": false })).await;
+    primary.api.promote_node().await.unwrap();
+    assert_refused(delayed, "stale_order_token").await;
+    assert_eq!(send_request(stop).await.0, StatusCode::OK);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_apply_once_while_the_active_node_is_promoted_repeatedly() {
+    let fixture = ProcessFixture::start_today().await;
+    let (buyer, _seller) = fixture.start_members().await;
+    let promote = async {
+        loop {
+            buyer.api.promote_node().await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(rand::random_range(0..30))).await;
+        }
+    };
+    let send_requests = async |client_index| {
+        for index in 0..10 {
+            let trade = fixture.create_trade(&format!("T{client_index}-{index}"), 1);
+            let response = confirm_request(&buyer, "trades", json!({ "trades": [trade] })).await;
+            assert_eq!(response["results"][0]["status"], "accepted");
+            let withdrawal = json!({ "action": "withdraw", "asset": "EUR", "amount": "1000" });
+            confirm_request(&buyer, "commands", withdrawal).await;
+        }
+    };
+    tokio::select! {
+        () = promote => {}
+        _ = futures::future::join_all((0..4).map(send_requests)) => {}
+    }
+    let client = fixture.connect(&get_bic(BUYER));
+    wait_until(async || {
+        let balance = client.get_account(BUYER).await.unwrap().holdings[0].balance;
+        (OPENING_BALANCE - balance == 40_040).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_of_a_starting_node_undoes_no_later_takeover() {
+    let fixture = ProcessFixture::start_today().await;
+    let primary = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let standby = start_standby(&primary).await;
+    let (primary, reconnection) = fixture.spawn_disconnected(&primary.stop().await).await;
+    let delayed = begin_request(&primary, "promotion", Value::Null).await;
+    standby.api.promote_node().await.unwrap();
+    reconnection.cancel();
+    primary.wait_until_ready().await;
+    assert_refused(delayed, "stale_order_token").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_of_a_starting_node_is_valid_only_if_its_directory_was_the_last_active_one() {
+    let fixture = ProcessFixture::start_today().await;
+    let resume = json!({ "is_enabled": true });
+    let config = MemberProcess::start(fixture.create_config(BUYER)).await.stop().await;
+    let (mut active, reconnection) = fixture.spawn_disconnected(&config).await;
+    let delayed = begin_request(&active, "funding", resume.clone()).await;
+    reconnection.cancel();
+    active.wait_until_ready().await;
+    assert_eq!(send_request(delayed).await.0, StatusCode::OK);
+
+    for name in ["copy", "empty"] {
+        let data_directory = config.data_directory.with_file_name(name);
+        if name == "copy" {
+            std::fs::create_dir(&data_directory).unwrap();
+            for file in ["role", "last-run"] {
+                std::fs::copy(config.data_directory.join(file), data_directory.join(file)).unwrap();
+            }
+        }
+        let config = MemberConfig { data_directory, ..config.clone() };
+        let (successor, reconnection) = fixture.spawn_disconnected(&config).await;
+        let delayed = begin_request(&successor, "funding", resume.clone()).await;
+        active.api.set_funding_enabled(false).await.unwrap();
+        reconnection.cancel();
+        successor.wait_until_ready().await;
+        assert_refused(delayed, "stale_order_token").await;
+        active = successor;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delayed_key_rotation_does_not_replace_a_later_key() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let delayed = begin_request(&buyer, "key-rotation", Value::Null).await;
+    let applied = begin_request(&buyer, "key-rotation", Value::Null).await;
+    assert_eq!(send_request(applied.try_clone().unwrap()).await.0, StatusCode::OK);
+    for request in [delayed, applied] {
+        assert_refused(request, "superseded").await;
+    }
+    buyer.api.rotate_key().await.unwrap();
 }
