@@ -1,16 +1,21 @@
-# F116: after a restart, a repeat with other terms overtakes its queued copy
+# F116: after a restart, a repeat with other terms overtook its queued copy
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F105](bug-F105-repeat-overtakes-queued-copy.md) found it.
 
 **Symptom.** A trade was `queued` behind a quota, and so was a repeat of it with another amount. The node restarted. The repeat settled, and the first copy was rejected.
 Without the restart, the first copy settles.
 
-**Cause.** `finish_fence` stores the rows of a refused group as new chunks, and puts them at the front of their lane. A chunk's id is the index of its first record, so these have higher ids than the chunks behind them.
-A start rebuilds the queue in the order of the ids (`outbox/takeover.rs`).
+**Cause.** A start rebuilt the queue in the order of the chunks' ids, and a chunk's id is the index of its first record. Rows that returned to the front of a queue, or moved to a lane, had higher ids than the rows behind them.
 
-**Proposed fix.** Store the order. After `finish_fence` has put rows at the front of a queue, store that queue's later chunks under new ids too, at least those with a variant, and then empty the old records.
-`route_rows` also gives rows new ids, which are above those of later rows in the main queue, so it needs the same.
+**Fix.** Such a chunk is stored with a priority (`Record::Requeued`), and a start sorts by that first. The groups of a fence are stored newest first, and groups are signed again in the order of their first sequences,
+so a torn write keeps the order too. No test tears such a write.
 
-**Test.** `test_repeat_with_other_terms_does_not_overtake_its_queued_copy_after_a_restart` in `tests/known_issues/test_lane_order.py` is expected to fail.
+The same kind, without a restart: once 128 commands had passed a refused group, the node signed it again behind the later ones. It now sends a fence, and signs all of them again in order. That needs rules 4.
+
+**Rejected.** Storing all later chunks of the queue under new ids: each refusal would write up to 5,000,000 rows.
+
+**Cost.** A new kind of outbox record, which 0.5.0 cannot read. One fence for every 64 to 128 commands while a group is refused.
+
+**Tests.** `restart_keeps_the_order_of_rows_that_moved_between_queues` and `refused_groups_keep_their_order_while_commands_pass_the_sequence_window`.

@@ -18,7 +18,7 @@ A lane's records are written again as the log grows, or one waiting row would ke
 a trickle of rows would leave 100,000 open commands.
 
 **Cost.** Each split stops the member's other trades until the stream shows the fence, which is a few hundred milliseconds. The search takes up to a fifth of a core while rows are refused.
-Rows in lanes count against the outbox's 5,000,000. A restart can reorder rows that returned to a lane behind others.
+Rows in lanes count against the outbox's 5,000,000. A restart could reorder a lane's rows, until [F116](bug-F116-restart-reorders-lane-rows.md) was fixed.
 
 **Tests.** `rows_beyond_a_pair_quota_delay_no_other_counterparty_and_keep_their_order`, `row_that_was_split_from_a_refused_group_is_not_accepted_after_its_rejection`,
 `match_passes_the_rows_that_a_quota_refuses` and `conflicting_row_holds_its_trade_while_it_waits_behind_a_refusal`.

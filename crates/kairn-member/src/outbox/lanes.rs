@@ -75,6 +75,15 @@ impl OutboxState {
         }
     }
 
+    /// Keeps later groups of the main queue from overtaking one that is no longer being sent.
+    pub(super) fn fence_displaced_groups(&mut self) {
+        let is_displaced =
+            |open: &OpenCommand| open.route == Route::Main && open.attempt() == Attempt::Displaced;
+        if self.role.has_rules_4() && self.open.values().any(is_displaced) {
+            self.start_fence();
+        }
+    }
+
     /// Makes the outbox sign the rows of every open group again, under higher sequences.
     pub(super) fn start_fence(&mut self) {
         if self.check_active().is_err() {
@@ -104,19 +113,20 @@ impl OutboxState {
         let groups = Vec::from_iter(self.open.extract_if(.., |_, open| open.trade_count > 0));
         let last_refused =
             groups.iter().rposition(|(_, it)| it.is_refused && it.route == Route::Main);
-        let mut chunks = Vec::new();
-        for (index, (_, open)) in groups.into_iter().enumerate() {
+        // The newest group goes first, so that the rows are in order after any prefix of these records.
+        for (index, (_, open)) in groups.into_iter().enumerate().rev() {
             let trades = unpack_trades(&open.decode_group().expect("the command has trades"));
+            let (priority, now) = (self.records.end_index(), Instant::now());
             if open.route == Route::Main && Some(index) > last_refused {
-                chunks.push((None, self.store_chunk(&trades, open.holds_conflicts)));
+                let chunk = self.store_chunk(&trades, open.holds_conflicts, priority);
+                self.queue.push_front(chunk, now);
             } else {
                 for (counterparty, trades) in split_by_counterparty(trades) {
-                    chunks.push((
-                        Some(counterparty),
-                        self.store_chunk(&trades, open.holds_conflicts),
-                    ));
+                    let chunk = self.store_chunk(&trades, open.holds_conflicts, priority);
+                    let lane = self.lanes.entry(counterparty).or_default();
+                    lane.queue.push_front(chunk, now);
                     if open.is_refused {
-                        self.lanes.entry(counterparty).or_default().max_group_rows = 1;
+                        lane.max_group_rows = 1;
                     }
                 }
             }
@@ -126,19 +136,15 @@ impl OutboxState {
                 request: None,
             });
         }
-        for (counterparty, chunk) in chunks.into_iter().rev() {
-            let lane = counterparty.map(|counterparty| self.lanes.entry(counterparty).or_default());
-            lane.map_or(&mut self.queue, |lane| &mut lane.queue).push_front(chunk, Instant::now());
-        }
         self.lanes.retain(|_, lane| {
             lane.has_open_group = false;
             lane.queue.trade_count() > 0
         });
     }
 
-    fn store_chunk(&mut self, trades: &[NewTrade], holds_conflicts: bool) -> Chunk {
+    fn store_chunk(&mut self, trades: &[NewTrade], holds_conflicts: bool, priority: u64) -> Chunk {
         let mut chunk = Chunk::new(trades, holds_conflicts);
-        chunk.stored.first_sequence = self.next_sequence();
+        (chunk.stored.first_sequence, chunk.stored.priority) = (self.next_sequence(), priority);
         chunk.store(&mut self.records);
         chunk
     }
@@ -153,7 +159,10 @@ impl OutboxState {
         let (routed, others): (_, Vec<_>) =
             trades.into_iter().partition(|it| self.lanes.contains_key(&it.terms.counterparty));
         for (counterparty, trades) in split_by_counterparty(routed) {
-            let chunk = self.store_chunk(&trades, holds_conflicts);
+            // The rows follow the lane's others, and precede those of the main queue.
+            let last_chunk = self.lanes[&counterparty].queue.chunks().back();
+            let priority = last_chunk.map_or(self.records.end_index(), |it| it.stored.priority);
+            let chunk = self.store_chunk(&trades, holds_conflicts, priority);
             self.lanes.entry(counterparty).or_default().queue.push_chunk(chunk, now);
         }
         (!others.is_empty()).then(|| Chunk::new(&others, holds_conflicts))

@@ -31,6 +31,7 @@ impl Chunk {
             holds_conflicts,
             trade_count: trades.len(),
             group: pack_trades(trades),
+            priority: 0,
         };
         Self { stored, record_index: None, is_inherited: false }
     }
@@ -49,7 +50,11 @@ impl Chunk {
         if self.record_index.is_none() {
             self.stored.id = records.end_index();
         }
-        self.record_index = Some(records.append(Record::Queued(self.stored.clone())));
+        let chunk = self.stored.clone();
+        self.record_index = Some(records.append(match chunk.priority {
+            0 => Record::Queued(chunk),
+            priority => Record::Requeued { chunk, priority },
+        }));
     }
 }
 

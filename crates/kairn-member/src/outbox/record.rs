@@ -29,6 +29,9 @@ pub(super) struct StoredChunk {
     pub holds_conflicts: bool,
     pub trade_count: usize,
     pub group: TradeGroup,
+    /// A start queues the chunks by descending `priority`, and then by `id`. It is 0 for new rows.
+    #[serde(skip)]
+    pub priority: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +56,11 @@ pub(super) enum Record {
     },
     /// A command whose result the back office may know applied under this sequence. A restart checks that it still has.
     Confirmed(u64),
+    /// Like `Queued`, for rows that precede those of chunks with lower ids.
+    Requeued {
+        chunk: StoredChunk,
+        priority: u64,
+    },
 }
 
 /// A stored group that has no outcome, or whose trades `batch_id` acknowledged.
@@ -134,6 +142,9 @@ impl RecoveredOutbox {
             }
             Record::Queued(chunk) if chunk.trade_count == 0 => drop(self.chunks.remove(&chunk.id)),
             Record::Queued(chunk) => drop(self.chunks.insert(chunk.id, (record_index, chunk))),
+            Record::Requeued { chunk, priority } => {
+                self.apply_record(record_index, Record::Queued(StoredChunk { priority, ..chunk }))
+            }
             Record::Dequeued { group, last_chunk_id } => {
                 self.chunks = self.chunks.split_off(&(last_chunk_id + 1));
                 self.apply_record(record_index, Record::Signed(group));
@@ -177,7 +188,7 @@ impl RecordBuffer {
     pub fn append(&mut self, record: Record) -> u64 {
         self.byte_count += match &record {
             Record::Signed(group) | Record::Dequeued { group, .. } => group.command.payload.len(),
-            Record::Queued(chunk) => chunk.group.rows.len(),
+            Record::Queued(chunk) | Record::Requeued { chunk, .. } => chunk.group.rows.len(),
             _ => 0,
         };
         self.records.push(record);

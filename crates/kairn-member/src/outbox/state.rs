@@ -264,6 +264,10 @@ impl OutboxState {
         (open.stored.request_key, open.replies) = (key, vec![reply]);
         (open.has_fixed_sequence, open.back_office_guard) = (sequence.is_some(), back_office_guard);
         self.send_command(open);
+        // A fence would invalidate the second sequence of `reserve_fence`.
+        if sequence.is_none() {
+            self.fence_displaced_groups();
+        }
     }
 
     /// The caller must sign the command if this succeeds.
@@ -369,7 +373,9 @@ impl OutboxState {
             Attempt::Displaced => self.sequences.is_below_window(*sequence),
             Attempt::Sending | Attempt::Suspended => false,
         };
-        let unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
+        let mut unapplied: Vec<_> = self.open.extract_if(.., is_unapplied).collect();
+        // After a torn write, only the first groups may have their new sequences.
+        unapplied.sort_by_key(|(_, open)| open.stored.id);
         for (_, mut open) in unapplied {
             let is_durable = open.record_index.is_some();
             // A caller that gave up may have sent another instruction, which this one would overtake.

@@ -1,5 +1,7 @@
 //! What the outbox does when the node starts, and when its role changes.
 
+use std::cmp::Reverse;
+
 use kairn_protocol::{BatchId, Signature, SignedCommand, TradeGroup};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -41,7 +43,9 @@ impl OutboxState {
                 Some(_) => {}
             }
         }
-        for (record_index, stored) in recovered.chunks.into_values() {
+        let mut chunks = Vec::from_iter(recovered.chunks.into_values());
+        chunks.sort_by_key(|(_, stored)| Reverse(stored.priority));
+        for (record_index, stored) in chunks {
             let record_index = Some(record_index);
             self.queue.push_chunk(Chunk { stored, record_index, is_inherited: true }, now);
         }

@@ -195,3 +195,48 @@ async fn conflicting_row_passes_the_rows_that_a_full_batch_refuses() {
     wait_for_batches(&buyer, 5).await;
     assert_buyer_books(&buyer, 30, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_keeps_the_order_of_rows_that_moved_between_queues() {
+    let (mut fixture, mut buyer) = start_at_pair_quota(RULES_VERSION).await;
+    let operator = fixture.connect("operator");
+    let mut expected = create_trades(BUYER, 2000..2008);
+    expected[7].trade_id = expected[2].trade_id;
+    expected[7].terms.amount += 1;
+    for trade in &expected {
+        buyer.submit_trades(vec![*trade]).await.unwrap();
+        sleep(BATCH_INTERVAL).await;
+    }
+    // One row is accepted each time. The next two are refused, and return to the front of their lane.
+    for quota in PAIR_QUOTA + 1..=PAIR_QUOTA + 2 {
+        let parameters = Parameters { max_pending_trades: 4 * quota, ..create_parameters() };
+        operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+        wait_for_batches(&buyer, 3).await;
+        expected.remove(0);
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), expected);
+        fixture.cut_power(buyer);
+        buyer = fixture.start_node(BUYER).await;
+        assert_eq!(buyer.list_queued_trades().await.unwrap(), expected);
+        wait_for_batches(&buyer, 3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_groups_keep_their_order_while_commands_pass_the_sequence_window() {
+    let parameters = Parameters { max_batch_trades: 1, ..create_parameters() };
+    let mut fixture = Fixture::start(4, parameters).await;
+    let buyer = fixture.start_node(BUYER).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    submit_trades(&buyer, 0..1).await;
+    let expected = create_trades(BUYER, 1..4);
+    for index in 0..2 * limits::SEQUENCE_WINDOW {
+        if index % 20 == 0 && index / 20 < expected.len() {
+            buyer.submit_trades(vec![expected[index / 20]]).await.unwrap();
+        }
+        let agreement = create_agreement(SELLER, AgreementLimit::Unlimited);
+        buyer.execute_command(agreement, None).await.unwrap();
+        let queued = buyer.list_queued_trades().await.unwrap();
+        assert_eq!(queued, expected[..queued.len()], "after {index} commands");
+    }
+}
