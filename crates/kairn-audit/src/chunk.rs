@@ -43,6 +43,7 @@ pub(crate) struct DecodedCommand {
     pub(crate) command: Option<Command>,
     pub(crate) request_key: Option<RequestKey>,
     pub(crate) holds_conflicts: bool,
+    pub(crate) adds_no_trade: bool,
     pub(crate) history_epoch: Option<HistoryEpochId>,
     /// Present for a well-formed trade group.
     pub(crate) row_count: Option<u32>,
@@ -138,13 +139,14 @@ fn split_stream<'a>(
 }
 
 fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
-    let (command, request_key, holds_conflicts, history_epoch) =
-        match recorded.command.decode_parts() {
-            Ok(parts) => {
-                (Some(parts.command), parts.request_key, parts.holds_conflicts, parts.history_epoch)
-            }
-            Err(_) => (None, None, false, None),
-        };
+    let parts = recorded.command.decode_parts();
+    let adds_no_trade = parts.as_ref().is_ok_and(|parts| parts.adds_no_trade);
+    let (command, request_key, holds_conflicts, history_epoch) = match parts {
+        Ok(parts) => {
+            (Some(parts.command), parts.request_key, parts.holds_conflicts, parts.history_epoch)
+        }
+        Err(_) => (None, None, false, None),
+    };
     let request_key = request_key.filter(|it| it.key != Digest::ZERO);
     let row_count = match &command {
         Some(Command::SubmitTrades(group)) => count_rows(group),
@@ -155,6 +157,7 @@ fn decode_command(recorded: RecordedCommand) -> Box<DecodedCommand> {
         command,
         request_key,
         holds_conflicts,
+        adds_no_trade,
         history_epoch,
         row_count,
     })

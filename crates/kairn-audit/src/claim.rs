@@ -15,13 +15,14 @@ use crate::{Violation, ViolationKind, pending::get_parties};
 pub(crate) const CLAIM_BYTES: usize = 56;
 const CONFLICT: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
 /// The rejections that the ledger gives only after it has looked the id up.
-const CLAIMING_REJECTIONS: [TradeRejection; 6] = [
+const CLAIMING_REJECTIONS: [TradeRejection; 7] = [
     TradeRejection::ConflictingTerms,
     TradeRejection::ConflictingTermsHeld,
     TradeRejection::PaddedTradeId,
     TradeRejection::MemberSuspended,
     TradeRejection::NoAgreement,
     TradeRejection::AgreementLimitExceeded,
+    TradeRejection::Withdrawn,
 ];
 
 /// Whose trades with a row's id decide its answer.

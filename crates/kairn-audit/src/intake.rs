@@ -90,10 +90,12 @@ impl Auditor {
                 Some(rejection) => TradeAck::Rejected(rejection),
                 None if matches!(actual, TradeAck::Duplicate(_)) => actual,
                 None if is_conflict(actual) => {
-                    deferred.push_conflict(self.find_rejection(&pending, has_padded_id).is_none());
+                    deferred.push_conflict(
+                        self.find_rejection(&pending, decoded, has_padded_id).is_none(),
+                    );
                     self.answer_conflict(&pending, decoded, &mut effects)
                 }
-                None => (self.find_rejection(&pending, has_padded_id))
+                None => (self.find_rejection(&pending, decoded, has_padded_id))
                     .map_or(TradeAck::Accepted(number), TradeAck::Rejected),
             };
             if actual != expected {
@@ -186,12 +188,14 @@ impl Auditor {
     fn find_rejection(
         &mut self,
         row: &PendingTrade,
+        decoded: &DecodedCommand,
         has_padded_id: bool,
     ) -> Option<TradeRejection> {
         let AgreementState { limit, used_value } =
             *self.intake.get_agreement_mut(row.get_agreement());
         let used_value = used_value + u128::from(row.trade.amount);
         find_failed_condition([
+            (!decoded.adds_no_trade, TradeRejection::Withdrawn),
             (!has_padded_id, TradeRejection::PaddedTradeId),
             (
                 !self.directory.is_any_suspended(get_parties(&row.trade)),

@@ -39,6 +39,7 @@ impl Auditor {
         let required_rules = match command {
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
             Command::AllowWithdrawals => RULES_5,
+            Command::SubmitTrades(_) if decoded.adds_no_trade => RULES_5,
             _ if decoded.history_epoch.is_some() => RULES_4,
             Command::Fence | Command::RevokeAuditor { .. } => 2,
             Command::SubmitTrades(_) if decoded.holds_conflicts => RULES_4,

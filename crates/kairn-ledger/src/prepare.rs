@@ -138,6 +138,7 @@ pub(crate) struct PreparedGroup {
     /// `None` stands for a row with an invalid trade id.
     pub rows: Vec<Option<PreparedRow>>,
     pub holds_conflicts: bool,
+    pub adds_no_trade: bool,
     pub history_epoch: Option<HistoryEpochId>,
 }
 
@@ -266,8 +267,9 @@ fn decode_payload(
         return (FIRST_RULES_VERSION, Err(UNDECODABLE_PAYLOAD.to_owned()));
     };
     let request_key = parts.get_effective_key();
-    let PayloadParts { command, holds_conflicts, history_epoch, .. } = parts;
-    let required_rules = if history_epoch.is_some() && matches!(command, Command::SetPaused { .. })
+    let PayloadParts { command, holds_conflicts, adds_no_trade, history_epoch, .. } = parts;
+    let required_rules = if adds_no_trade
+        || (history_epoch.is_some() && matches!(command, Command::SetPaused { .. }))
     {
         RULES_5
     } else if holds_conflicts || history_epoch.is_some() {
@@ -277,10 +279,15 @@ fn decode_payload(
     };
     let deposits = match &command {
         Command::SubmitTrades(group) => {
-            return (
-                required_rules,
-                decode_group(group, holds_conflicts, history_epoch, table).map(Payload::Trades),
-            );
+            let trade_date = group.trade_date;
+            let group = decode_rows(group, table).map(|rows| PreparedGroup {
+                trade_date,
+                rows,
+                holds_conflicts,
+                adds_no_trade,
+                history_epoch,
+            });
+            return (required_rules, group.map(Payload::Trades));
         }
         Command::DepositOnce(deposits) => &deposits[..],
         _ => &[],
@@ -313,12 +320,10 @@ fn decode_payload(
     )
 }
 
-fn decode_group(
+fn decode_rows(
     group: &TradeGroup,
-    holds_conflicts: bool,
-    history_epoch: Option<HistoryEpochId>,
     table: &mut LookupTable,
-) -> Result<PreparedGroup, String> {
+) -> Result<Vec<Option<PreparedRow>>, String> {
     let mut rows = Vec::with_capacity(group.rows.len() / TYPICAL_ROW_BYTES + 1);
     let id_prefix = TradeId::new(&group.id_prefix);
     for row in group.iter_rows() {
@@ -348,7 +353,7 @@ fn decode_group(
         row.lookup_index = table.insert(group.trade_date, key);
         row.terms_hash = key.summarize_terms(&row.terms);
     }
-    Ok(PreparedGroup { trade_date: group.trade_date, rows, holds_conflicts, history_epoch })
+    Ok(rows)
 }
 
 /// Gives repeats of a trade within one entry the same index, so that `Admission` detects them

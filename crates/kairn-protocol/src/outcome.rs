@@ -125,6 +125,8 @@ pub enum TradeRejection {
     ConflictingTermsHeld,
     #[error("trade_id must not start or end with a space")]
     PaddedTradeId,
+    #[error("a hold or a cancellation withdrew the trade before it was accepted")]
+    Withdrawn,
 }
 
 /// Why a command was rejected.

@@ -218,7 +218,14 @@ impl Generator {
         let current_epoch = self.network.ledger.admission().history_epoch().id;
         let epoch = self.draw_item(&[current_epoch, current_epoch, HistoryEpochId(1)]);
         let epoch = self.rng.random_bool(0.2).then_some(epoch);
-        let payload = SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, epoch);
+        let payload = match epoch
+            .filter(|_| self.installed_rules >= RULES_5 && rows.len().is_multiple_of(2))
+        {
+            Some(id) => {
+                SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, id)
+            }
+            None => SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, epoch),
+        };
         self.send_payload(Principal::Member(member), payload.into());
     }
 

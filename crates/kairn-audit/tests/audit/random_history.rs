@@ -16,7 +16,8 @@ use crate::{
 const EXPECTED_VARIANTS: &str = "RulesActivated MatchChanged ConflictHeld PauseChanged EpochBegan \
     RequestRepeated RequestKeyReused Superseded FundingStopped ReferenceReused SupplyExceeded \
     ClaimEpoch RequireMatch DepositOnce RewindClock PaddedTradeId DateOutsideWindow ConflictingTerms \
-    AgreementLimitExceeded TradeReserved OwnUnmatched OwnNotAuthorised OwnNoAnswer OwnCash OwnSecurities";
+    AgreementLimitExceeded TradeReserved OwnUnmatched OwnNotAuthorised OwnNoAnswer OwnCash OwnSecurities \
+    Withdrawn";
 
 /// Returns text with the variant names of `event`, and of what it holds.
 fn describe_event(event: &Event) -> String {

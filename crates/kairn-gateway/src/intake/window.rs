@@ -114,7 +114,8 @@ impl Window {
             waiter.streams.push(stream.clone());
             return Ok(());
         }
-        if is_trades && conditions.is_disk_full {
+        let adds_no_trade = || signed.decode_parts().is_ok_and(|parts| parts.adds_no_trade);
+        if is_trades && conditions.is_disk_full && !adds_no_trade() {
             return Err(Refusal::DiskFull);
         }
         let is_below_share =

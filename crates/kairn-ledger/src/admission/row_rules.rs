@@ -21,6 +21,7 @@ pub(super) struct RowRules {
     pub active_rules: u32,
     /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
     pub rejects_padded_ids: bool,
+    pub adds_no_trade: bool,
     /// Whether a trusted agreement counts as a matched one.
     pub requires_match: bool,
     pub submitter: MemberId,
@@ -50,6 +51,9 @@ impl RowRules {
             }
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
+        }
+        if self.adds_no_trade {
+            return Err(TradeRejection::Withdrawn);
         }
         if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
             return Err(TradeRejection::PaddedTradeId);

@@ -130,6 +130,7 @@ impl Admission {
             batch_id: self.pipeline.state.collecting_batch(),
             active_rules: self.get_active_rules(),
             rejects_padded_ids: group.holds_conflicts,
+            adds_no_trade: group.adds_no_trade,
             requires_match: self.recovery.requires_match,
         }
     }

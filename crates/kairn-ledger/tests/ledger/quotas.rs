@@ -54,3 +54,20 @@ fn trades_in_flight_count_against_max_pending_trades() {
     assert_eq!(outcomes.map(|it| it == PENDING_QUOTA), [false, false, false, false, true, true]);
     assert_eq!(network.run_batch().trade_count, 8);
 }
+
+fn send_without_new_trades(network: &mut Network, trade_ids: &[&str]) -> Outcome {
+    let rows = trade_ids.iter().map(|id| (id.as_bytes(), build_purchase(BOB, BOND, 1, 1)));
+    let (group, epoch) = (TradeGroup::pack(TODAY, rows), HistoryEpochId::default());
+    network
+        .send_payload(ALICE, SignedCommand::encode_payload_without_new_trades(group, true, epoch))
+}
+
+#[test]
+fn group_without_new_trades_needs_no_room_and_withdraws_a_new_row() {
+    for (mut network, _) in create_full_networks() {
+        let acks = list_acks(send_without_new_trades(&mut network, &["B", "new"]));
+        let withdrawn = TradeAck::Rejected(TradeRejection::Withdrawn);
+        assert!(matches!(acks[..], [TradeAck::Duplicate(_), ack] if ack == withdrawn), "{acks:?}");
+    }
+    assert_invalid(send_without_new_trades(&mut Network::with_rules(RULES_4, 4, 1), &["new"]));
+}

@@ -99,8 +99,26 @@ pub(super) enum Route {
     Main,
     /// See [`super::lanes`].
     Lane(MemberId),
-    /// From a lane, ahead of its other rows.
+    /// See [`super::ahead`].
     Ahead,
+}
+
+impl Route {
+    pub fn encode_payload(
+        self,
+        group: TradeGroup,
+        holds_conflicts: bool,
+        history_epoch: Option<HistoryEpochId>,
+    ) -> Bytes {
+        match history_epoch {
+            Some(id) if self == Self::Ahead => {
+                SignedCommand::encode_payload_without_new_trades(group, holds_conflicts, id)
+            }
+            _ => {
+                SignedCommand::encode_trade_payload_in_epoch(group, holds_conflicts, history_epoch)
+            }
+        }
+    }
 }
 
 /// What the state machine asks [`super::send_commands`] to do.
@@ -172,6 +190,11 @@ impl OpenCommand {
     /// Returns the batch, if the command is an authorisation that the ledger treats as manual.
     pub fn get_manual_batch(&self) -> Option<BatchId> {
         self.precondition.authorised_batch.filter(|_| self.precondition.has_key)
+    }
+
+    /// Returns whether this is a group that the network can refuse for lack of room.
+    pub fn needs_room(&self) -> bool {
+        self.trade_count > 0 && self.route != Route::Ahead
     }
 
     pub fn is_funding_setting(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Acts on the rows that wait for room in the ledger although they add no trade.
+//! Acts on the rows that wait for room in the ledger or on the replicas' disks although they add no trade.
 //!
 //! Such a row has the date and id of a pending trade. If it conflicts, that trade must not settle
 //! meanwhile. If it matches, the trade's settlement may be what frees the quota.
@@ -15,7 +15,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{CommandRequest, NewTrade, OutboxState, RowId, queue::unpack_trades};
+use super::{
+    CommandRequest, NewTrade, OutboxState, RowId,
+    ahead::{RowScope, send_ahead},
+};
 use crate::{
     BookedTrade, Books, MemberError, context::Context, continuity::wait_for_network,
     request_order::TradeSubject,
@@ -24,7 +27,6 @@ use crate::{
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval is at least this many times as long as the last search took.
 const IDLE_TIME_FACTOR: u32 = 4;
-const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The books do not advance while this many trades are read.
 const TRADES_PER_READ: usize = 1 << 16;
 
@@ -35,8 +37,9 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
     let mut interval = MIN_SEARCH_INTERVAL;
     loop {
         sleep(interval).await;
-        let Some(SubmitDelay::Refused(refusal @ (Refusal::PendingQuota | Refusal::BatchFull))) =
-            context.client.get_submit_delay()
+        let Some(SubmitDelay::Refused(
+            refusal @ (Refusal::PendingQuota | Refusal::BatchFull | Refusal::DiskFull),
+        )) = context.client.get_submit_delay()
         else {
             continue;
         };
@@ -60,7 +63,10 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
             if refusal == Refusal::BatchFull && !conflicts.is_empty() {
                 context.outbox.update(OutboxState::split_main_groups);
             }
-            send_ahead(context, trades.into_keys().collect()).await;
+            let scope = if refusal == Refusal::DiskFull { RowScope::All } else { RowScope::Lanes };
+            send_ahead(context, Arc::new(trades.into_keys().collect()), scope).await;
+        } else if refusal == Refusal::DiskFull {
+            hold_conflicts(context, &conflicts).await;
         }
     }
 }
@@ -118,26 +124,5 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
         });
         // After a failure, the next search finds the trades again.
         drop(receiver.await);
-    }
-}
-
-async fn send_ahead(context: &Context, subjects: FxHashSet<TradeSubject>) {
-    let mut chunks = context.outbox.read(|state| state.list_lane_chunks());
-    let select_chunks = move || {
-        let is_known =
-            |it: &NewTrade| subjects.contains(&TradeSubject::new(it.trade_date, &it.trade_id));
-        chunks.retain(|(_, chunk)| unpack_trades(&chunk.group).iter().any(is_known));
-        (chunks, subjects)
-    };
-    let (chunks, subjects) = context.disk.environment.run_blocking(select_chunks).await;
-    let deadline = Instant::now() + MIN_SEARCH_INTERVAL * 10;
-    for (counterparty, chunk) in chunks {
-        while !context.outbox.update(|it| it.send_rows_ahead((counterparty, chunk.id), &subjects)) {
-            // New conflicts must not wait for this.
-            if Instant::now() >= deadline {
-                return;
-            }
-            sleep(WINDOW_POLL_INTERVAL).await;
-        }
     }
 }

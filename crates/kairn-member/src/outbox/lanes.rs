@@ -16,12 +16,12 @@ use super::{
     CommandRequest, NewTrade, OutboxState,
     command::{Attempt, OpenCommand, Route},
     queue::{Chunk, TradeQueue, unpack_trades},
-    record::{Record, StoredChunk},
+    record::Record,
 };
 use crate::{MemberError, request_order::TradeSubject};
 
 /// The most groups that are in flight outside the main queue's order, and not refused.
-const MAX_UNORDERED_GROUPS: usize = 64;
+pub(super) const MAX_UNORDERED_GROUPS: usize = 64;
 /// A waiting row's record is written again once this many records follow it, so that those can be purged.
 const MIN_PINNED_RECORDS: u64 = 4096;
 
@@ -41,6 +41,8 @@ impl Default for Lane {
 /// A `Fence` that the stream has not shown yet. No group is sent meanwhile.
 pub(super) struct PendingFence {
     min_sequence: u64,
+    /// The open groups' rows with these subjects are then sent ahead.
+    pub ahead_subjects: FxHashSet<TradeSubject>,
     /// A command without a caller is not signed again.
     _reply: oneshot::Receiver<Result<Receipt, MemberError>>,
 }
@@ -55,7 +57,7 @@ impl OutboxState {
     /// Takes the ledger's refusal, for lack of room, of the group with `sequence`.
     pub(super) fn handle_refusal(&mut self, sequence: u64) {
         let is_sent =
-            |open: &&mut OpenCommand| open.trade_count > 0 && open.attempt() == Attempt::Sending;
+            |open: &&mut OpenCommand| open.needs_room() && open.attempt() == Attempt::Sending;
         // Earlier rules have one quota for all counterparties.
         let open = self.open.get_mut(&sequence).filter(is_sent).filter(|_| self.role.has_rules_4());
         let Some(open) = open else { return };
@@ -84,22 +86,24 @@ impl OutboxState {
         }
     }
 
-    /// Makes the outbox sign the rows of every open group again, under higher sequences.
+    /// Makes the outbox sign the rows of every open group that needs room again, under higher sequences.
     pub(super) fn start_fence(&mut self) {
         if self.check_active().is_err() {
             return;
         }
-        for group in self.open.values_mut().filter(|open| open.trade_count > 0) {
+        for group in self.open.values_mut().filter(|open| open.needs_room()) {
             group.set_attempt(Attempt::Suspended, &mut self.effects);
         }
         let request =
             CommandRequest::in_epoch(&Command::Fence, None, Some(self.signer.history_epoch));
         let (reply, _reply) = oneshot::channel();
-        self.fence = Some(PendingFence { min_sequence: self.next_sequence(), _reply });
+        let ahead_subjects = self.fence.take().map(|it| it.ahead_subjects).unwrap_or_default();
+        self.fence =
+            Some(PendingFence { min_sequence: self.next_sequence(), ahead_subjects, _reply });
         self.push_request(request.expect("a fence has no fields"), reply);
     }
 
-    /// If `recorded` is the pending fence, queues the rows of every open group again, in their order.
+    /// If `recorded` is the pending fence, queues the rows of those groups again, in their order.
     pub(super) fn finish_fence(&mut self, recorded: &RecordedCommand) {
         let RecordedCommand { command, outcome, .. } = recorded;
         let is_fence = |fence: &mut PendingFence| {
@@ -107,17 +111,20 @@ impl OutboxState {
                 && matches!(outcome, Outcome::Applied(_))
                 && command.decode_command() == Ok(Command::Fence)
         };
-        if self.fence.take_if(is_fence).is_none() {
-            return;
-        }
-        let groups = Vec::from_iter(self.open.extract_if(.., |_, open| open.trade_count > 0));
+        let Some(fence) = self.fence.take_if(is_fence) else { return };
+        let groups = Vec::from_iter(self.open.extract_if(.., |_, open| open.needs_room()));
         let last_refused =
             groups.iter().rposition(|(_, it)| it.is_refused && it.route == Route::Main);
         // The newest group goes first, so that the rows are in order after any prefix of these records.
         for (index, (_, open)) in groups.into_iter().enumerate().rev() {
             let trades = unpack_trades(&open.decode_group().expect("the command has trades"));
+            let (ahead, trades): (Vec<_>, Vec<_>) =
+                trades.into_iter().partition(|it| fence.ahead_subjects.contains(&it.to_subject()));
+            if !ahead.is_empty() {
+                self.send_group(Chunk::new(&ahead, open.holds_conflicts), Route::Ahead, false);
+            }
             let (priority, now) = (self.records.end_index(), Instant::now());
-            if open.route == Route::Main && Some(index) > last_refused {
+            if open.route == Route::Main && Some(index) > last_refused && !trades.is_empty() {
                 let chunk = self.store_chunk(&trades, open.holds_conflicts, priority);
                 self.queue.push_front(chunk, now);
             } else {
@@ -140,6 +147,15 @@ impl OutboxState {
             lane.has_open_group = false;
             lane.queue.trade_count() > 0
         });
+    }
+
+    /// Returns the main queue, or the lane of `counterparty`.
+    pub(super) fn get_queue(&self, counterparty: Option<MemberId>) -> Option<&TradeQueue> {
+        counterparty.map_or(Some(&self.queue), |it| Some(&self.lanes.get(&it)?.queue))
+    }
+
+    pub(super) fn remove_idle_lanes(&mut self) {
+        self.lanes.retain(|_, lane| lane.has_open_group || lane.queue.trade_count() > 0);
     }
 
     fn store_chunk(&mut self, trades: &[NewTrade], holds_conflicts: bool, priority: u64) -> Chunk {
@@ -216,52 +232,11 @@ impl OutboxState {
         self.fence = None;
         self.open
             .values_mut()
+            .filter(|open| open.needs_room())
             .for_each(|open| (open.route, open.is_refused) = (Route::Main, false));
         for lane in std::mem::take(&mut self.lanes).into_values() {
             self.queue.prepend_queue(lane.queue);
         }
-    }
-
-    pub(super) fn list_lane_chunks(&self) -> Vec<(MemberId, StoredChunk)> {
-        let chunks = self.lanes.iter().flat_map(|(counterparty, lane)| {
-            lane.queue.chunks().iter().map(|chunk| (*counterparty, chunk.stored.clone()))
-        });
-        chunks.collect()
-    }
-
-    /// Sends the rows of one chunk of a lane that are among `subjects`, ahead of the lane's others.
-    /// Returns false if the windows have no room.
-    pub(super) fn send_rows_ahead(
-        &mut self,
-        (counterparty, chunk_id): (MemberId, u64),
-        subjects: &FxHashSet<TradeSubject>,
-    ) -> bool {
-        if !self.lanes.is_empty() && !self.has_room_for_unordered_group() {
-            return false;
-        }
-        let chunks = self.lanes.get(&counterparty).map(|lane| lane.queue.chunks());
-        let Some(chunk) = chunks.and_then(|it| it.iter().find(|chunk| chunk.stored.id == chunk_id))
-        else {
-            return true;
-        };
-        let (trades, holds_conflicts) =
-            (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
-        let variants = self.index_open_variants(&trades);
-        let (selected, others): (Vec<_>, Vec<_>) = trades.into_iter().partition(|trade| {
-            subjects.contains(&TradeSubject::new(trade.trade_date, &trade.trade_id))
-                && variants.as_ref().is_none_or(|it| it.find_sequence(trade).is_none())
-        });
-        if !selected.is_empty() {
-            self.send_group(Chunk::new(&selected, holds_conflicts), Route::Ahead, false);
-            let lane = self.lanes.get_mut(&counterparty).expect("the lane has the chunk");
-            lane.queue.update_chunks(|chunk| {
-                if chunk.stored.id == chunk_id {
-                    chunk.replace_trades(&others, &mut self.records);
-                }
-            });
-            self.lanes.retain(|_, lane| lane.has_open_group || lane.queue.trade_count() > 0);
-        }
-        true
     }
 
     /// A quota can refuse a row for days, and the log is purged only up to its oldest needed record.

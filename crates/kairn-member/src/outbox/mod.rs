@@ -15,6 +15,7 @@
 //! keys, and an old disk therefore cannot send an instruction that the member has since replaced.
 
 mod acknowledged;
+mod ahead;
 mod answers;
 mod command;
 mod durable_end;

@@ -178,9 +178,11 @@ impl OutboxState {
         let unanswered_count = count_unanswered_trades(&self.open);
         has_room_for_group(&self.open, &self.sequences, is_partial)
             && self.windows.has_room(unanswered_count, self.acknowledged.unbooked_count())
-            && !self.is_suspended
-            && !self.has_inherited_trades()
-            && self.fence.is_none()
+            && self.can_sign_groups()
+    }
+
+    pub(super) fn can_sign_groups(&self) -> bool {
+        !self.is_suspended && !self.has_inherited_trades() && self.fence.is_none()
     }
 
     /// Returns when the main queue's next group is due, if there is one and the windows have room.
@@ -227,7 +229,7 @@ impl OutboxState {
         is_partial: bool,
     ) {
         let has_rules_4 = self.role.has_rules_4();
-        let payload = SignedCommand::encode_trade_payload_in_epoch(
+        let payload = route.encode_payload(
             stored.group,
             stored.holds_conflicts && has_rules_4,
             has_rules_4.then_some(self.signer.history_epoch),

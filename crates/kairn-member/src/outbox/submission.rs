@@ -6,7 +6,10 @@ use kairn_protocol::{Rejection, TradeAck, TradeDate, TradeId, TradeTerms};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{MemberError, request_order::Position};
+use crate::{
+    MemberError,
+    request_order::{Position, TradeSubject},
+};
 
 /// A matched trade, from the side of the member that submits it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +17,12 @@ pub struct NewTrade {
     pub trade_date: TradeDate,
     pub trade_id: TradeId,
     pub terms: TradeTerms,
+}
+
+impl NewTrade {
+    pub(crate) fn to_subject(self) -> TradeSubject {
+        TradeSubject::new(self.trade_date, &self.trade_id)
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use kairn_protocol::{BatchId, Signature, SignedCommand, TradeGroup};
+use kairn_protocol::{BatchId, Signature, TradeGroup};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::{
     NewTrade, OutboxState, RecoveredOutbox, RowId,
-    command::{Attempt, OpenCommand},
+    command::{Attempt, OpenCommand, Route},
     queue::{Chunk, pack_trades, unpack_trades},
     record::{Record, StoredChunk},
 };
@@ -31,8 +31,10 @@ impl OutboxState {
                 None => {
                     let mut open = OpenCommand::new(group.stored);
                     open.trade_count = open.decode_group().map_or(0, |it| it.iter_rows().count());
-                    open.holds_conflicts =
-                        open.stored.command.decode_parts().is_ok_and(|parts| parts.holds_conflicts);
+                    if let Ok(parts) = open.stored.command.decode_parts() {
+                        open.holds_conflicts = parts.holds_conflicts;
+                        open.route = if parts.adds_no_trade { Route::Ahead } else { Route::Main };
+                    }
                     open.record_index = record_index;
                     self.open.insert(sequence, open);
                 }
@@ -211,7 +213,7 @@ impl OutboxState {
             // An inherited group is signed again before it is sent.
             let command = &mut open.stored.command;
             let parts = command.decode_parts().expect("the group was decoded above");
-            command.payload = SignedCommand::encode_trade_payload_in_epoch(
+            command.payload = open.route.encode_payload(
                 pack_trades(&trades),
                 parts.holds_conflicts,
                 parts.history_epoch,

@@ -17,7 +17,7 @@ use crate::request_order::TradeSubject;
 pub(super) struct OpenVariants(FxHashMap<(TradeSubject, MemberId), u64>);
 
 fn get_variant_key(trade: &NewTrade) -> (TradeSubject, MemberId) {
-    (TradeSubject::new(trade.trade_date, &trade.trade_id), trade.terms.counterparty)
+    (trade.to_subject(), trade.terms.counterparty)
 }
 
 impl OpenVariants {

@@ -240,3 +240,40 @@ async fn refused_groups_keep_their_order_while_commands_pass_the_sequence_window
         assert_eq!(queued, expected[..queued.len()], "after {index} commands");
     }
 }
+
+async fn set_replica_disk_capacity(fixture: &mut Fixture, byte_count: u64) {
+    for id in 1..=3 {
+        fixture.cluster.get_machine(ReplicaId(id)).disk.set_capacity(byte_count);
+    }
+    sleep(2 * BATCH_INTERVAL).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_and_match_are_answered_while_the_disks_are_nearly_full() {
+    // With 600 earlier rows, the window is full and the two rows stay unsigned.
+    for (rules_version, earlier_count) in [(RULES_4, 1), (RULES_5, 1), (RULES_5, 600)] {
+        let mut fixture = Fixture::start_with_rules(5, create_parameters(), rules_version).await;
+        let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+        let agreement = create_agreement(SELLER, AgreementLimit::MatchedUnlimited);
+        buyer.execute_command(agreement, None).await.unwrap();
+        let TradeAck::Accepted(trade) = submit_trades(&seller, 0..2).await[0] else { panic!() };
+        set_replica_disk_capacity(&mut fixture, 1 << 20).await;
+        let (mut known, new) =
+            (create_trades(BUYER, 0..2), create_trades(BUYER, 2..2 + earlier_count));
+        known[0].terms.amount += 1;
+        let new_submission = buyer.submit_trades(new.clone()).await.unwrap();
+        let submission = buyer.submit_trades(known).await.unwrap();
+        wait_for_batches(&buyer, 5).await;
+        assert!(buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await);
+        if rules_version == RULES_5 {
+            assert_eq!(buyer.list_queued_trades().await.unwrap(), new);
+            assert_buyer_books(&buyer, 10, 1).await;
+        }
+        set_replica_disk_capacity(&mut fixture, 1 << 40).await;
+        let acks = await_bounded(submission.wait_for_acks()).await.unwrap();
+        let conflict = TradeAck::Rejected(TradeRejection::ConflictingTermsHeld);
+        assert_eq!(acks, [conflict, TradeAck::Duplicate(TradeNumber(trade.0 + 1))]);
+        let acks = await_bounded(new_submission.wait_for_acks()).await.unwrap();
+        assert!(acks.iter().all(|ack| matches!(ack, TradeAck::Accepted(_))), "{acks:?}");
+    }
+}

@@ -38,6 +38,7 @@ pub struct SignedCommand {
 }
 
 const HOLD_CONFLICTS_FLAG: u8 = 1;
+const ADDS_NO_TRADE_FLAG: u8 = 2;
 
 /// A decoded [`SignedCommand::payload`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +47,8 @@ pub struct PayloadParts {
     pub request_key: Option<RequestKey>,
     /// See [`SignedCommand::encode_trade_payload`].
     pub holds_conflicts: bool,
+    /// See [`SignedCommand::encode_payload_without_new_trades`].
+    pub adds_no_trade: bool,
     /// See [`SignedCommand::encode_payload_in_epoch`].
     pub history_epoch: Option<HistoryEpochId>,
 }
@@ -117,6 +120,17 @@ impl SignedCommand {
         }
     }
 
+    /// Like [`Self::encode_trade_payload_in_epoch`], with a flag that needs rules 5. The group needs
+    /// no room, and a row that would add a trade gets [`crate::TradeRejection::Withdrawn`].
+    pub fn encode_payload_without_new_trades(
+        group: TradeGroup,
+        holds_conflicts: bool,
+        history_epoch: HistoryEpochId,
+    ) -> Bytes {
+        let flags = ADDS_NO_TRADE_FLAG | if holds_conflicts { HOLD_CONFLICTS_FLAG } else { 0 };
+        encode(&(Command::SubmitTrades(group), flags, history_epoch)).into()
+    }
+
     pub fn sign_payload(
         network_id: NetworkId,
         signer: Principal,
@@ -152,17 +166,20 @@ impl SignedCommand {
         {
             (remainder, history_epoch) = (key, Some(HistoryEpochId(u64::from_le_bytes(*id))));
         }
-        let (mut holds_conflicts, mut request_key) = (false, None);
+        let (mut holds_conflicts, mut adds_no_trade, mut request_key) = (false, false, None);
         match (&command, remainder) {
             (_, []) => {}
             (Command::SubmitTrades(_), [HOLD_CONFLICTS_FLAG]) => holds_conflicts = true,
-            (Command::SubmitTrades(_), _) if remainder.len() < size_of::<RequestKey>() => {
-                let (flag, id) = decode(remainder)?;
-                (holds_conflicts, history_epoch) = (flag, Some(id));
+            (Command::SubmitTrades(_), [flags, id @ ..])
+                if remainder.len() < size_of::<RequestKey>() =>
+            {
+                holds_conflicts = decode(&[flags & !ADDS_NO_TRADE_FLAG])?;
+                (adds_no_trade, history_epoch) =
+                    (flags & ADDS_NO_TRADE_FLAG != 0, Some(decode(id)?));
             }
             _ => request_key = Some(decode(remainder)?),
         }
-        Ok(PayloadParts { command, request_key, holds_conflicts, history_epoch })
+        Ok(PayloadParts { command, request_key, holds_conflicts, adds_no_trade, history_epoch })
     }
 
     /// Returns whether the payload's variant is [`Command::SubmitTrades`], without decoding it.

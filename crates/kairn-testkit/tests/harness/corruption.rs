@@ -150,6 +150,8 @@ fn list_corruptions() -> Vec<(&'static str, Guarantee, Corruption)> {
         ("one key with several outcomes", CommandsOnce, corrupt!(edit_exchanges, Exchange::Command { key: Some(key), .. } => key.clear())),
         ("conflicts that hold nothing", Authorisation, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
             acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::ConflictingTerms)) })),
+        ("rows withdrawn without the flag", TradeDurability, corrupt!(edit_events, CommandRecorded(recorded) => if let Outcome::Applied(Receipt::Trades(acks)) = &mut recorded.outcome {
+            acks.exceptions.iter_mut().for_each(|(_, ack)| *ack = TradeAck::Rejected(TradeRejection::Withdrawn)) })),
         ("another history on a replica", IdenticalStreams, corrupt!(edit_exchanges, Exchange::HistoryCopy { replica: ReplicaId(2), checksum, .. } => *checksum ^= 1)),
         ("a covered member excluded", Exclusion, corrupt!(edit_events, BatchSettled(report) =>
             report.exclusions.push(kairn_protocol::Exclusion { member: MemberId(9), round: 1, asset: AssetId::CASH, shortfall: 1 }))),

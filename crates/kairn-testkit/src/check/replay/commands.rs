@@ -97,7 +97,7 @@ impl Replay {
         self.required_matches.clear();
         let parts = recorded.command.decode_parts()?;
         let has_key = parts.get_effective_key().is_some();
-        let PayloadParts { command, holds_conflicts, .. } = parts;
+        let PayloadParts { command, holds_conflicts, adds_no_trade, .. } = parts;
         self.check_order(&command, &outcome);
         let is_blocked = outcome == Outcome::Rejected(Rejection::WithdrawalsBlocked);
         if self.is_recovering
@@ -109,6 +109,16 @@ impl Replay {
         }
         match (&command, &outcome) {
             (Command::SubmitTrades(group), Outcome::Applied(Receipt::Trades(acks))) => {
+                let is_valid = acks.iter().all(|ack| match ack {
+                    TradeAck::Accepted(_) => !adds_no_trade,
+                    ack => adds_no_trade || ack != TradeAck::Rejected(TradeRejection::Withdrawn),
+                });
+                check!(
+                    self.verdict,
+                    TradeDurability,
+                    is_valid,
+                    "a group with adds_no_trade {adds_no_trade} got {acks:?}"
+                );
                 return self.apply_trades(group, acks, holds_conflicts);
             }
             (_, Outcome::Rejected(Rejection::RequestRepeated { .. })) => {}

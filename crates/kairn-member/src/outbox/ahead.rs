@@ -1,0 +1,134 @@
+//! Sends rows ahead of their queue, in groups that add no trade. It needs rules 5.
+//!
+//! The network takes such a group without room in the ledger or on the disks, and rejects a row that
+//! would be new. A row moves to it, so the outbox still has one copy of each row. A row that is signed
+//! already moves once a fence has invalidated its group.
+
+use std::{sync::Arc, time::Duration};
+
+use kairn_protocol::{MemberId, TradeGroup};
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    OutboxState,
+    command::Route,
+    lanes::MAX_UNORDERED_GROUPS,
+    queue::{Chunk, unpack_trades},
+};
+use crate::{context::Context, request_order::TradeSubject};
+
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A later search, which may find new conflicts, waits at most this long for an earlier one's rows.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The rows that [`send_ahead`] considers.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RowScope {
+    /// The unsigned rows of the lanes.
+    Lanes,
+    All,
+}
+
+/// The counterparty of a chunk's lane, or `None` for the main queue, and the chunk's id.
+type ChunkKey = (Option<MemberId>, u64);
+
+fn has_subject(group: &TradeGroup, subjects: &FxHashSet<TradeSubject>) -> bool {
+    unpack_trades(group).iter().any(|trade| subjects.contains(&trade.to_subject()))
+}
+
+/// Sends the rows with `subjects` ahead. It can miss some, so the caller repeats it.
+pub(super) async fn send_ahead(
+    context: &Context,
+    subjects: Arc<FxHashSet<TradeSubject>>,
+    scope: RowScope,
+) {
+    let mut chunks = context.outbox.update(|state| state.list_chunks(scope));
+    let shared_subjects = subjects.clone();
+    let select_chunks = move || {
+        chunks.retain(|(_, group)| has_subject(group, &shared_subjects));
+        chunks
+    };
+    let chunks = context.disk.environment.run_blocking(select_chunks).await;
+    let deadline = Instant::now() + WINDOW_TIMEOUT;
+    for (key, _) in chunks {
+        while !context.outbox.update(|state| state.send_rows_ahead(key, &subjects))
+            && Instant::now() < deadline
+        {
+            sleep(WINDOW_POLL_INTERVAL).await;
+        }
+    }
+    if scope == RowScope::All {
+        context.outbox.update(|state| state.fence_open_rows(&subjects));
+    }
+}
+
+impl OutboxState {
+    fn list_chunks(&mut self, scope: RowScope) -> Vec<(ChunkKey, TradeGroup)> {
+        if scope == RowScope::All {
+            // Only a stored chunk has an id.
+            self.store_queue();
+        }
+        let lanes =
+            self.lanes.iter().map(|(counterparty, lane)| (Some(*counterparty), &lane.queue));
+        let queues = lanes.chain((scope == RowScope::All).then_some((None, &self.queue)));
+        let chunks = queues.flat_map(|(counterparty, queue)| {
+            queue
+                .chunks()
+                .iter()
+                .map(move |it| ((counterparty, it.stored.id), it.stored.group.clone()))
+        });
+        chunks.collect()
+    }
+
+    /// Sends those rows of one chunk that have `subjects`. Returns false if it must wait to do so.
+    fn send_rows_ahead(
+        &mut self,
+        (counterparty, chunk_id): ChunkKey,
+        subjects: &FxHashSet<TradeSubject>,
+    ) -> bool {
+        let ahead_count = self.open.values().filter(|open| open.route == Route::Ahead).count();
+        if !self.can_sign_groups() || ahead_count >= MAX_UNORDERED_GROUPS {
+            return false;
+        }
+        let has_id = |chunk: &Chunk| chunk.record_index.is_some() && chunk.stored.id == chunk_id;
+        let chunks = self.get_queue(counterparty).map(|queue| queue.chunks());
+        let Some(chunk) = chunks.and_then(|it| it.iter().find(|chunk| has_id(chunk))) else {
+            return true;
+        };
+        let (trades, holds_conflicts) =
+            (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
+        let variants = self.index_open_variants(&trades);
+        let (selected, others): (Vec<_>, Vec<_>) = trades.into_iter().partition(|trade| {
+            subjects.contains(&trade.to_subject())
+                && variants.as_ref().is_none_or(|it| it.find_sequence(trade).is_none())
+        });
+        if !selected.is_empty() {
+            self.send_group(Chunk::new(&selected, holds_conflicts), Route::Ahead, false);
+            let lane = counterparty.and_then(|counterparty| self.lanes.get_mut(&counterparty));
+            lane.map_or(&mut self.queue, |lane| &mut lane.queue).update_chunks(|chunk| {
+                if has_id(chunk) {
+                    chunk.replace_trades(&others, &mut self.records);
+                }
+            });
+            self.remove_idle_lanes();
+            self.fence_displaced_groups();
+        }
+        true
+    }
+
+    /// Makes a fence send those rows ahead that have `subjects`, and are in open groups that need room.
+    fn fence_open_rows(&mut self, subjects: &FxHashSet<TradeSubject>) {
+        let groups = self.open.values().filter(|open| open.needs_room());
+        let trades =
+            groups.filter_map(|open| open.decode_group()).flat_map(|it| unpack_trades(&it));
+        let open_subjects =
+            Vec::from_iter(trades.map(|it| it.to_subject()).filter(|it| subjects.contains(it)));
+        if !open_subjects.is_empty() && self.can_sign_groups() {
+            self.start_fence();
+        }
+        if let Some(fence) = &mut self.fence {
+            fence.ahead_subjects.extend(open_subjects);
+        }
+    }
+}
