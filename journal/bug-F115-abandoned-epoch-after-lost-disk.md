@@ -1,6 +1,6 @@
 # F115: after one lost disk, an abandoned later epoch replaces the restored history
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F83](bug-F83-abandoned-later-epoch.md) found it.
 
@@ -9,6 +9,9 @@ which `docs/backup.md` says to empty. They served the first restore's history wi
 
 **Cause.** `Report::has_rival_epoch` needs an intact majority in the earlier epoch. Replica 1 alone is none, so the abandoned log is the best log. `check_lost_disks` counts only replica 2.
 
-**Proposed fix.** Wait with `RivalEpochs` also if at least one intact voter is in the earlier epoch, and those and the lost disks together are a majority. The mirror case, one current replica with one old and one empty disk, then waits too.
+**Fix.** One intact voter in another restore's epoch now suffices, if a majority cannot show the later epoch. Empty disks count towards that majority, and so do `lost_replicas` and images from before every restore, which had the same effect.
+No ordinary start waits for it: a log has an entry of an epoch only after a majority has rejoined in it.
 
-**Test.** `test_abandoned_epoch_does_not_replace_the_restored_history_after_a_lost_disk` in `tests/known_issues/test_abandoned_epoch.py` is expected to fail. It needs libfaketime.
+**Cost.** The mirror case, one current replica with one old and one empty disk, waits too. Once the operator has emptied the directory, a majority of the disks is lost, and the start needs `--allow-lost-majority`.
+
+**Test.** `abandoned_epoch_does_not_replace_the_only_remaining_copy_of_the_restored_history`.

@@ -10,6 +10,6 @@ A model testing the first fix of F83 found it. Replica 3 had missed a restore, a
 
 **Rejected.** Sending each log's list of epochs. It would spare that wait only if the old disks' epoch is an ancestor, and two restores of one backup stay ambiguous.
 
-**Cost.** A majority of old disks from an earlier restore's epoch waits until one of them is emptied.
+**Cost.** A majority of old disks from an earlier restore's epoch waits until they are emptied; see [F115](bug-F115-abandoned-epoch-after-lost-disk.md).
 
 **Test.** `two_disks_from_before_a_restore_do_not_replace_the_restored_history`.

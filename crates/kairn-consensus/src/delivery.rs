@@ -17,7 +17,7 @@ use openraft::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    entry::{EntryKind, get_next_index},
+    entry::{EntryKind, Membership, get_next_index},
     log::LogStore,
     output::{ApplyPoint, Committed, Output, SnapshotPoint},
     raft_types::*,
@@ -62,6 +62,13 @@ impl Delivery {
 
     pub fn get_published(&self) -> Option<SnapshotPoint> {
         self.published.lock().clone()
+    }
+
+    /// Returns the newest membership of the log or the snapshot, which may not be committed.
+    pub fn get_last_membership(&self) -> Option<Arc<Membership>> {
+        let membership = self.log.lock_view().get_last_membership().cloned();
+        // The log is purged only after a snapshot is published, so that is read second.
+        membership.or_else(|| Some(self.published.lock().as_ref()?.point.membership.clone()))
     }
 
     /// Offers `snapshot` from now on, unless a newer one is published.

@@ -46,6 +46,11 @@ pub enum FatalError {
     #[error("{}", Blocker::Forked(*witness))]
     Forked { witness: ReplicaId },
     #[error(
+        "this replica has signed a batch that made replica {replica} a signer, so its disk and its \
+         network.toml are out of date; install the newest network.toml, and start again"
+    )]
+    OutdatedImage { replica: ReplicaId },
+    #[error(
         "replica {witness} has seen a later state of this process, which must have been resumed from \
          a memory image; start it again"
     )]

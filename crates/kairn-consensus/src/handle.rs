@@ -134,6 +134,15 @@ impl Consensus {
         self.node.is_sole_voter()
     }
 
+    /// Takes the proof that the cluster has grown by `replica`. Consensus stops as soon as this replica
+    /// would nevertheless lead alone.
+    pub fn record_added_signer(&self, replica: ReplicaId) {
+        *self.node.added_signer.lock() = Some(replica);
+        if let Err(error) = self.node.check_growth() {
+            self.node.lifecycle.fail(error);
+        }
+    }
+
     /// On the leader, makes `voters` the committed membership. Each new voter first catches up as a
     /// learner, without a timeout. The old ones leave as soon as a majority of `voters` votes and
     /// responds. The call is idempotent and may be cancelled.

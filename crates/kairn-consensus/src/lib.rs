@@ -29,6 +29,7 @@ mod failover;
 mod fence;
 mod handle;
 mod incarnation;
+mod learner_check;
 mod lifecycle;
 mod log;
 mod maintenance;

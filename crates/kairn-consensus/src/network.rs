@@ -32,6 +32,7 @@ use crate::{
     campaign_guards::CampaignLimit,
     codec::PayloadCodec,
     detector::FailureDetector,
+    learner_check::LearnerCheck,
     output::SnapshotPoint,
     raft_types::*,
     reports::Reports,
@@ -64,6 +65,7 @@ pub(crate) struct Network {
     pub transport: Arc<Transport>,
     pub detector: Arc<FailureDetector>,
     pub campaign_limit: Arc<CampaignLimit>,
+    pub learner_check: LearnerCheck,
     pub reports: Arc<Reports>,
     pub payload_codec: Option<Arc<dyn PayloadCodec>>,
 }
@@ -124,6 +126,11 @@ impl Link {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> RpcResult<AppendResult<Types>> {
+        self.network
+            .learner_check
+            .check_peer(self.peer)
+            .await
+            .map_err(to_rpc_error::<RPCError<_>>)?;
         let envelope = self.network.encode_append(request);
         let send_request = |mut client: Client| async move { client.heartbeat(envelope).await };
         let response =
@@ -135,6 +142,8 @@ impl Link {
         &self,
         input: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     ) -> RpcResult<BoxStream<'_, RpcResult<AppendResult<Types>>>> {
+        let result = self.network.learner_check.check_peer(self.peer).await;
+        result.map_err(|status| self.fail_append(status))?;
         let state = Arc::new(StreamState::default());
         let seed = (input, self.clone(), state.clone());
         let requests = stream::unfold(seed, |(mut input, link, state)| async move {
@@ -259,6 +268,8 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let result = self.network.learner_check.check_peer(self.peer).await;
+        result.map_err(to_rpc_error::<StreamingError<_>>)?;
         let envelope = Envelope::from_header(&(get_ballot(&vote), snapshot.snapshot));
         let send_request =
             |mut client: Client| async move { client.install_snapshot(envelope).await };

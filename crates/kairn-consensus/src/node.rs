@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
-use kairn_coordinator::rejoin::Rejoin;
+use kairn_coordinator::rejoin::{LogId, Rejoin};
 use kairn_protocol::{LogIndex, ReplicaId};
 use parking_lot::Mutex;
 use tokio::{
@@ -18,9 +18,9 @@ use crate::{
     config::ConsensusConfig,
     delivery::{Delivery, StateMachine},
     detector::FailureDetector,
-    entry::Membership,
     error::{ConsensusError, FatalError},
     incarnation::Incarnation,
+    learner_check::LearnerCheck,
     lifecycle::Lifecycle,
     log::LogStore,
     network::Network,
@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub granted_pre_vote: GrantedPreVote,
     pub reports: Arc<Reports>,
     pub rejoin: Mutex<Rejoin>,
+    /// A replica that has joined the cluster although the own log named no other voter.
+    pub added_signer: Mutex<Option<ReplicaId>>,
     pub status: watch::Sender<Status>,
     /// The replicas whose append stream has closed since the last check.
     pub closed_streams: watch::Sender<BTreeSet<ReplicaId>>,
@@ -92,6 +94,7 @@ impl Node {
             detector: self.detector.clone(),
             reports: self.reports.clone(),
             campaign_limit: self.campaign_limit.clone(),
+            learner_check: self.create_learner_check(),
         };
         let state_machine = StateMachine::new(self.delivery.clone(), start_point);
         let (id, config) = (self.config.replica_id.0, self.raft_config.clone());
@@ -108,22 +111,40 @@ impl Node {
         }
     }
 
-    /// Returns the newest membership of the log or the snapshot, which may not be committed.
-    pub fn get_last_membership(&self) -> Option<Arc<Membership>> {
-        let snapshot = self.delivery.get_published();
-        let membership = self.log.lock_view().get_last_membership().cloned();
-        membership.or(snapshot.map(|snapshot| snapshot.point.membership))
+    pub fn create_learner_check(&self) -> LearnerCheck {
+        LearnerCheck {
+            own_id: self.config.replica_id,
+            transport: self.transport.clone(),
+            delivery: self.delivery.clone(),
+            log: self.log.clone(),
+            lifecycle: self.lifecycle.clone(),
+        }
     }
 
     pub fn is_member(&self, replica: ReplicaId) -> bool {
-        self.get_last_membership().is_some_and(|membership| {
+        self.delivery.get_last_membership().is_some_and(|membership| {
             membership.learners.contains(&replica) || membership.collect_voters().contains(&replica)
         })
     }
 
     pub fn is_sole_voter(&self) -> bool {
-        let voters = self.get_last_membership().map(|membership| membership.collect_voters());
+        let voters =
+            self.delivery.get_last_membership().map(|membership| membership.collect_voters());
         voters.as_ref().unwrap_or(&self.config.genesis_voters).iter().eq([&self.config.replica_id])
+    }
+
+    /// Fails if the cluster has grown, and no peer will bring that membership into the log: Rejoin waits
+    /// for none, or the log reaches its floor without it.
+    pub fn check_growth(&self) -> Result<(), FatalError> {
+        let Some(replica) = *self.added_signer.lock() else { return Ok(()) };
+        // The log may grow meanwhile, so its end is read before its membership.
+        let last_log_id = self.log.lock_view().get_last().unwrap_or(LogId::GENESIS);
+        let is_log_final = self.config.seed_replicas.is_subset(&self.config.lost_replicas)
+            || self.rejoin.lock().reaches_log_floor(Some(last_log_id));
+        if is_log_final && self.is_sole_voter() {
+            return Err(FatalError::OutdatedImage { replica });
+        }
+        Ok(())
     }
 
     pub fn get_raft(&self) -> Result<Raft, ConsensusError> {

@@ -36,6 +36,7 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
     }
     let mut outcome = result?;
     loop {
+        node.check_growth()?;
         let floors = node.rejoin.lock().get_floors().expect("floors were acquired");
         node.log.raise_vote(floors.vote).await?;
         if outcome.must_write_genesis && node.log.lock_view().get_last().is_none() {

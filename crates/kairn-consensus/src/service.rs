@@ -314,7 +314,11 @@ impl raft_server::Raft for Service {
         let (call, true) = self.authorize_rejoin(request)? else {
             return Err(to_refusal("the caller has not answered at its address"));
         };
-        let result = call.get_raft()?.write_blank().await;
+        let raft = call.get_raft()?;
+        if call.node.rejoin.lock().is_rejoined() {
+            call.node.create_learner_check().check_peer(call.caller).await.map_err(to_refusal)?;
+        }
+        let result = raft.write_blank().await;
         let log_id = result.map(|response| from_raft_log_id(response.log_id));
         call.reply_with(log_id.map(|log| Floors { vote: log.ballot, log }))
     }

@@ -95,6 +95,7 @@ impl Consensus {
             campaign_limit: Arc::default(),
             granted_pre_vote: GrantedPreVote::default(),
             rejoin: Mutex::new(rejoin),
+            added_signer: Mutex::default(),
             reports: Arc::new(Reports::new(config.replica_id, &config.tuning, status.subscribe())),
             status,
             closed_streams: watch::Sender::default(),

@@ -98,27 +98,40 @@ impl Report {
     /// that more voters had joined. Raft's order of logs does not hold between two such branches.
     fn is_fork_of(&self, other: &Self) -> bool {
         self.count_voters() == Some(1)
-            && other.count_voters() > Some(1)
+            && other.has_grown_in_epoch(self.get_log_epoch())
             && self.last_log_id >= other.last_log_id
-            && self.get_log_epoch() == other.get_log_epoch()
+    }
+
+    /// Returns whether this log ends in `epoch`, and shows that a second voter was committed.
+    pub fn has_grown_in_epoch(&self, epoch: u64) -> bool {
+        self.count_voters() > Some(1) && self.get_log_epoch() == epoch
     }
 
     fn get_log_epoch(&self) -> u64 {
         self.last_log_id.map_or(0, |log_id| compute_epoch(log_id.ballot.term))
     }
 
-    /// Returns whether a majority of this log's voters is in an epoch that another restore began.
+    /// Returns whether a voter of this log is in an epoch that another restore began, and a majority
+    /// may have been: those that are not in `epoch`, have lost their disks, or are `lost_replicas`.
     ///
     /// Either they are on old disks, or that restore came later, with an earlier clock. No report tells
     /// which. `reports` must have been read after the log had reached `epoch`.
-    fn has_rival_epoch(&self, epoch: u64, reports: &BTreeMap<ReplicaId, &Report>) -> bool {
-        let is_earlier = |id: &&ReplicaId| {
-            reports.get(id).is_some_and(|it| {
-                !it.has_lost_disk && (1..epoch).contains(&compute_epoch(it.vote.term))
-            })
+    fn has_rival_epoch(
+        &self,
+        epoch: u64,
+        reports: &BTreeMap<ReplicaId, &Report>,
+        lost_replicas: &BTreeSet<ReplicaId>,
+    ) -> bool {
+        let Some(voters) = self.voter_sets.first() else { return false };
+        // A lost disk counts as one from before every restore.
+        let get_epoch = |id| match reports.get(id) {
+            Some(report) if !report.has_lost_disk => Some(compute_epoch(report.vote.term)),
+            Some(_) => Some(0),
+            None => lost_replicas.contains(id).then_some(0),
         };
-        let voters = self.voter_sets.first();
-        voters.is_some_and(|voters| voters.iter().filter(is_earlier).count() > voters.len() / 2)
+        let earlier_epochs: Vec<_> =
+            voters.iter().filter_map(get_epoch).filter(|it| *it < epoch).collect();
+        earlier_epochs.len() > voters.len() / 2 && earlier_epochs.iter().any(|it| *it > 0)
     }
 }
 
@@ -158,8 +171,9 @@ pub enum Blocker {
     )]
     Forked(ReplicaId),
     #[error(
-        "the log of replica {0} is from another restore than a majority's, so one of them missed a \
-         restore; move away the data directory of each replica that the last restore left out"
+        "the log of replica {0} is from another restore than another voter's, so one of them missed a \
+         restore; move away the data directory of each replica that the last restore left out, or \
+         that is on an image from before it"
     )]
     RivalEpochs(ReplicaId),
 }
@@ -266,7 +280,7 @@ impl Rejoin {
                 None if id == own_id && self.floors.is_none() => report.get_log_epoch(),
                 None => continue,
             };
-            if report.has_rival_epoch(epoch, &reports) {
+            if report.has_rival_epoch(epoch, &reports, &self.config.lost_replicas) {
                 return Err(Blocker::RivalEpochs(id));
             }
         }

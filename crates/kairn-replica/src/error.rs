@@ -3,7 +3,7 @@
 use std::io;
 
 use kairn_consensus::FatalError;
-use kairn_protocol::{BatchId, ReplicaId};
+use kairn_protocol::BatchId;
 use kairn_storage::StorageError;
 
 /// A local failure. It never becomes the result of a command: the replica stops instead.
@@ -24,11 +24,6 @@ pub enum ReplicaError {
          directory away, keep it as evidence, and start again"
     )]
     Forked { witnesses: Vec<u64> },
-    #[error(
-        "this replica has signed a batch that made replica {replica} a signer, so its disk and its \
-         network.toml are out of date; install the newest network.toml, and start again"
-    )]
-    OutdatedImage { replica: ReplicaId },
     #[error("no replica has the history of batch {0}, so it must be written again from the log")]
     HistoryDamaged(BatchId),
     #[error(

@@ -67,8 +67,6 @@ pub(crate) struct Node {
     pub is_serving: watch::Sender<bool>,
     /// When `is_serving` last changed while batches were scheduled, which a new network's start is not.
     pub serving_change_time: Mutex<Option<Instant>>,
-    /// A replica whose addition this one has signed, and that neither its disk nor its file names.
-    pub forgotten_replica: watch::Sender<Option<ReplicaId>>,
     pub is_disk_low: AtomicBool,
     pub faults: watch::Sender<Faults>,
 }

@@ -224,7 +224,6 @@ pub(crate) async fn run_replica_with_console(
         urgent_events: watch::Sender::default(),
         is_serving: watch::Sender::default(),
         serving_change_time: Mutex::default(),
-        forgotten_replica: watch::Sender::default(),
         is_disk_low: Default::default(),
         faults: watch::Sender::default(),
         config,
@@ -246,7 +245,6 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
     if let [first] = network.genesis.replicas[..] {
         supervisor.spawn(peer::report_growth(node.clone(), first.id));
-        supervisor.spawn(peer::stop_if_outdated(node.clone()));
     }
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(durability::poll_peer_storage(node.clone()));

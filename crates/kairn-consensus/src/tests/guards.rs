@@ -324,6 +324,7 @@ async fn reports_an_early_end_of_the_replies_as_unreachable() {
     use openraft::{RaftNetworkFactory, RaftNetworkV2, errors::RPCError, network::RPCOption};
     let (cluster, ApplyPoint { log_id: last, .. }) = launch_follower().await;
     let mut network = crate::network::Network {
+        learner_check: cluster.get_consensus(cluster.list_running()[0]).node.create_learner_check(),
         reports: Arc::new(crate::reports::Reports::new(
             ReplicaId(1),
             &Default::default(),

@@ -401,6 +401,40 @@ async fn log_of_a_later_epoch_that_a_second_restore_has_abandoned_is_not_copied(
     cluster.check_convergence().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn abandoned_epoch_does_not_replace_the_only_remaining_copy_of_the_restored_history() {
+    for damage in [Some(Damage::EmptyDisk), Some(Damage::OldDisk), None] {
+        let mut cluster = Cluster::launch(3).await;
+        cluster.take_snapshot(1);
+        let (backup, image) = (cluster.lock_machine(1).snapshot.clone(), cluster.copy_disk(2));
+        restore_replicas(&mut cluster, backup.as_ref().unwrap(), 3, 2_000_003_600_000).await;
+        restore_replicas(&mut cluster, backup.as_ref().unwrap(), 2, 2_000_000_000_000).await;
+        match damage {
+            Some(Damage::OldDisk) => cluster.replace_disk(2, image).await,
+            Some(_) => cluster.erase_disk(2).await,
+            None => {
+                for id in [1, 3] {
+                    cluster.get_replica(id).config.lost_replicas = to_replica_ids([2]);
+                }
+            }
+        }
+        cluster.start_all([1, 3].into_iter().chain(damage.map(|_| 2))).await;
+        cluster.check_no_commit().await;
+        assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("missed a restore"));
+
+        cluster.erase_disk(3).await;
+        cluster.allow_lost_majority(3);
+        cluster.start(3).await;
+        for id in [1].into_iter().chain(damage.map(|_| 2)) {
+            cluster.kill(id).await;
+            cluster.allow_lost_majority(id);
+            cluster.start(id).await;
+        }
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+    }
+}
+
 /// Replica 3 has missed the last restore, and replica 2 returns on an image from before it.
 #[tokio::test(start_paused = true)]
 async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
@@ -415,10 +449,12 @@ async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
         restore_replicas(&mut cluster, &backup, 2, 2_000_003_600_000).await;
         cluster.replace_disk(2, image).await;
         cluster.start_all(1..=3).await;
-        if has_earlier_restore {
+        // Either old disk could be the only copy of the last restore's history.
+        for id in [3, 2].into_iter().filter(|_| has_earlier_restore) {
             cluster.check_no_commit().await;
-            cluster.erase_disk(3).await;
-            cluster.start(3).await;
+            cluster.erase_disk(id).await;
+            cluster.allow_lost_majority(id);
+            cluster.start(id).await;
         }
         cluster.write(1).await;
         cluster.check_convergence().await;

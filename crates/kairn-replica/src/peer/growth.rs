@@ -9,24 +9,22 @@ use kairn_protocol::{BatchId, Certificate, ReplicaId, encode};
 use tokio::time::{sleep, timeout};
 
 use super::proto::Encoded;
-use crate::{
-    ReplicaError,
-    node::{Node, wait_until},
-    service::find_report,
-};
+use crate::{ReplicaError, node::Node, service::find_report};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a starting replica that is the only voter waits for such a certificate before it leads.
 pub(crate) const SOLE_VOTER_DELAY: Duration = Duration::from_secs(1);
 
-/// Sends the certificate to `first`, the only replica of the genesis, while that does not answer polls.
+/// Sends the certificate to `first`, the only replica of the genesis, while that does not answer polls,
+/// or answers as the only voter. A signer can still be a learner, so a second voter must be committed.
 pub(crate) async fn report_growth(node: Arc<Node>, first: ReplicaId) -> Result<(), ReplicaError> {
     let mut certificate = None;
     loop {
         sleep(REPORT_INTERVAL).await;
-        let is_answering = node.peers.list_health().iter().any(|it| it.status.replica == first);
-        if is_answering || first == node.id {
+        let is_current = (node.peers.list_health().iter())
+            .any(|it| it.status.replica == first && it.status.voters != [first]);
+        if is_current || first == node.id || node.peers.get_voters().len() < 2 {
             continue;
         }
         let Ok(mut client) = node.peers.get_client(first, false) else { continue };
@@ -63,24 +61,14 @@ pub(super) fn handle_growth_report(
     node: &Node,
     Certificate { result, attestations }: &Certificate,
 ) {
-    let is_forgotten =
-        |id: &ReplicaId| *id != node.id && !node.config.lost_replicas.contains(&id.0);
     let own_attestation = attestations.iter().find(|attestation| attestation.replica == node.id);
-    if let Some(replica) = result.next_signers.iter().map(|signer| signer.id).find(is_forgotten)
+    if let Some(signer) = result.next_signers.iter().find(|signer| signer.id != node.id)
         && node.consensus.is_sole_voter()
-        // With a peer, Rejoin waits for that one.
-        && node.peers.list_peers().is_empty()
         && result.network_id == node.network_id
         && result.context.unwrap_or_default().epoch >= node.consensus.get_vote_epoch()
         && own_attestation
             .is_some_and(|it| node.key.public_key().verify(&result.compute_digest(), &it.signature))
     {
-        node.forgotten_replica.send_replace(Some(replica));
+        node.consensus.record_added_signer(signer.id);
     }
-}
-
-pub(crate) async fn stop_if_outdated(node: Arc<Node>) -> Result<(), ReplicaError> {
-    wait_until(&node.forgotten_replica, Option::is_some).await;
-    let replica = node.forgotten_replica.borrow().expect("the condition found one");
-    Err(ReplicaError::OutdatedImage { replica })
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     attestation::{Attestations, Subject, gather_attestations},
     fork::{check_settled_digest, compare_with_voters},
-    growth::{SOLE_VOTER_DELAY, report_growth, stop_if_outdated},
+    growth::{SOLE_VOTER_DELAY, report_growth},
     server::create_server,
     table::PeerTable,
 };

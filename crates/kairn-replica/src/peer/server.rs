@@ -176,7 +176,9 @@ impl Peer for PeerService {
 
     async fn report_growth(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {
         let certificate = decode(&request.get_ref().postcard).map_err(to_invalid_argument)?;
-        handle_growth_report(&self.0, &certificate);
+        if !self.0.peers.is_lost(&Caller::from_request(&request)?.0) {
+            handle_growth_report(&self.0, &certificate);
+        }
         Ok(Response::new(Encoded::default()))
     }
 

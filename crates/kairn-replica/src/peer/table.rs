@@ -230,6 +230,13 @@ impl PeerTable {
         self.state.read().replicas.values().any(|replica| replica.key == *key)
     }
 
+    /// Returns whether `key` is that of a replica in `lost_replicas`.
+    pub fn is_lost(&self, key: &PublicKey) -> bool {
+        let state = self.state.read();
+        let newest = state.replicas.iter().rfind(|(_, entry)| entry.key == *key);
+        newest.is_some_and(|(id, _)| state.lost.contains(&id.0))
+    }
+
     /// Returns the other replicas that have not been removed.
     pub fn list_peers(&self) -> Vec<ReplicaId> {
         let state = self.state.read();

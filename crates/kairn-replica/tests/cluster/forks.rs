@@ -1,14 +1,17 @@
 //! The first replica of a network that has grown returns on a disk from before the growth.
 
+use std::time::Duration;
+
 use kairn_consensus::FatalError;
 use kairn_platform::MemoryFileSystem;
 use kairn_protocol::*;
-use kairn_replica::ReplicaError;
+use kairn_replica::{ReplicaError, testing::get_replica_host};
 
 use crate::fixture::*;
 
 const FIRST: ReplicaId = ReplicaId(1);
 const ADDED: [ReplicaId; 2] = [ReplicaId(2), ReplicaId(3)];
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns a network of three with one settled purchase, and replica 1's disk from before both.
 /// That replica has restarted `restart_count` times in between, each time in a new term.
@@ -42,6 +45,11 @@ async fn wait_for_failure(fixture: &mut Fixture) -> ReplicaError {
         sleep_ms(10).await;
     }
     panic!("replica 1 has not stopped");
+}
+
+async fn check_stop_as_outdated(fixture: &mut Fixture) {
+    let error = wait_for_failure(fixture).await;
+    assert!(error.to_string().contains("network.toml are out of date"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,8 +115,7 @@ async fn image_with_its_old_network_file_stops_before_it_serves() {
     fixture.cluster.config.replicas.truncate(1);
     fixture.cluster.replace_disk(FIRST, Some(image));
     fixture.cluster.start_replica(FIRST);
-    let error = wait_for_failure(&mut fixture).await;
-    assert!(matches!(error, ReplicaError::OutdatedImage { .. }), "{error}");
+    check_stop_as_outdated(&mut fixture).await;
     fixture.cluster.config = newest_file;
     fixture.cluster.start_replica(FIRST);
     let batch_id = fixture.purchase("later").await.batch_id();
@@ -145,4 +152,87 @@ async fn replica_that_only_the_snapshot_lists_is_awaited_until_it_is_removed() {
         sleep_ms(10_000).await;
         assert_eq!(fixture.is_serving(FIRST).await, is_removed);
     }
+}
+
+/// Returns a network of one, and its disk from just after the addition of replica 2.
+async fn add_second_replica() -> (Fixture, MemoryFileSystem) {
+    let mut fixture = Fixture::start_network(RULES_VERSION, 1).await;
+    fixture.add_replica(ADDED[0]).await;
+    sleep_ms(500).await;
+    let image = fixture.cluster.get_machine(FIRST).disk.clone_image();
+    (fixture, image)
+}
+
+async fn replace_second_replica(fixture: &mut Fixture) {
+    for id in [ReplicaId(3), ReplicaId(4)] {
+        fixture.join_replica(id).await;
+    }
+    fixture.operator.execute(&Command::RemoveReplica { replica: ADDED[0] }).await.unwrap();
+    fixture.wait_for_status(ReplicaId(3), |status| status.confirms_removal(ADDED[0])).await;
+    fixture.cluster.kill_replica(ADDED[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn image_that_finds_a_peer_in_its_log_stops_at_the_first_contact() {
+    for is_second_replaced in [true, false] {
+        let (mut fixture, image) = add_second_replica().await;
+        fixture.join_replica(ADDED[0]).await;
+        if is_second_replaced {
+            replace_second_replica(&mut fixture).await;
+        }
+        fixture.cluster.replace_disk(FIRST, Some(image));
+        for replica in fixture.cluster.config.replicas.split_off(1) {
+            let hosts = [replica.id, FIRST].map(get_replica_host);
+            fixture.cluster.network.set_link_blocked(&hosts[0], &hosts[1], true);
+            fixture.cluster.network.set_link_blocked(&hosts[1], &hosts[0], true);
+        }
+        fixture.cluster.start_replica(FIRST);
+        fixture.wait_for_status(FIRST, |status| status.is_serving).await;
+        fixture.cluster.network.heal();
+        sleep_ms(5_000).await;
+        let error = wait_for_failure(&mut fixture).await;
+        assert!(
+            matches!(
+                error,
+                ReplicaError::Consensus(
+                    FatalError::OutdatedImage { .. } | FatalError::Forked { .. }
+                )
+            ),
+            "{error}"
+        );
+        assert!(fixture.cluster.take_failure(ADDED[0]).await.is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn image_whose_only_peer_is_lost_or_has_no_log_stops_before_it_serves() {
+    for is_second_lost in [true, false] {
+        let (mut fixture, image) = add_second_replica().await;
+        fixture.join_replica(ADDED[0]).await;
+        replace_second_replica(&mut fixture).await;
+        fixture.cluster.config.replicas.truncate(2);
+        fixture.cluster.replace_disk(FIRST, Some(image));
+        if is_second_lost {
+            fixture.cluster.get_machine(FIRST).config.lost_replicas = vec![2];
+        } else {
+            fixture.cluster.replace_disk(ADDED[0], None);
+            fixture.cluster.start_replica(ADDED[0]);
+        }
+        fixture.cluster.start_replica(FIRST);
+        check_stop_as_outdated(&mut fixture).await;
+    }
+}
+
+/// Under rules 1, the second replica is a signer before it votes.
+#[tokio::test(start_paused = true)]
+async fn learner_that_is_a_signer_does_not_stop_the_only_voter() {
+    let mut fixture = Fixture::start_network(FIRST_RULES_VERSION, 1).await;
+    fixture.add_replica(ADDED[0]).await;
+    sleep_ms(3_000).await;
+    fixture.cluster.network.set_default_delay(SLOW_LINK_DELAY..=SLOW_LINK_DELAY);
+    fixture.cluster.start_replica(ADDED[0]);
+    sleep_ms(30_000).await;
+    assert!(fixture.cluster.take_failure(FIRST).await.is_none());
+    fixture.cluster.network.set_default_delay(Duration::ZERO..=Duration::ZERO);
+    fixture.wait_for_status(FIRST, |status| status.voters.contains(&ADDED[0])).await;
 }
