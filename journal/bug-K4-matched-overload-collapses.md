@@ -1,13 +1,33 @@
 # K4: throughput collapses under overload when both parties submit
 
-Status: open
+Status: open (two of three causes are fixed)
 
-**Found by** a model measuring release 0.5.0 or 0.4.0.
+**Found by** a model measuring release 0.5.0.
 
 **How it showed.** An offered 2,000,000 trades/s fell to 250,000/s, and the unmatched backlog kept growing. See [flow control](flow-control.md).
+It repeats on six cores: with `kairn load`, three 1-core replicas, 64 members, `--matched`, 400,000/s and batches of 5 s, each batch from the third on rolled 610,000 to 830,000 trades,
+and those that settled fell from 1.6 million to 0.5 million.
 
-**Cause.** Matches wait behind new trades in the outbox and in the leader's queue, so accepted trades roll, and each later batch costs more.
+| Cause | State |
+|---|---|
+| The leader gave a member one share for its matches, however many counterparties each had a share for new trades with it. | Fixed. A match's bytes are refunded to its lane, but for a 64th. |
+| The quota charged each match 256 bytes, as a repeated id. Above about 14,000 matches a second for each core, a member fell behind even without overload. | Fixed. A match costs its own bytes. |
+| A match waits behind the new trades in its member's outbox. | Open. |
 
-**Why it is open.** No fix has been tried yet. No trade is lost or settled wrongly.
+**Fix.** `Admission` answers a match and a repeat alike. So each replica counts, for each member, the trades accepted against it under a matched agreement, and
+takes that many of its duplicates for matches (`ExpectedMatches`). A flood of repeats is throttled as before. No result, format or message changes.
 
-**Test.** None yet: it has shown only on saturated or separate machines.
+If both back offices submit on their own, the member that is behind has only matches at the head of its outbox, so it now catches up. One that submits a trade only after it has
+received it, as `--matched` does, has its matches behind its own excess of new trades. The backlog then grows while that excess does, up to the quotas.
+
+**Not built.**
+
+- Sending matches ahead in the outbox, as is done for rows that a quota refuses. That search copies the ids of all queued rows under the outbox's lock, and reads every pending trade.
+  With millions of each, in every second of an overload, it would delay funding answers (K5). It needs an index of the unmatched trades by id, and changes the order of a member's rows.
+- Priority for a member with many unmatched trades against it. Two members could keep it for ever by not matching.
+
+**Cost.** While a member catches up under overload, it gets up to 64 shares. The counts start at 0 in each process, so matches of earlier trades are charged as before.
+Matches of trades that are six batches old are still limited in flight, because they read the disk.
+
+**Tests.** `matches_keep_up_with_two_counterparties_under_overload` left 61 of 120 groups unmatched without the refund, and 7 with it. `matches_keep_up_above_the_quota_for_repeated_trades` covers the quota.
+`match_does_not_wait_for_the_new_trades_in_its_outbox` is expected to fail.

@@ -2,12 +2,24 @@
 
 Status: open
 
-**Found by** a model measuring release 0.5.0 or 0.4.0.
+**Found by** a model measuring release 0.5.0.
 
-**How it showed.** Starved 1-core replicas took up to 3.6 GiB, against a limit of 3. See [flow control](flow-control.md).
+**How it showed.** 1-core replicas behind starved gateways took up to 3.6 GiB, against a limit of 3. See [flow control](flow-control.md).
 
-**Cause.** Unknown.
+**Cause.** Probably the rolled trades of the members that those runs excluded (K5). The leader's limit counts only a batch's new trades, so it admits full batches on top of any backlog.
+These are single runs of `kairn load` for 55 s, at 600,000/s on three 1-core replicas. None reached 3 GiB in that time, so the cause of the first figure is inferred.
 
-**Why it is open.** No fix has been tried yet. No trade is lost or settled wrongly.
+| Members | Run | Most trades that a batch rolled | A replica's memory |
+|--:|---|--:|--:|
+| 4 | starved gateways, nobody excluded | 0 | 0.66 GiB |
+| 4 | starved gateways, 2 excluded once | 1.1 million | 0.92 GiB |
+| 4 | no gateways, `dealer-default` | 5.5 million | 1.87 GiB |
+| 320 | starved gateways, up to 273 excluded | 2.6 million | 1.83 GiB |
+| 320 | no gateways, `dealer-default` | 1.6 million | 1.80 GiB |
 
-**Test.** None yet: it has shown only on saturated or separate machines.
+So starved gateways alone did not cause it, and a rolled trade costs about 240 bytes. Only `max_pending_trades` bounds those, at 12 million for each submitter.
+
+**Why it is open.** Taking the rolled trades out of the limit would let one member's unpayable trades stop everybody's new ones, including those that would pay for them. With a floor under the limit, memory
+would only grow more slowly. A bound needs the backlog on disk. No trade is lost or settled wrongly.
+
+**Test.** `rolled_trades_count_against_the_limit_of_a_batch` is expected to fail. It counts unsettled trades, and not bytes.

@@ -157,7 +157,7 @@ Whether those quotas caused the steeper fall on separate machines was not shown.
 
 A member's byte quota also charges 256 bytes for each match, as for any repeated id. That limits it to about 15,000 matches a second for each replica core, at each server.
 
-Neither is fixed. A fix must send matches ahead of new trades, in the outbox and at the leader. The leader cannot recognise a match before `Admission`, so it would refund the share afterwards.
+Release 0.6.0 refunds the share and the quota of matches. They still wait in the outbox: see [K4](bug-K4-matched-overload-collapses.md).
 
 ## Tests of the known faults
 

@@ -26,13 +26,25 @@ pub struct AdmittedEntry(pub(crate) AdmittedBody);
 impl AdmittedEntry {
     /// Returns the number of trade rows, as a measure of the entry's size in a queue.
     pub fn count_trades(&self) -> usize {
-        let AdmittedBody::Commands(commands) = &self.0 else { return 0 };
-        let row_counts = commands.iter().map(|command| match &command.action {
+        self.iter_groups().map(|group| group.rows.len()).sum()
+    }
+
+    /// Returns the counterparty of each trade that this entry accepted under a matched agreement.
+    pub fn iter_unmatched_counterparties(&self) -> impl Iterator<Item = MemberId> {
+        let rows = self.iter_groups().flat_map(|group| group.rows.iter().flatten());
+        rows.filter(|row| row.is_unmatched).map(|row| row.terms.counterparty)
+    }
+
+    fn iter_groups(&self) -> impl Iterator<Item = &PreparedGroup> {
+        let commands = match &self.0 {
+            AdmittedBody::Commands(commands) => &commands[..],
+            _ => &[],
+        };
+        commands.iter().filter_map(|command| match &command.action {
             Action::Decided(_, Effect::Trades(_, group))
-            | Action::Conflicts(ConflictingGroup { group, .. }) => group.rows.len(),
-            _ => 0,
-        });
-        row_counts.sum()
+            | Action::Conflicts(ConflictingGroup { group, .. }) => Some(group),
+            _ => None,
+        })
     }
 
     /// Returns whether `Settlement` has nothing to do for this entry.

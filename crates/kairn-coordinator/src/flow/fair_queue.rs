@@ -17,6 +17,8 @@ const SURCHARGE_THRESHOLD_DIVISOR: u64 = 64;
 /// The surcharge, as a fraction of an item's bytes. It leaves a signer just below the equal share room
 /// for its bursts and for the overhead of its smaller groups.
 const SURCHARGE_DIVISOR: u64 = 4;
+/// This fraction of a refund stays charged, so that no lane can stop the others.
+const MIN_CHARGE_DIVISOR: u64 = 64;
 
 /// A signer, and the gateway that sent its items or `None` for a replica. A gateway can name any signer,
 /// so its items must use neither the share nor the capacity of those that arrive by another path.
@@ -46,6 +48,8 @@ struct Lane<T> {
     items: VecDeque<(T, u64)>,
     byte_count: u64,
     virtual_time: u64,
+    /// The bytes of later items that do not count as served.
+    refunded_bytes: u64,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -67,7 +71,8 @@ impl<T> FairQueue<T> {
     /// Past a bound, the newest items of the longest lane are dropped.
     pub fn push(&mut self, lane_id: LaneId, item: T, byte_count: u64) {
         let signer_time = self.find_signer_time(lane_id.0).min(self.virtual_time);
-        let create_lane = || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0 };
+        let create_lane =
+            || Lane { items: VecDeque::new(), byte_count: 0, virtual_time: 0, refunded_bytes: 0 };
         let lane = self.lanes.entry(lane_id).or_insert_with(create_lane);
         if lane.byte_count >= MAX_LANE_BYTES || lane.items.len() >= MAX_LANE_ITEMS {
             return;
@@ -92,6 +97,14 @@ impl<T> FairQueue<T> {
         self.byte_count += byte_count;
         while self.byte_count > MAX_BYTES {
             self.shorten_longest_lane();
+        }
+    }
+
+    /// Takes `byte_count` bytes of an item that has left out of the lane's share again.
+    pub fn refund_bytes(&mut self, lane_id: LaneId, byte_count: u64) {
+        if let Some(lane) = self.lanes.get_mut(&lane_id) {
+            let refund = byte_count - byte_count.div_ceil(MIN_CHARGE_DIVISOR);
+            lane.refunded_bytes = MAX_LANE_BYTES.min(lane.refunded_bytes + refund);
         }
     }
 
@@ -120,9 +133,11 @@ impl<T> FairQueue<T> {
             let lane = self.lanes.get_mut(&lane_id).expect("ends lists only existing lanes");
             let (item, byte_count) = lane.items.pop_front().expect("a waiting lane has items");
             self.virtual_time = self.virtual_time.max(lane.virtual_time);
-            lane.virtual_time = end_time;
+            let refund = lane.refunded_bytes.min(byte_count);
+            lane.refunded_bytes -= refund;
+            lane.virtual_time = end_time - refund;
             if lane.byte_count > self.max_saved_bytes / SURCHARGE_THRESHOLD_DIVISOR {
-                lane.virtual_time += byte_count / SURCHARGE_DIVISOR;
+                lane.virtual_time += (byte_count - refund) / SURCHARGE_DIVISOR;
             }
             lane.byte_count -= byte_count;
             if let Some((_, next_bytes)) = lane.items.front() {
@@ -176,6 +191,21 @@ mod tests {
         let items = take_items(&mut queue, 800_000);
         let counts = [0, 1].map(|member| items.iter().filter(|it| **it == member).count());
         assert_eq!(counts, [4, 400]);
+    }
+
+    #[test]
+    fn lane_whose_items_are_refunded_gets_a_bounded_multiple_of_the_share() {
+        let mut queue = FairQueue::default();
+        (0..2).for_each(|member| push_items(&mut queue, member, 400, 6_400));
+        let mut counts = [0; 2];
+        for _ in 0..325 {
+            let member = take_items(&mut queue, 1)[0];
+            counts[usize::from(member)] += 1;
+            if member == 1 {
+                queue.refund_bytes((Principal::Member(MemberId(1)), None), 6_400);
+            }
+        }
+        assert!((5..=7).contains(&counts[0]), "{counts:?}");
     }
 
     #[test]

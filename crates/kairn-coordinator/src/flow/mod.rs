@@ -5,13 +5,15 @@
 //! Safety depends on none of this.
 
 mod batch_limit;
+mod expected_matches;
 mod fair_queue;
 mod progress;
 mod windows;
 
 pub use self::{
     batch_limit::{compute_batch_allowance, compute_batch_limit, fit_batch_to_memory},
-    fair_queue::FairQueue,
+    expected_matches::ExpectedMatches,
+    fair_queue::{FairQueue, LaneId},
     progress::{NetworkProgress, ProgressReport, StageIndexes},
     windows::{Credit, EntryBytes, Windows},
 };

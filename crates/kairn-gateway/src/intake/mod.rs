@@ -49,8 +49,13 @@ pub struct Reply {
 impl Reply {
     /// Returns an unsealed reply.
     pub fn from_outcome(sequence: u64, outcome: &Outcome) -> Self {
+        Self::with_matches(sequence, outcome, 0)
+    }
+
+    /// See [`ReplySummary::new`] for `match_count`.
+    pub fn with_matches(sequence: u64, outcome: &Outcome, match_count: u32) -> Self {
         let message = proto::Reply { sequence, outcome: encode(outcome).into(), seal: None };
-        Self { message, summary: ReplySummary::new(outcome) }
+        Self { message, summary: ReplySummary::new(outcome, match_count) }
     }
 }
 

@@ -17,11 +17,12 @@ pub struct ReplySummary {
 }
 
 impl ReplySummary {
-    pub fn new(outcome: &Outcome) -> Self {
+    /// `match_count` of the duplicates in `outcome` are matches, which cost no more than new trades.
+    pub fn new(outcome: &Outcome, match_count: u32) -> Self {
         match outcome {
             Outcome::Applied(Receipt::Trades(acks)) => Self {
                 trade_count: acks.row_count,
-                repeated_trade_count: count_repeated_trades(acks, 0),
+                repeated_trade_count: count_repeated_trades(acks, 0).saturating_sub(match_count),
                 old_trade_count: count_repeated_trades(acks, OLD_TRADE_AGE_BATCHES),
                 refusal: None,
             },

@@ -20,6 +20,7 @@ mod recovery;
 mod refusals;
 mod request_order;
 mod slow_disk;
+mod slow_nodes;
 mod standby;
 mod statements;
 mod switch;

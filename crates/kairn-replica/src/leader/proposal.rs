@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use kairn_coordinator::flow::{
-    Credit, EntryBytes, FairQueue, NetworkProgress, Windows, compute_batch_allowance,
+    Credit, EntryBytes, FairQueue, LaneId, NetworkProgress, Windows, compute_batch_allowance,
     compute_batch_limit,
 };
 use kairn_gateway::BundledCommand;
@@ -81,6 +81,12 @@ impl ProposalQueue {
         if previous_bytes == 0 || (previous_bytes..=queues.count_bytes()).contains(&ENTRY_BYTES) {
             self.has_commands.notify_one();
         }
+    }
+
+    /// Returns to a lane the share that its matches used. A trade costs only its first submitter's share,
+    /// because a member that matches for many others would otherwise fall behind without bound.
+    pub fn refund_matches(&self, lane_id: LaneId, byte_count: u64) {
+        self.queues.lock().trades.refund_bytes(lane_id, byte_count);
     }
 
     /// Drops the queued commands if none has arrived for `max_age`.

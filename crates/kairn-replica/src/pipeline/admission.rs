@@ -143,6 +143,8 @@ impl AdmissionStage {
         check_rules_supported(node, &admission)?;
         // The directory is published first, so that a member admitted by this entry can connect at once.
         publish_directory(node, &admission);
+        let counterparties = output.admitted.iter_unmatched_counterparties();
+        node.relay.expected_matches.lock().add_trades(counterparties);
         deliver_replies(node, index, output.replies, false);
         self.trade_index.insert(&output.new_records)?;
         self.trade_index.drop_dates_before(admission.index_floor());

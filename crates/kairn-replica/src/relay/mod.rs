@@ -14,6 +14,7 @@ use std::{
 };
 
 use kairn_api::{PairKey, Tick};
+use kairn_coordinator::flow::ExpectedMatches;
 use kairn_gateway::{
     IntakeConditions,
     link::{GatewayDirectory, compute_topology_hash},
@@ -49,6 +50,7 @@ pub(crate) struct Relay {
     pub topology_hash: AtomicU64,
     /// Whether this replica's disk, or a majority's, is nearly full.
     pub is_disk_full: AtomicBool,
+    pub expected_matches: Mutex<ExpectedMatches>,
     /// By member key.
     pair_keys: RwLock<BTreeMap<PublicKey, Arc<PairKey>>>,
     /// Those of each entry's commands, from its preparation until `Settlement` has applied it.

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kairn_api::CommandId;
 use kairn_gateway::{Endorsement, Reply, WaiterKey, decode_entry};
 use kairn_ledger::{PreparedEntry, prepare_endorsed_entries};
-use kairn_protocol::{DecodeError, Entry, GatewayId, LogIndex, Outcome, PublicKey, Signature};
+use kairn_protocol::{
+    DecodeError, Entry, GatewayId, LogIndex, Outcome, Principal, PublicKey, Receipt, Signature,
+};
 use tokio::time::Instant;
 
 use super::get_pair_key;
@@ -19,6 +21,7 @@ pub(super) type Origins = Arc<[Origin]>;
 
 pub(super) struct Origin {
     signature: Signature,
+    payload_bytes: u64,
     /// The gateway that sent the command, and the key for which its reply is sealed.
     route: Option<(GatewayId, PublicKey)>,
 }
@@ -27,6 +30,7 @@ pub(crate) struct RelayedReply {
     pub key: WaiterKey,
     pub member_key: PublicKey,
     pub outcome: Outcome,
+    pub match_count: u32,
 }
 
 /// Prepares the payloads of log entries. It verifies every signature, and the tags that a leader of
@@ -63,10 +67,26 @@ fn record_origins(
     let origins = commands.iter().map(|command| {
         let endorsement = endorsements.next().and_then(Option::as_ref);
         let route = endorsement.map(|it| (it.gateway, it.member_key));
-        Origin { signature: command.signature, route }
+        Origin { signature: command.signature, payload_bytes: command.payload.len() as u64, route }
     });
     let origins = origins.collect();
     node.relay.origins.lock().insert(index, (Instant::now(), origins));
+}
+
+/// Returns the matches among the rows that `reply` answers, and refunds their share of the leader's queue.
+fn refund_matches(node: &Node, reply: &kairn_ledger::Reply, origin: &Origin) -> u32 {
+    let (Principal::Member(member), Outcome::Applied(Receipt::Trades(acks))) =
+        (reply.signer, &reply.outcome)
+    else {
+        return 0;
+    };
+    let match_count = node.relay.expected_matches.lock().take_matches(member, acks);
+    if match_count > 0 {
+        let lane_id = (reply.signer, origin.route.map(|(gateway, _)| gateway));
+        let byte_count = origin.payload_bytes * u64::from(match_count) / u64::from(acks.row_count);
+        node.proposals.refund_matches(lane_id, byte_count);
+    }
+    match_count
 }
 
 /// Sends the `replies` of the entry at `index`. `Settlement` is the last stage that has any.
@@ -99,8 +119,14 @@ pub(crate) fn deliver_replies(
             node.intake.metrics.lock().extend_refusal_series(refusal);
         }
     }
-    let outcomes = replies.iter().map(|reply| (get_key(reply), &reply.outcome));
-    node.intake.deliver_replies(outcomes, Reply::from_outcome);
+    let match_counts = Vec::from_iter(
+        replies.iter().map(|it| refund_matches(node, it, &origins[it.index_in_entry as usize])),
+    );
+    let outcomes =
+        replies.iter().zip(&match_counts).map(|(it, count)| (get_key(it), (&it.outcome, *count)));
+    node.intake.deliver_replies(outcomes, |sequence, (outcome, match_count)| {
+        Reply::with_matches(sequence, outcome, match_count)
+    });
 
     // The gateway chooses `member_key`, and could open a reply that is sealed for a key of its own.
     let directory = node.get_directory();
@@ -109,12 +135,17 @@ pub(crate) fn deliver_replies(
             || member_key.verify(&reply.command_digest, &get_key(reply).command.signature)
     };
     let (mut links, mut by_gateway) = (node.relay.links.lock(), BTreeMap::<_, Vec<_>>::new());
-    for reply in replies {
+    for (reply, match_count) in replies.into_iter().zip(match_counts) {
         if let Some((gateway, member_key)) = origins[reply.index_in_entry as usize].route
             && links.get(&gateway).is_some_and(|link| link.is_source)
             && is_signer_key(&reply, member_key)
         {
-            let relayed = RelayedReply { key: get_key(&reply), member_key, outcome: reply.outcome };
+            let relayed = RelayedReply {
+                key: get_key(&reply),
+                member_key,
+                outcome: reply.outcome,
+                match_count,
+            };
             by_gateway.entry(gateway).or_default().push(relayed);
         }
     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, channel::mpsc, future::try_join_all, stream};
 use kairn_client::Client;
 use kairn_protocol::*;
 
@@ -16,9 +16,17 @@ use crate::fixture::*;
 
 const GROUP_TRADES: u64 = 1_000;
 
-/// Restarts `replicas` one by one. Their `Settlement` then waits the returned number of
-/// milliseconds whenever it has work.
 async fn install_settlement_delay(fixture: &mut Fixture, replicas: &[ReplicaId]) -> Arc<AtomicU64> {
+    install_thread_delay(fixture, replicas, "settlement").await
+}
+
+/// Restarts `replicas` one by one. Their thread `thread_name` then waits the returned number of
+/// milliseconds whenever it has work.
+async fn install_thread_delay(
+    fixture: &mut Fixture,
+    replicas: &[ReplicaId],
+    thread_name: &'static str,
+) -> Arc<AtomicU64> {
     let delay_ms = Arc::new(AtomicU64::new(0));
     for &replica in replicas {
         let delay_ms = delay_ms.clone();
@@ -26,7 +34,7 @@ async fn install_settlement_delay(fixture: &mut Fixture, replicas: &[ReplicaId])
         let machine = fixture.cluster.get_machine(replica);
         machine.config.tuning.index_run_bits = 16;
         machine.thread_delay = Some(Arc::new(move |name| {
-            Duration::from_millis(if name == "settlement" { delay_ms.load(Relaxed) } else { 0 })
+            Duration::from_millis(if name == thread_name { delay_ms.load(Relaxed) } else { 0 })
         }));
         fixture.cluster.start_replica(replica);
         fixture.wait_for_batch(replica, BatchId(0)).await;
@@ -39,24 +47,67 @@ async fn list_followers(fixture: &Fixture) -> Vec<ReplicaId> {
     (1..=5).map(ReplicaId).filter(|id| *id != leader).collect()
 }
 
-/// Buys from member 1 in `group_count` groups of about 55 KB, of which 16 are in flight.
+/// Returns a group of about 55 KB, whose trade ids follow from `group_index`.
+fn build_group(side: Side, counterparty: MemberId, group_index: u64) -> Command {
+    let terms = TradeTerms { side, counterparty, instrument: BOND, quantity: 1, amount: 1 };
+    let trade_ids: Vec<_> =
+        (0..GROUP_TRADES).map(|index| format!("{index:03}{group_index:047}")).collect();
+    let trades = trade_ids.iter().map(|id| (id.as_bytes(), terms));
+    Command::SubmitTrades(TradeGroup::pack(get_trade_date(), trades))
+}
+
+/// Buys from member 1 in `group_count` groups, of which 16 are in flight.
 async fn submit_flood(member: Client, group_count: u64) {
     let member = member.with_timeout(Duration::from_secs(300));
-    let terms = TradeTerms {
-        side: Side::Buy,
-        counterparty: MemberId(1),
-        instrument: BOND,
-        quantity: 1,
-        amount: 1,
-    };
     let submit_group = async |group_index| {
-        let trade_ids: Vec<_> =
-            (0..GROUP_TRADES).map(|index| format!("{index:03}{group_index:047}")).collect();
-        let trades = trade_ids.iter().map(|id| (id.as_bytes(), terms));
-        let command = Command::SubmitTrades(TradeGroup::pack(get_trade_date(), trades));
-        member.execute(&command).await.unwrap();
+        member.execute(&build_group(Side::Buy, MemberId(1), group_index)).await.unwrap();
     };
     stream::iter(0..group_count).for_each_concurrent(16, submit_group).await;
+}
+
+/// Members 0 and 2 buy from member 1 in `group_count` groups in all, at most one each
+/// `interval_ms`, and member 1 matches each. Returns the groups that lack a match at the end.
+async fn count_unmatched_groups(fixture: &Fixture, group_count: u64, interval_ms: u64) -> u64 {
+    let limit = AgreementLimit::MatchedUnlimited;
+    let agreements = [0, 2].map(|id| Agreement { submitter: MemberId(id), limit });
+    fixture.members[1].execute(&Command::SetAgreements(agreements.to_vec())).await.unwrap();
+    // `execute` would read the next sequence for each group, and so send one at a time.
+    let reservations = fixture.members.iter().map(|member| member.reserve_sequences(group_count));
+    let first_sequences = try_join_all(reservations).await.unwrap();
+    let submit_group = async |member: MemberId, side, counterparty, group_index| {
+        let command = build_group(side, counterparty, group_index);
+        let sequence = first_sequences[member.to_index()] + group_index;
+        fixture.members[member.to_index()].execute_with_sequence(&command, sequence).await.unwrap();
+    };
+    let (sender, accepted) = mpsc::unbounded();
+    let get_buyer = |group_index: u64| MemberId(group_index as u16 % 2 * 2);
+    let buy = async |group_index| {
+        submit_group(get_buyer(group_index), Side::Buy, MemberId(1), group_index).await;
+        sender.unbounded_send(group_index).unwrap();
+    };
+    let matched_count = AtomicU64::new(0);
+    let sell = async |group_index| {
+        submit_group(MemberId(1), Side::Sell, get_buyer(group_index), group_index).await;
+        matched_count.fetch_add(1, Relaxed);
+    };
+    let schedule = stream::iter(0..group_count).then(async |group_index| {
+        sleep_ms(interval_ms).await;
+        group_index
+    });
+    tokio::select! {
+        biased;
+        () = schedule.for_each_concurrent(32, buy) => {}
+        () = accepted.for_each_concurrent(32, sell) => unreachable!("sender is still open"),
+    }
+    group_count - matched_count.load(Relaxed)
+}
+
+async fn limit_batch_to_groups(fixture: &Fixture, group_count: u64) {
+    let parameters = Parameters {
+        max_batch_trades: (group_count * GROUP_TRADES) as u32,
+        ..fixture.cluster.config.genesis.parameters.clone()
+    };
+    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
 }
 
 /// Answers each call of member 0 as soon as `replica` publishes it, until `trade_count` trades have
@@ -191,11 +242,7 @@ async fn stalled_follower_stops_serving_and_delays_nobody() {
 #[tokio::test(start_paused = true)]
 async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
     let mut fixture = Fixture::start().await;
-    let parameters = Parameters {
-        max_batch_trades: 20 * GROUP_TRADES as u32,
-        ..fixture.cluster.config.genesis.parameters.clone()
-    };
-    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    limit_batch_to_groups(&fixture, 20).await;
     let agreement = Agreement { submitter: MemberId(2), limit: AgreementLimit::Unlimited };
     fixture.members[1].execute(&Command::SetAgreements(vec![agreement])).await.unwrap();
     let leader = fixture.find_leader().await;
@@ -207,4 +254,38 @@ async fn flood_leaves_room_for_other_members_until_the_batch_closes() {
     let ((), receipt) = tokio::join!(submit_flood(fixture.members[0].clone(), 30), purchase);
     let Receipt::Trades(acks) = receipt else { panic!("unexpected {receipt:?}") };
     assert_eq!((acks.first_number.batch_id(), acks.exceptions), (BatchId(2), Vec::new()));
+}
+
+/// With an equal share, member 1 would match half of what the two others submit.
+#[tokio::test(start_paused = true)]
+async fn matches_keep_up_with_two_counterparties_under_overload() {
+    let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
+    // Each replica then prepares about 25 groups a second.
+    let replicas = [1, 2, 3].map(ReplicaId);
+    install_thread_delay(&mut fixture, &replicas, "blocking").await.store(100, Relaxed);
+    let unmatched_count = count_unmatched_groups(&fixture, 120, 0).await;
+    assert!(unmatched_count <= 20, "{unmatched_count} of 120 groups are unmatched");
+}
+
+/// The quota allows 13,000 repeated trades a second.
+#[tokio::test(start_paused = true)]
+async fn matches_keep_up_above_the_quota_for_repeated_trades() {
+    let fixture = Fixture::start_network(RULES_VERSION, 3).await;
+    let unmatched_count = count_unmatched_groups(&fixture, 160, 20).await;
+    assert!(unmatched_count <= 20, "{unmatched_count} of 160 groups are unmatched");
+}
+
+/// The leader's limit, which is what fits a replica's memory, counts only a batch's new trades.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K9")]
+async fn rolled_trades_count_against_the_limit_of_a_batch() {
+    let fixture = Fixture::start_network(RULES_VERSION, 3).await;
+    limit_batch_to_groups(&fixture, 10).await;
+    revoke_standing_cap(&fixture).await;
+    let flood = submit_flood(fixture.members[0].clone(), 80);
+    let _ = tokio::time::timeout(Duration::from_secs(20), flood).await;
+    let status = fixture.operator.get_status().await.unwrap();
+    let unsettled_count = status.accepted_trade_count - status.settled_trade_count;
+    // Three batches can be in flight.
+    assert!(unsettled_count <= 4 * 10 * GROUP_TRADES, "known issue K9: {unsettled_count} trades");
 }

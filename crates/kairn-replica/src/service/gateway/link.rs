@@ -156,10 +156,11 @@ impl Link {
     fn seal_replies(&self, replies: Vec<RelayedReply>) -> LinkUpdate {
         let node = &self.access.node;
         let history_epoch = node.pipeline.borrow().history_epoch;
-        let sealed = replies.into_iter().filter_map(|RelayedReply { key, member_key, outcome }| {
+        let sealed = replies.into_iter().filter_map(|reply| {
+            let RelayedReply { key, member_key, outcome, match_count } = reply;
             let context = SealContext::Reply { command: key.command, history_epoch };
             let sealed = get_pair_key(node, member_key)?.seal_message(context, encode(&outcome));
-            Some((key, ReplySummary::new(&outcome), sealed.into()))
+            Some((key, ReplySummary::new(&outcome, match_count), sealed.into()))
         });
         LinkUpdate::Replies(history_epoch, sealed.collect())
     }
