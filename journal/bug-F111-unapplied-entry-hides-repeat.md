@@ -1,6 +1,6 @@
 # F111: an unapplied journal entry hides a repeated deposit, which is credited twice
 
-Status: open
+Status: fixed
 
 A model testing the fix of [K37](bug-K37-deposit-credited-twice.md) found it. It needs a genesis before rules 4, and a repeat of a deposit that this machine's journal lacks.
 
@@ -9,6 +9,11 @@ A model testing the fix of [K37](bug-K37-deposit-credited-twice.md) found it. It
 **Cause.** `Journal::iter_deposits` returns every entry, and `find_possible_repeat` subtracts each from the credited deposits. Only the entries whose references the run repeats are checked
 against the ledger. So an entry that was rejected, never arrived, or was lost in a restore explains a credit that is not its own.
 
-**Proposed fix.** Subtract only the entries that are known to have applied: append a line to the journal after an applied outcome, with its history epoch, or check each entry with equal terms.
+**Fix.** Only an entry that is known to have applied in the current history epoch explains a credit. `deposit` writes the entry again, with that epoch, after an applied outcome; 0.5.0 can read that line.
+For any other entry with equal terms, it asks the ledger first, and records the answer.
 
-**Test.** `test_rejected_journal_entry_does_not_hide_a_repeat` in `tests/known_issues/test_deposit_journal.py` is expected to fail.
+**Rejected.** Asking the ledger alone, which forgets an outcome after 256 commands, so that a daily deposit of one amount would always need `--new`. Matching entries with the history, which has no sequences.
+
+**Cost.** One more write for each command before rules 4. An entry of 0.5.0, or from before a restore, that the ledger has forgotten explains nothing, so an equal deposit needs `--new`.
+
+**Tests.** `an_unapplied_journal_entry_does_not_hide_a_repeat` and `a_journal_entry_explains_its_credit_after_the_ledger_has_forgotten_the_outcome`.

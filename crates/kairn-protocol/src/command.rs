@@ -128,7 +128,7 @@ pub struct AssetAmount {
     pub amount: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Deposit {
     pub member: MemberId,
     pub asset: AssetId,

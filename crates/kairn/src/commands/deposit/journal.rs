@@ -1,11 +1,11 @@
 //! Makes a reference apply once under rules 1 to 3, whose ledger stores no references.
 //!
-//! Each command is written here before it is sent. The journal holds no outcomes. A repeat first
-//! cancels the earlier command, by consuming its sequence. If that is consumed already, sending the
-//! command again gives the ledger's own answer.
+//! Each command is written here before it is sent, and again once it has applied. A repeat relies
+//! on no stored outcome. It first cancels the earlier command, by consuming its sequence. If that is
+//! consumed already, sending the command again gives the ledger's own answer.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs::File,
     io::{Read, Write},
     path::Path,
@@ -14,13 +14,15 @@ use std::{
 
 use anyhow::Context;
 use kairn_client::{Client, ClientError, Directory};
-use kairn_protocol::{AssetId, Command, Deposit, MemberId, Outcome, ReferencedDeposit, Rejection};
+use kairn_protocol::{
+    AssetId, Command, Deposit, HistoryEpochId, MemberId, Outcome, ReferencedDeposit, Rejection,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::session::ClientFactory;
 
 /// The names of the ids in some rows. After a restore, an id can have another name, or none.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Names {
     members: BTreeMap<MemberId, String>,
     assets: BTreeMap<AssetId, String>,
@@ -38,15 +40,18 @@ impl Names {
 }
 
 /// One line of the file, as JSON.
-#[derive(Serialize, Deserialize)]
-struct Entry {
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry {
     sequence: u64,
     rows: Vec<ReferencedDeposit>,
     names: Names,
+    /// The history epoch in which the command is known to have applied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    applied_epoch: Option<HistoryEpochId>,
 }
 
 impl Entry {
-    fn to_command(&self) -> Command {
+    pub(super) fn to_command(&self) -> Command {
         Command::Deposit(self.rows.iter().map(|row| row.deposit).collect())
     }
 }
@@ -56,6 +61,7 @@ pub(super) struct Journal {
     file: File,
     directory: Arc<Directory>,
     create_client: ClientFactory,
+    history_epoch: HistoryEpochId,
     entries: Vec<Entry>,
     /// For each reference, the index of the last entry that has it, and its terms there.
     references: HashMap<String, (usize, Deposit)>,
@@ -68,6 +74,7 @@ impl Journal {
         path: &Path,
         directory: Arc<Directory>,
         create_client: ClientFactory,
+        history_epoch: HistoryEpochId,
     ) -> anyhow::Result<Self> {
         let mut file = File::options().read(true).append(true).create(true).open(path)?;
         file.lock()?;
@@ -86,23 +93,34 @@ impl Journal {
             file,
             directory,
             create_client,
+            history_epoch,
             references: references.collect(),
             entries,
             cancelled_sequences: Vec::new(),
         })
     }
 
-    /// Durably records `rows`, and returns the command to send under `sequence`.
+    /// Durably records `rows`, and returns the entry to send under `sequence`.
     pub(super) fn append_entry(
         &mut self,
         sequence: u64,
         rows: Vec<ReferencedDeposit>,
-    ) -> anyhow::Result<Command> {
+    ) -> anyhow::Result<Entry> {
         let names = Names::from_rows(&self.directory, &rows).context("a row has an unknown id")?;
-        let entry = Entry { sequence, rows, names };
-        self.file.write_all((serde_json::to_string(&entry)? + "\n").as_bytes())?;
-        self.file.sync_data()?;
-        Ok(entry.to_command())
+        let entry = Entry { sequence, rows, names, applied_epoch: None };
+        self.write_entry(&entry)?;
+        Ok(entry)
+    }
+
+    /// Records that the command of `entry` has applied, which the ledger reports only for a while.
+    pub(super) fn record_applied_entry(&mut self, entry: Entry) -> anyhow::Result<()> {
+        self.write_entry(&Entry { applied_epoch: Some(self.history_epoch), ..entry })
+    }
+
+    fn write_entry(&mut self, entry: &Entry) -> anyhow::Result<()> {
+        let line = serde_json::to_string(entry)? + "\n";
+        let result = self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data());
+        result.context("cannot write the deposit journal")
     }
 
     /// Maps the index of each of `rows` that an earlier run's command credits to that command's
@@ -120,10 +138,7 @@ impl Journal {
         }
         let mut credited = BTreeMap::new();
         for (entry_index, earlier_rows) in rows_by_entry {
-            let entry = &self.entries[entry_index];
-            if !self.check_entry_applied(entry).await? {
-                self.cancelled_sequences.push(entry.sequence);
-                self.references.retain(|_, (index, _)| *index != entry_index);
+            if !self.resolve_entry(entry_index).await? {
                 continue;
             }
             for (index, deposit) in earlier_rows {
@@ -131,19 +146,54 @@ impl Journal {
                     let row = index as u32;
                     return Err(ClientError::Rejected(Rejection::ReferenceReused { row }));
                 }
-                credited.insert(index, entry.sequence);
+                credited.insert(index, self.entries[entry_index].sequence);
             }
         }
         Ok(credited)
     }
 
-    /// Returns the terms of each reference of an earlier run, unless its command is known not to apply.
-    pub(super) fn iter_deposits(&self) -> impl Iterator<Item = Deposit> {
-        self.references.values().map(|(_, deposit)| *deposit)
+    /// Returns the terms of each reference of an earlier run that equal those of one of `rows`, and
+    /// are known to be credited in the current history.
+    pub(super) async fn list_credited_deposits(
+        &mut self,
+        rows: &[ReferencedDeposit],
+    ) -> anyhow::Result<Vec<Deposit>> {
+        let terms: HashSet<_> = rows.iter().map(|row| row.deposit).collect();
+        let candidates: Vec<_> =
+            self.references.values().copied().filter(|(_, it)| terms.contains(it)).collect();
+        let indexes: BTreeSet<_> = candidates.iter().map(|(index, _)| *index).collect();
+        let (mut applied_indexes, unconfirmed_indexes): (BTreeSet<_>, BTreeSet<_>) = (indexes
+            .iter())
+        .partition(|index| self.entries[**index].applied_epoch == Some(self.history_epoch));
+        for index in unconfirmed_indexes.into_iter().rev() {
+            match self.resolve_entry(index).await {
+                Ok(true) => {
+                    self.record_applied_entry(self.entries[index].clone())?;
+                    applied_indexes.insert(index);
+                }
+                Ok(false) => {}
+                // The ledger has forgotten this outcome, and so those of the earlier entries too.
+                Err(ClientError::OutcomeUnknown { .. }) => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let applied = candidates.into_iter().filter(|(index, _)| applied_indexes.contains(index));
+        Ok(applied.map(|(_, deposit)| deposit).collect())
     }
 
     pub(super) fn has_cancelled(&self, sequence: u64) -> bool {
         self.cancelled_sequences.contains(&sequence)
+    }
+
+    /// Returns whether the entry at `entry_index` has applied, and otherwise forgets its references.
+    async fn resolve_entry(&mut self, entry_index: usize) -> Result<bool, ClientError> {
+        let entry = &self.entries[entry_index];
+        let is_applied = self.check_entry_applied(entry).await?;
+        if !is_applied {
+            self.cancelled_sequences.push(entry.sequence);
+            self.references.retain(|_, (index, _)| *index != entry_index);
+        }
+        Ok(is_applied)
     }
 
     /// After `false`, the command of `entry` cannot apply any more, even if it is still in flight.

@@ -9,7 +9,10 @@ use kairn_protocol::{
     limits::{MAX_COMMAND_BYTES, MAX_COMMAND_ITEMS, MAX_DEPOSIT_REFERENCE_BYTES},
 };
 
-use super::{journal::Journal, unreferenced::UnreferencedDeposits};
+use super::{
+    journal::{Entry, Journal},
+    unreferenced::UnreferencedDeposits,
+};
 use crate::{
     exit::DefiniteFailure,
     session::{ClientFactory, find_network_view},
@@ -21,7 +24,7 @@ const MAX_REFERENCED_ROWS: usize = MAX_COMMAND_BYTES / (2 * MAX_DEPOSIT_REFERENC
 pub(super) struct Sender<'a> {
     client: &'a Client,
     has_ledger_references: bool,
-    /// From rules 4, it is only read, for the deposits that preceded the activation.
+    /// From rules 4, it serves only for the deposits that preceded the activation.
     journal: Option<Journal>,
     /// No command from this sequence on had applied before this run.
     first_free_sequence: u64,
@@ -45,11 +48,12 @@ impl<'a> Sender<'a> {
         create_client: ClientFactory,
         journal_file: &Path,
     ) -> anyhow::Result<Self> {
-        let has_ledger_references =
-            find_network_view(client).await?.is_some_and(|it| it.rules_version >= RULES_4);
+        let network = find_network_view(client).await?;
+        let has_ledger_references = network.as_ref().is_some_and(|it| it.rules_version >= RULES_4);
+        let history_epoch = network.and_then(|mut it| it.epochs.pop()).unwrap_or_default().id;
         let needs_journal = !has_ledger_references || journal_file.try_exists()?;
         let journal = needs_journal
-            .then(|| Journal::open(journal_file, directory, create_client))
+            .then(|| Journal::open(journal_file, directory, create_client, history_epoch))
             .transpose();
         let journal = journal.with_context(|| {
             format!("cannot use the deposit journal {} (see --journal)", journal_file.display())
@@ -79,7 +83,7 @@ impl<'a> Sender<'a> {
         first_sequence: u64,
     ) -> anyhow::Result<()> {
         for (chunk, sequence) in rows.chunks(self.get_rows_per_command()).zip(first_sequence..) {
-            let mut duplicates = self.send_chunk(chunk, sequence).await?;
+            let mut duplicates = self.send_chunk(chunk, sequence, rows).await?;
             duplicates.sort_unstable();
             self.duplicate_indexes.extend(duplicates.iter().map(|it| self.finished_count + it));
             self.finished_count += chunk.len();
@@ -87,23 +91,30 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    async fn check_rows_are_new(&mut self, rows: &[ReferencedDeposit]) -> anyhow::Result<()> {
+    async fn check_rows_are_new(
+        &mut self,
+        rows: &[ReferencedDeposit],
+        all_rows: &[ReferencedDeposit],
+    ) -> anyhow::Result<()> {
         const ADVICE: &str = "check `kairn movements`, and if it is a further deposit, pass --new";
-        let unreferenced =
-            match &mut self.unreferenced {
-                Some(deposits) => deposits,
-                empty => empty.insert(UnreferencedDeposits::read(self.client).await.with_context(
+        let unreferenced = match &mut self.unreferenced {
+            Some(deposits) => deposits,
+            empty => {
+                // The journal goes first, so that the history has every deposit that it explains.
+                let known = match &mut self.journal {
+                    Some(journal) => journal.list_credited_deposits(all_rows).await?,
+                    None => Vec::new(),
+                };
+                empty.insert(UnreferencedDeposits::read(self.client, &known).await.with_context(
                     || format!("cannot compare the deposit with those before rules 4; {ADVICE}"),
-                )?),
-            };
-        let known = self.journal.iter().flat_map(Journal::iter_deposits);
-        if let Some(index) =
-            unreferenced.find_possible_repeat(rows.iter().map(|it| it.deposit), known)
-        {
+                )?)
+            }
+        };
+        if let Some(index) = unreferenced.find_possible_repeat(rows.iter().map(|it| it.deposit)) {
             bail!(DefiniteFailure(format!(
                 "stopped after {} rows: the member, asset and amount of {:?} equal those of a deposit \
-                 that was credited before rules 4, and whose reference is not in this machine's \
-                 journal, so it may be a repeat; {ADVICE}",
+                 that was credited before rules 4, and that this machine's journal does not \
+                 confirm, so it may be a repeat; {ADVICE}",
                 self.finished_count, rows[index].reference
             )));
         }
@@ -125,6 +136,7 @@ impl<'a> Sender<'a> {
         &mut self,
         chunk: &[ReferencedDeposit],
         sequence: u64,
+        all_rows: &[ReferencedDeposit],
     ) -> anyhow::Result<Vec<usize>> {
         let credited = match &mut self.journal {
             Some(journal) => journal.find_credited_rows(chunk).await?,
@@ -140,7 +152,7 @@ impl<'a> Sender<'a> {
         }
         let rows: Vec<_> = indexes.iter().map(|index| chunk[*index].clone()).collect();
         if self.refuses_possible_repeats {
-            self.check_rows_are_new(&rows).await?;
+            self.check_rows_are_new(&rows, all_rows).await?;
         }
         // The look-up in the journal may have cancelled this sequence.
         let sequence = match &self.journal {
@@ -149,12 +161,9 @@ impl<'a> Sender<'a> {
             }
             _ => sequence,
         };
-        let command = match self.journal.as_mut().filter(|_| !self.has_ledger_references) {
-            Some(journal) => {
-                journal.append_entry(sequence, rows).context("cannot write the deposit journal")?
-            }
-            None => Command::DepositOnce(rows),
-        };
+        let journal = self.journal.as_mut().filter(|_| !self.has_ledger_references);
+        let entry = journal.map(|it| it.append_entry(sequence, rows.clone())).transpose()?;
+        let command = entry.as_ref().map_or(Command::DepositOnce(rows), Entry::to_command);
         let mut result = match self.client.submit_with_sequence(&command, sequence).await? {
             Outcome::Rejected(rejection) if self.may_change_sequence(&rejection) => {
                 self.client.execute(&command).await
@@ -166,6 +175,9 @@ impl<'a> Sender<'a> {
         }
         if let Receipt::Deposits { duplicate_rows } = result? {
             duplicates.extend(duplicate_rows.iter().map(|row| indexes[*row as usize]));
+        }
+        if let (Some(journal), Some(entry)) = (&mut self.journal, entry) {
+            journal.record_applied_entry(entry)?;
         }
         Ok(duplicates)
     }

@@ -6,43 +6,40 @@
 use std::collections::HashMap;
 
 use kairn_client::Client;
-use kairn_protocol::{AssetId, Deposit, MemberId};
+use kairn_protocol::{Deposit, SupplyMovement};
 
 use crate::commands::issuer::read_confirmed_page;
 
+/// The number of those with each member, asset and amount.
 #[derive(Default)]
-pub(super) struct UnreferencedDeposits(HashMap<(MemberId, AssetId, u64), usize>);
+pub(super) struct UnreferencedDeposits(HashMap<Deposit, usize>);
 
 impl UnreferencedDeposits {
-    /// Reads the issuer's movements up to the first that has a reference.
-    pub(super) async fn read(client: &Client) -> anyhow::Result<Self> {
+    /// Reads the issuer's movements up to the first that has a reference, and leaves out `known`.
+    pub(super) async fn read(client: &Client, known: &[Deposit]) -> anyhow::Result<Self> {
         let (mut deposits, mut cursor) = (Self::default(), 0);
         let end_index = client.get_identity().await?.log_index;
-        while cursor < end_index {
+        'pages: while cursor < end_index {
             let movements;
             (cursor, movements) = read_confirmed_page(client, cursor).await?;
-            for movement in movements.iter().filter(|movement| movement.is_deposit) {
-                if movement.reference.is_some() {
-                    return Ok(deposits);
-                }
-                let terms = (movement.member, movement.asset, movement.amount);
-                *deposits.0.entry(terms).or_default() += 1;
+            for movement in movements.into_iter().filter(|movement| movement.is_deposit) {
+                let SupplyMovement { member, asset, amount, reference: None, .. } = movement else {
+                    break 'pages;
+                };
+                *deposits.0.entry(Deposit { member, asset, amount }).or_default() += 1;
             }
+        }
+        for deposit in known {
+            deposits.0.entry(*deposit).and_modify(|count| *count = count.saturating_sub(1));
         }
         Ok(deposits)
     }
 
-    /// Returns the index of the first of `rows` that equals a deposit which `known` does not explain.
+    /// Returns the index of the first of `rows` that equals one of the deposits.
     pub(super) fn find_possible_repeat(
         &self,
         mut rows: impl Iterator<Item = Deposit>,
-        known: impl Iterator<Item = Deposit>,
     ) -> Option<usize> {
-        let get_terms = |deposit: Deposit| (deposit.member, deposit.asset, deposit.amount);
-        let mut counts = self.0.clone();
-        for terms in known.map(get_terms) {
-            counts.entry(terms).and_modify(|count| *count = count.saturating_sub(1));
-        }
-        rows.position(|row| counts.get(&get_terms(row)).is_some_and(|count| *count > 0))
+        rows.position(|row| self.0.get(&row).is_some_and(|count| *count > 0))
     }
 }

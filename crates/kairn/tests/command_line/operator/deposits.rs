@@ -130,6 +130,42 @@ fn a_repeat_without_the_journal_is_refused_before_and_after_the_activation_of_ru
 }
 
 #[test]
+fn an_unapplied_journal_entry_does_not_hide_a_repeat() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let repeat = format!("deposit {BUYER} EUR 5 --reference MONDAY --journal");
+    workspace.get_text(&format!("{repeat} other"));
+    // The second row overflows the supply, so the ledger rejects both.
+    let rows = format!("{BUYER},EUR,5,TUESDAY\n{SELLER},EUR,{},MISTYPED\n", i64::MAX);
+    workspace.write_file("a.csv", &format!("member,asset,amount,reference\n{rows}"));
+    workspace.expect_error("deposit --file a.csv --journal journal --new", 1, "no deposit was");
+    workspace.expect_error(&format!("{repeat} journal"), 1, "may be a repeat");
+    assert_buyer_cash(&workspace, 10_005);
+}
+
+#[test]
+fn a_journal_entry_explains_its_credit_after_the_ledger_has_forgotten_the_outcome() {
+    let workspace = Workspace::start_trading_network_with_rules(3);
+    let format_deposit = |amount: u64, reference: &str| {
+        format!("deposit {BUYER} EUR {amount} --reference {reference} --journal journal")
+    };
+    for (amount, reference) in [(5, "A1"), (7, "B1")] {
+        workspace.get_text(&format_deposit(amount, reference));
+    }
+    // Release 0.5.0 records no outcomes. The next equal deposit asks the ledger for one.
+    let journal = workspace.read_file("journal");
+    let lines = journal.split_inclusive('\n').filter(|line| !line.contains("applied_epoch"));
+    workspace.write_file("journal", &lines.collect::<String>());
+    workspace.get_text(&format_deposit(5, "A2"));
+
+    for index in 0..kairn_protocol::limits::SEQUENCE_WINDOW {
+        workspace.get_text(&format!("deposit {SELLER} EUR 1 --reference C{index} --new"));
+    }
+    workspace.get_text(&format_deposit(5, "A3"));
+    workspace.expect_error(&format_deposit(7, "B2"), 1, "may be a repeat");
+    assert_buyer_cash(&workspace, 10_022);
+}
+
+#[test]
 fn a_repeat_finishes_although_its_sequence_is_outside_the_window() {
     let far_sequence = 1u64 << 40;
     let workspace = Workspace::start_trading_network("");
@@ -201,7 +237,8 @@ fn a_partial_or_changed_repeat_of_an_unsent_journal_entry_credits_only_the_given
 /// After the entry of R1, adds one for R2, as of a run that was killed between the write and the send.
 fn append_unsent_entry(workspace: &Workspace) {
     let journal = workspace.read_file("journal");
-    let mut entry: serde_json::Value = serde_json::from_str(&journal.replace("R1", "R2")).unwrap();
+    let line = journal.lines().next().unwrap().replace("R1", "R2");
+    let mut entry: serde_json::Value = serde_json::from_str(&line).unwrap();
     entry["sequence"] = (entry["sequence"].as_u64().unwrap() + 1).into();
     workspace.write_file("journal", &format!("{journal}{entry}\n"));
 }
