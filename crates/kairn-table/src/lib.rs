@@ -302,6 +302,10 @@ mod tests {
                 "trade_id,note,amount\na,\",1\nb,12\",2\n",
                 "line 2: the double quotes of field 2 enclose",
             ),
+            (
+                "trade_id,amount,note\na,1,\"x\nb,2,000,y\"\n",
+                "line 2: the double quotes of field 3 enclose",
+            ),
             ("amount, trade_id\n1, \"a\"\n", "line 2: a space precedes the double quote"),
             ("amount,trade_id\n1,a\"\n", "line 2: field 2 has a double quote"),
             ("Title\n\na,1\ntrade_id,amount\n", "line 3: a data row precedes the header"),

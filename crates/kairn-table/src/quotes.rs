@@ -81,7 +81,7 @@ fn has_whole_row(content: &[u8], index: usize, layout: &Layout) -> bool {
     let [first, middle @ .., last] = &counts[..] else { return false };
     let row_separator_count = layout.field_count - 1;
     index + first >= row_separator_count
-        && (*last == index || middle.contains(&row_separator_count))
+        && (*last >= index || middle.contains(&row_separator_count))
 }
 
 /// Returns whether each `separator` in `content` has the form of punctuation: `Call Bob, then Al`.

@@ -49,6 +49,15 @@ pub(super) fn parse_instruction_flag(
     let is_opposite = |word: &str| is_opposite_word(instruction, word, has_own_word);
     let is_negated = count_words(&is_negation) > 0;
     let is_decision = |word: &str| is_own(word) || is_decision_word(word);
+    let is_state_word = |word: &str| matches!(word, "status" | "state");
+    let other_word_count = count_words(&is_filler_word) + count_words(&is_state_word);
+    // `approval` or `release_approval_status`, but not `approval_required`.
+    if count_words(&is_decision_word) > 0
+        && count_words(&is_decision) + other_word_count == words.len()
+        && (flag == Some(false) || is_denial(&keyword) || is_undecided(&keyword))
+    {
+        return Some(InstructionFlag::Declined);
+    }
     let is_set = if is_named_after_instruction {
         flag == Some(true)
     } else if !has_own_word {
@@ -116,7 +125,9 @@ fn is_filler_word(word: &str) -> bool {
 }
 
 fn is_decision_word(word: &str) -> bool {
-    is_approval(word) || matches!(word, "approval" | "request" | "confirmation" | "decision")
+    is_approval(word)
+        || matches!(word, "approval" | "request" | "confirmation" | "decision")
+        || matches!(word, "authorisation" | "authorization")
 }
 
 #[rustfmt::skip]
@@ -124,6 +135,11 @@ fn is_approval(keyword: &str) -> bool {
     matches!(keyword,
         "approved" | "approve" | "requested" | "confirmed" | "authorised" | "authorized" | "agreed"
         | "accepted" | "allowed" | "granted" | "ok")
+}
+
+fn is_undecided(keyword: &str) -> bool {
+    let prefixes = ["pending", "awaiting", "waiting", "inreview", "underreview"];
+    prefixes.iter().any(|prefix| keyword.starts_with(prefix))
 }
 
 fn is_denial(keyword: &str) -> bool {

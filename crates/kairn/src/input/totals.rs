@@ -108,7 +108,10 @@ impl ControlTotal {
             remaining = rest;
             let number = number.trim_end_matches(currency).trim_end_matches(is_suffix);
             let mut words = split_words(label);
-            words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
+            // The zone of a preceding time belongs to no label.
+            words.retain(|word| {
+                !word.eq_ignore_ascii_case(currency) && !matches!(&**word, "in" | "z" | "utc")
+            });
             if let Some(measure) = parse_measure(&words.concat()) {
                 let sign = if label.ends_with('-') { "-" } else { "" };
                 totals.push(Self {

@@ -102,6 +102,9 @@ fn a_row_that_defers_or_declines_its_instruction_refuses_the_file() {
         ("release", "Legal Hold", "x"),
         ("release", "release_approved", "denied"),
         ("release", "release_approved_by_counterparty", "N"),
+        ("release", "approval", "false"),
+        ("release", "authorised", "no"),
+        ("release", "release_approval_status", "pending"),
         ("release", "action", "Keep on hold"),
         ("cancel", "cancel_on", "1.2.2099"),
         ("cancel", "cancel_approved", "pending"),
@@ -140,6 +143,8 @@ fn a_descriptive_column_is_not_a_flag_of_the_instruction() {
         ("release", "release_date", ["$D", ""]),
         ("release", "release_approved", ["approved", "Y"]),
         ("release", "release_approved_by", ["Bob", "Al"]),
+        ("release", "approval_required", ["N", "Y"]),
+        ("release", "approval_status", ["approved", "Approved"]),
         ("cancel", "keep", ["N", ""]),
         ("cancel", "is_cancel_requested_by_counterparty", ["false", "true"]),
     ] {
