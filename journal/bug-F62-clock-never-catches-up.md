@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The clock gains only the excess of the step over the interval, and an excess of 0 was legal.
 
-**Fix.** Rules 5 require twice the interval, so the clock catches up within the length of the outage. Their activation checks the current values.
+**Fix.** Rules 5 require twice the interval, so the clock catches up within the length of the outage. `activate-rules` checks the current values ([F117](bug-F117-rejected-activation-after-going-back.md)).
 `operator parameters` applies that limit under any rules, and raises the step if only the interval is given.
 A larger step than the parameter was rejected, because the parameter is a promised bound.
 

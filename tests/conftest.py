@@ -1,10 +1,11 @@
-"""The browser of the tests of the web pages."""
+"""The browser of the tests of the web pages, and a running network."""
 
 import os
 import shutil
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
+from running_network import network  # noqa: F401
 
 
 @pytest.fixture

@@ -187,7 +187,8 @@ impl Admission {
                 self.get_directory_mut().revoke_auditor(auditor)?
             }
             Command::SetParameters(parameters) => {
-                self.get_directory_mut().set_parameters(parameters)?
+                let rules_version = self.get_active_rules();
+                self.get_directory_mut().set_parameters(parameters, rules_version)?
             }
             Command::SetSchedule { first_close_ms } => {
                 self.pipeline.max_collection_ms = None;

@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    AssetId, AuditorId, BatchId, IssuerId, MemberAdmission, MemberId, Parameters, Principal,
-    PublicKey, RULES_4, Rejection, is_valid_bic, is_valid_isin,
+    AssetId, AuditorId, IssuerId, MemberAdmission, MemberId, Parameters, Principal, PublicKey,
+    RULES_4, Rejection, is_valid_bic, is_valid_isin,
     limits::{MAX_INSTRUMENTS, MAX_MEMBERS},
     normalize_bic,
 };
@@ -132,10 +132,12 @@ impl Directory {
         Ok(())
     }
 
-    pub(crate) fn set_parameters(&mut self, parameters: Parameters) -> Result<(), Rejection> {
-        // An activation checks the parameters, so they must stay valid until it takes effect.
-        validate_parameters(&parameters, self.get_rules_version(BatchId(u64::MAX)))
-            .map_err(Rejection::Invalid)?;
+    pub(crate) fn set_parameters(
+        &mut self,
+        parameters: Parameters,
+        rules_version: u32,
+    ) -> Result<(), Rejection> {
+        validate_parameters(&parameters, rules_version).map_err(Rejection::Invalid)?;
         self.parameters = parameters;
         Ok(())
     }

@@ -7,7 +7,6 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, registration::check_capacity};
-use crate::validate_parameters;
 
 /// A DNS name of 253 bytes, a colon and a port.
 const MAX_ADDRESS_BYTES: usize = 259;
@@ -161,8 +160,6 @@ impl Directory {
             format!("replica {id} has not reported support for version {version}")
         } else if let Some(bic) = outdated_member.and_then(|member| self.get_bic(member)) {
             format!("member {bic} has not reported support for version {version}")
-        } else if let Err(cause) = validate_parameters(&self.parameters, version) {
-            format!("under version {version}, {cause}")
         } else {
             self.rules_versions.retain(|batch_id, _| *batch_id < first_batch);
             self.rules_versions.insert(first_batch, version);

@@ -136,10 +136,11 @@ fn rules_5_need_a_clock_step_that_catches_up() {
     for member in [ALICE, BOB] {
         network.send(member, Command::ReportRules { version: RULES_5 });
     }
-    let activation = Command::ActivateRules { version: RULES_5, first_batch: BatchId(9) };
-    assert_invalid(network.execute(Principal::Operator, activation.clone()));
+    // Until rules 5 are active, each outcome is that of release 0.5.0.
+    network.operate(Command::ActivateRules { version: RULES_5, first_batch: BatchId(1) });
+    network.operate(Command::SetParameters(slow.clone()));
+    network.run_batch();
     network.change_parameters(|parameters| parameters.max_clock_step_ms = 20_000);
-    network.operate(activation);
     assert_invalid(network.execute(Principal::Operator, Command::SetParameters(slow)));
 }
 

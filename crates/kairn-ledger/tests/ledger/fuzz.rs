@@ -14,14 +14,21 @@ const INSTRUMENT_COUNT: u32 = 3;
 
 struct Generator {
     rng: ChaCha8Rng,
+    /// The newest rules of the run.
+    rules_version: u32,
     sent: Vec<SignedCommand>,
     /// Each accepted trade, as the row with which its receiver would match it.
     received: Vec<(MemberId, TradeDate, TradeId, TradeTerms)>,
 }
 
 impl Generator {
-    fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new(), received: Vec::new() }
+    fn new(seed: u64, rules_version: u32) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            rules_version,
+            sent: Vec::new(),
+            received: Vec::new(),
+        }
     }
 
     fn note_received_trades(&mut self, network: &Network) {
@@ -107,7 +114,7 @@ impl Generator {
             2 => Command::AddReplica(build_replica(self.rng.random_range(0..7))),
             3 => Command::RemoveReplica { replica: ReplicaId(self.rng.random_range(0..7)) },
             4 => Command::ActivateRules {
-                version: self.pick(&[0, 1, 3, RULES_4]),
+                version: self.pick(&[0, 1, 3, self.rules_version]),
                 first_batch: BatchId(self.generate_amount()),
             },
             5 => Command::SetParameters(Parameters {
@@ -182,7 +189,7 @@ impl Generator {
                 is_promoted: false,
                 nonce: self.rng.random(),
             },
-            41 => Command::ReportRules { version: RULES_4 },
+            41 => Command::ReportRules { version: self.rules_version },
             42..47 if !self.received.is_empty() => return self.generate_repeated_id(),
             _ => return (Principal::Operator, self.generate_operator_command()),
         };
@@ -256,23 +263,25 @@ impl Generator {
 }
 
 /// The commands have no event that the model needs.
-fn activate_rules_4(network: &mut Network) {
+fn activate_rules(network: &mut Network, version: u32) {
     let replicas = (1..7).map(|id| Principal::Replica(ReplicaId(id)));
     for signer in replicas.chain((0..=MEMBER_COUNT).map(|id| Principal::Member(MemberId(id)))) {
-        network.ledger.execute(signer, &Command::ReportRules { version: RULES_4 });
+        network.ledger.execute(signer, &Command::ReportRules { version });
     }
     let first_batch = network.get_pipeline().collecting_batch();
-    network
-        .ledger
-        .execute(Principal::Operator, &Command::ActivateRules { version: RULES_4, first_batch });
+    network.ledger.execute(Principal::Operator, &Command::ActivateRules { version, first_batch });
 }
 
 /// Returns the counts of the settled batches, and counts the words of each outcome's debug text.
-fn run_seed(seed: u64, word_counts: &mut BTreeMap<String, u64>) -> Vec<BatchCounts> {
-    let mut generator = Generator::new(seed);
-    // A quarter of the networks activate rules 4 during the run.
+fn run_seed(
+    seed: u64,
+    rules_version: u32,
+    word_counts: &mut BTreeMap<String, u64>,
+) -> Vec<BatchCounts> {
+    let mut generator = Generator::new(seed, rules_version);
+    // A quarter of the networks activate `rules_version` during the run.
     let mut network = Network::with_rules(
-        if seed.is_multiple_of(4) { 3 } else { RULES_4 },
+        if seed.is_multiple_of(4) { rules_version - 1 } else { rules_version },
         MEMBER_COUNT,
         INSTRUMENT_COUNT as usize,
     );
@@ -285,7 +294,7 @@ fn run_seed(seed: u64, word_counts: &mut BTreeMap<String, u64>) -> Vec<BatchCoun
     let mut counts = Vec::new();
     for entry_index in 0..600 {
         if entry_index == 150 {
-            [&mut network, &mut twin].into_iter().for_each(activate_rules_4);
+            [&mut network, &mut twin].into_iter().for_each(|it| activate_rules(it, rules_version));
         }
         let entry = generator.generate_entry(&network);
         let command_count = if let Entry::Commands(commands) = &entry { commands.len() } else { 0 };
@@ -322,13 +331,22 @@ fn run_seed(seed: u64, word_counts: &mut BTreeMap<String, u64>) -> Vec<BatchCoun
     counts
 }
 
-/// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
 #[test]
 fn random_entries_keep_every_promise_across_restores() {
+    run_seeds(RULES_4);
+}
+
+#[test]
+fn random_entries_keep_every_promise_across_restores_under_rules_5() {
+    run_seeds(RULES_5);
+}
+
+/// `KAIRN_FUZZ_SEEDS` sets the number of seeds for a longer run.
+fn run_seeds(rules_version: u32) {
     let seed_count = std::env::var("KAIRN_FUZZ_SEEDS").map_or(100, |count| count.parse().unwrap());
     let mut word_counts = BTreeMap::new();
     let counts: Vec<_> =
-        (0..seed_count).flat_map(|seed| run_seed(seed, &mut word_counts)).collect();
+        (0..seed_count).flat_map(|seed| run_seed(seed, rules_version, &mut word_counts)).collect();
     for variant in [
         "ConflictingTermsHeld",
         "Duplicate",

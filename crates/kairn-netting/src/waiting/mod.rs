@@ -162,7 +162,9 @@ impl WaitingTrades {
         state.changed_assets.extend(state.queues.keys());
         state.nets.record_account_change();
         if let Some(changes) = &mut self.cover_changes {
-            let assets = state.nets.iter_instruments().chain([AssetId::CASH]);
+            // The length of `members` is not in a snapshot, so a member without trades adds nothing.
+            let cash = (state.nets.gross_purchases > 0).then_some(AssetId::CASH);
+            let assets = state.nets.iter_instruments().chain(cash);
             changes.extend(assets.map(|asset| (member, asset)));
         }
     }

@@ -202,6 +202,10 @@ pub async fn activate_rules(
     ActivateRulesArgs { version, first_batch }: ActivateRulesArgs,
     output: Output,
 ) -> anyhow::Result<()> {
+    // The ledger cannot check this: release 0.5.0 would replay the activation with another outcome.
+    validate_parameters(&get_parameters(client).await?, version).map_err(|cause| {
+        anyhow::anyhow!("under rules {version}, {cause}; change it with `operator parameters`")
+    })?;
     let has_explicit_batch = first_batch.is_some();
     let first_batch = match first_batch {
         Some(batch_id) => BatchId(batch_id),

@@ -178,3 +178,15 @@ fn a_change_of_parameters_is_always_sent_and_undoes_no_concurrent_one() {
         }
     }
 }
+
+#[test]
+fn an_activation_that_needs_a_larger_clock_step_is_not_sent() {
+    let workspace = Workspace::start_configured_network(|workspace| {
+        let path = workspace.get_path("network/network.toml");
+        let mut network = NetworkConfig::load(&path).unwrap();
+        network.genesis.rules_version = 4;
+        network.genesis.parameters.max_clock_step_ms = network.genesis.parameters.batch_interval_ms;
+        network.save(&path).unwrap();
+    });
+    workspace.expect_error("operator activate-rules 5", 1, "change it with `operator parameters`");
+}

@@ -14,7 +14,7 @@ from msgspec.structs import asdict
 
 import kairn
 
-KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[2] / "target/debug/kairn"))
+KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[1] / "target/debug/kairn"))
 
 
 class Network(LocalNetwork):
