@@ -10,4 +10,4 @@ With a daily limit, `unauthorised` was 500 although the trade then settled.
 **Fix.** It follows the batches in order. The shortfall and the surplus come from the lowest running balance. Each batch has its own cap: the recorded authorisation, or else what the funding policy would
 give on that batch's date. `unauthorised` is what all of them need beyond the standing cap, so it now includes a frozen batch that has no answer.
 
-**Test.** `test_frozen_debit_needs_its_own_balance_and_uses_the_daily_limit_once`.
+**Test.** `test_frozen_debit_needs_its_own_balance_and_uses_the_daily_limit_once`. `test_projected_amounts_are_the_least_that_settle_every_batch` compares seeded networks, with holds, a suspension, limits and frozen batches, with a model and with what the batches then settle.

@@ -68,17 +68,19 @@ class Cluster:
 
 @pytest.fixture(scope="session")
 def create_cluster(tmp_path_factory):
-    """Writes the files of a test network with two members."""
+    """Writes the files of a test network."""
     executable = shutil.which(os.environ.get("KAIRN_BINARY", "kairn"))
     if executable is None:
         pytest.fail("set KAIRN_BINARY to the kairn executable")
 
-    def create(replica_count=1):
+    def create(replica_count=1, member_count=2):
         cluster = Cluster(Path(executable).resolve(), tmp_path_factory.mktemp("cluster"))
         # The port is random, so that concurrent test runs do not race for one range.
         first_port = random.randrange(10_000, 30_000, 20)
-        options = [f"--replicas={replica_count}", "--members=2", "--batch-interval-ms=1000"]
-        cluster.run_command("init", *options, f"--first-port={first_port}")
+        options = [f"--replicas={replica_count}", f"--members={member_count}"]
+        cluster.run_command(
+            "init", *options, "--batch-interval-ms=1000", f"--first-port={first_port}"
+        )
         return cluster
 
     return create

@@ -64,6 +64,10 @@ impl RollReason {
             Self::OwnCash | Self::OwnSecurities | Self::OwnNotAuthorised | Self::OwnNoAnswer
         )
     }
+
+    pub fn is_counterparty_shortage(self) -> bool {
+        matches!(self, Self::CounterpartyCash | Self::CounterpartySecurities)
+    }
 }
 
 /// A member's outcome of one batch, computed at `CloseFunding`. It is one leaf of the Merkle tree.

@@ -75,18 +75,21 @@ pub(super) async fn list_funding_calls(
     State(state): State<Arc<ApiState>>,
 ) -> ApiResult<Vec<FundingCallView>> {
     let node = state.get_ready_node()?;
-    let calls = node.read_books(Books::list_calls).await;
-    let views = state.convert(&node, calls, |names, calls: &Vec<CallState>| {
-        let views =
-            calls.iter().map(|CallState { call, authorised_cash, is_open, .. }| FundingCallView {
-                batch_id: call.batch_id.0,
-                close_time_ms: call.close_time_ms,
-                positions: names.describe_positions(&call.positions),
-                worst_case_cash: U128(call.worst_case_cash),
-                cash_headroom: U64(call.cash_headroom),
-                authorised_cash: authorised_cash.map(U64),
-                is_open: *is_open,
-            });
+    let list_calls = |books: &Books| {
+        let calls = books.list_calls().into_iter();
+        calls.map(|call| (books.compute_worst_case_cash(&call), call)).collect()
+    };
+    let calls: Vec<_> = node.read_books(list_calls).await;
+    let views = state.convert(&node, calls, |names, calls: &Vec<(u128, CallState)>| {
+        let views = calls.iter().map(|(worst_case_cash, state)| FundingCallView {
+            batch_id: state.call.batch_id.0,
+            close_time_ms: state.call.close_time_ms,
+            positions: names.describe_positions(&state.call.positions),
+            worst_case_cash: U128(*worst_case_cash),
+            cash_headroom: U64(state.call.cash_headroom),
+            authorised_cash: state.authorised_cash.map(U64),
+            is_open: state.is_open,
+        });
         views.collect()
     });
     Ok(Json(views.await?))

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::{Json, extract::State};
 use kairn_client::Directory;
 use kairn_protocol::{
-    AssetId, BatchId, Holding, MemberId, RollReason, Side, TradeDate, TradeNumber,
-    limits::MAX_BATCHES_IN_FLIGHT,
+    AssetId, BatchId, Holding, MemberId, RollReason, Side, TradeDate, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -23,19 +22,29 @@ use crate::{Books, FundingPolicy, MemberNode};
 /// Trades of different stages do not offset each other in the worst case.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Stage {
-    /// With its index among the unsettled batches.
-    Frozen(usize),
-    Collecting,
-    /// Withheld, but it can join the batch without an action of the member.
+    /// With its index in [`BatchNets`].
+    Batch(usize),
+    /// Withheld or uncovered, but it can settle without an action of the member.
     Contingent,
 }
+
+/// The net of each unsettled batch, oldest first, and then that of the collecting one.
+type BatchNets = [i128; MAX_BATCHES_IN_FLIGHT as usize + 1];
+
+/// Which trades settle. The member needs cover for both cases.
+#[derive(Clone, Copy)]
+enum Case {
+    AllSettle,
+    /// The trades that last rolled for a counterparty's cover roll again.
+    ShortagesLast,
+}
+
+const CASES: [Case; 2] = [Case::AllSettle, Case::ShortagesLast];
 
 #[derive(Clone, Copy, Default)]
 struct Exposure {
     holding: Holding,
-    /// The net of the new trades of each unsettled batch, oldest first.
-    frozen_nets: [i128; MAX_BATCHES_IN_FLIGHT as usize],
-    net: i128,
+    nets: [BatchNets; CASES.len()],
     worst_case_debit: u128,
 }
 
@@ -50,9 +59,11 @@ fn subtract_usage(limit: u64, used: u128) -> u64 {
 impl Exposure {
     /// Returns the balance that the batches need. A batch cannot pay with a later one's credit.
     fn compute_peak_debit(&self) -> u128 {
-        let sums = self.frozen_nets.iter().chain([&self.net]).scan(0, |sum, net| {
-            *sum += net;
-            Some(*sum)
+        let sums = self.nets.iter().flat_map(|nets| {
+            nets.iter().scan(0, |sum, net| {
+                *sum += net;
+                Some(*sum)
+            })
         });
         sums.map(to_debit).max().unwrap_or(0)
     }
@@ -104,7 +115,7 @@ impl Exposures {
             ..Self::default()
         };
         let mut legs = FxHashMap::<(Stage, MemberId, AssetId), i128>::default();
-        for pending in books.iter_pending(TradeNumber(0)) {
+        for (pending, call_index) in books.iter_pending_with_call() {
             let (number, terms) = (pending.trade.number, pending.trade.terms);
             if !pending.trade.is_own_submission
                 && let Some((_, used)) = exposures.agreements.get_mut(&terms.counterparty)
@@ -114,31 +125,38 @@ impl Exposures {
             let withholding =
                 find_withholding(directory, member, &pending, &books.get_instructions(number));
             exposures.withheld_count += u64::from(withholding.is_some());
-            let stage = match withholding {
-                Some(RollReason::Cancelling | RollReason::OwnHold | RollReason::OwnUnmatched) => {
-                    continue;
-                }
-                Some(_) => Stage::Contingent,
-                None => (calls.iter().position(|it| it.call.batch_id == number.batch_id()))
-                    .map_or(Stage::Collecting, Stage::Frozen),
-            };
-            exposures.trade_count += u64::from(stage == Stage::Collecting);
+            if let Some(RollReason::Cancelling | RollReason::OwnHold | RollReason::OwnUnmatched) =
+                withholding
+            {
+                continue;
+            }
+            let index = call_index.unwrap_or(calls.len());
+            exposures.trade_count += u64::from(withholding.is_none() && call_index.is_none());
+            let is_uncovered =
+                pending.roll_reason.is_some_and(RollReason::is_counterparty_shortage);
             let sign = if terms.side == Side::Buy { 1 } else { -1 };
             for (asset, net) in [
                 (AssetId::CASH, -sign * i128::from(terms.amount)),
                 (terms.instrument, sign * i128::from(terms.quantity)),
             ] {
-                let net = if stage == Stage::Contingent { net.min(0) } else { net };
-                *legs.entry((stage, terms.counterparty, asset)).or_default() += net;
+                if withholding.is_none() && !is_uncovered {
+                    *legs.entry((Stage::Batch(index), terms.counterparty, asset)).or_default() +=
+                        net;
+                    continue;
+                }
+                *legs.entry((Stage::Contingent, terms.counterparty, asset)).or_default() +=
+                    net.min(0);
+                if withholding.is_none() {
+                    let exposure = exposures.assets.entry(asset).or_default();
+                    exposure.nets[Case::AllSettle as usize][index] += net;
+                }
             }
         }
         for ((stage, _, asset), net) in legs {
             let exposure = exposures.assets.entry(asset).or_default();
             exposure.worst_case_debit += to_debit(net);
-            match stage {
-                Stage::Frozen(index) => exposure.frozen_nets[index] += net,
-                Stage::Collecting => exposure.net += net,
-                Stage::Contingent => {}
+            if let Stage::Batch(index) = stage {
+                exposure.nets.iter_mut().for_each(|nets| nets[index] += net);
             }
         }
         for holding in books.compute_holdings() {
@@ -150,18 +168,19 @@ impl Exposures {
     }
 
     /// Returns the cash that the batches of `date` have debited, or will before the batch at `index`.
-    fn sum_committed_cash(&self, date: TradeDate, index: usize) -> u128 {
-        let earlier = self.calls.iter().zip(self.assets[&AssetId::CASH].frozen_nets).take(index);
+    fn sum_committed_cash(&self, case: Case, date: TradeDate, index: usize) -> u128 {
+        let nets = self.assets[&AssetId::CASH].nets[case as usize];
+        let earlier = self.calls.iter().zip(nets).take(index);
         let debits = earlier.filter(|(call, _)| call.date == date).map(|(_, net)| to_debit(net));
         u128::from(self.daily_cash_paid[&date]) + debits.sum::<u128>()
     }
 
     /// Returns the cash cap of each unsettled batch and then of the collecting one, or `None` for a
     /// batch that gets no authorisation.
-    fn list_cash_caps(&self, policy: Option<&FundingPolicy>) -> Vec<Option<u64>> {
+    fn list_cash_caps(&self, case: Case, policy: Option<&FundingPolicy>) -> Vec<Option<u64>> {
         let collecting = FrozenCall { authorised_cash: None, date: self.date };
         let caps = self.calls.iter().chain([&collecting]).enumerate().map(|(index, call)| {
-            let committed_cash = self.sum_committed_cash(call.date, index);
+            let committed_cash = self.sum_committed_cash(case, call.date, index);
             let committed_cash = committed_cash.try_into().unwrap_or(u64::MAX);
             let decide_cap = || Some(policy?.decide_funding(u128::MAX, committed_cash)?.cash_cap);
             call.authorised_cash.or_else(decide_cap)
@@ -182,40 +201,39 @@ impl Exposures {
                 remaining,
             });
         };
-        let cash = self.assets[&AssetId::CASH];
-        let committed_cash = self.sum_committed_cash(self.date, self.calls.len());
+        let frozen_count = self.calls.len();
+        let cash_net = self.assets[&AssetId::CASH].nets[Case::AllSettle as usize][frozen_count];
+        let committed_cash = self.sum_committed_cash(Case::AllSettle, self.date, frozen_count);
         for (kind, limit, used) in [
             (LimitKind::BatchCash, policy.and_then(|it| it.batch_cash_limit), 0),
             (LimitKind::DailyCash, policy.and_then(|it| it.daily_cash_limit), committed_cash),
         ] {
             let Some(limit) = limit else { continue };
-            add_limit(kind, names.get_asset_name(AssetId::CASH), limit, used + to_debit(cash.net));
+            add_limit(kind, names.get_asset_name(AssetId::CASH), limit, used + to_debit(cash_net));
         }
-        let cash_caps = self.list_cash_caps(policy);
+        let cash_caps = CASES.map(|case| self.list_cash_caps(case, policy));
         let mut assets = Vec::with_capacity(self.assets.len());
         for (&asset, exposure) in &self.assets {
-            let Exposure {
-                holding: Holding { balance, standing_cap, .. },
-                frozen_nets,
-                net,
-                worst_case_debit,
-            } = *exposure;
-            let nets = frozen_nets[..self.calls.len()].iter().chain([&net]);
-            let draws = nets.zip(&cash_caps).map(|(net, cash_cap)| match cash_cap {
+            let Exposure { holding: Holding { balance, standing_cap, .. }, nets, worst_case_debit } =
+                *exposure;
+            let compute_draw = |(net, cash_cap): (&i128, &Option<u64>)| match cash_cap {
                 None => to_debit(*net),
                 Some(cap) if asset == AssetId::CASH => to_debit(*net).saturating_sub((*cap).into()),
                 // An authorisation covers all the deliveries of its batch.
                 Some(_) => 0,
-            });
-            let draw: u128 = draws.sum();
+            };
+            let draws = (nets.iter().zip(&cash_caps))
+                .map(|(nets, caps)| nets.iter().zip(caps).map(compute_draw).sum::<u128>());
+            let draw = draws.max().unwrap_or(0);
+            let nets = nets[Case::AllSettle as usize];
             if standing_cap > 0 {
                 add_limit(LimitKind::StandingCap, names.get_asset_name(asset), standing_cap, draw);
             }
             assets.push(ProjectedAsset {
                 asset: names.get_asset_name(asset),
                 balance: U64(balance),
-                frozen_net: I128(frozen_nets.iter().sum()),
-                net: I128(net),
+                frozen_net: I128(nets[..frozen_count].iter().sum()),
+                net: I128(nets[frozen_count]),
                 worst_case_debit: U128(worst_case_debit),
                 shortfall: U128(exposure.compute_shortfall()),
                 worst_case_shortfall: U128(worst_case_debit.saturating_sub(balance.into())),
@@ -245,7 +263,8 @@ impl Exposures {
 async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Option<u64>) {
     let (probe, member) = (state.probe_network(node).await, node.member_id());
     let (close_ms, time_ms) = (probe.next_close_ms, node.context().disk.environment.get_time_ms());
-    let date = TradeDate::from_time_ms(close_ms.unwrap_or(time_ms));
+    // After a missed close, such as in a pause, the trades settle under the limit of the present date.
+    let date = TradeDate::from_time_ms(close_ms.unwrap_or(0).max(time_ms));
     let compute = move |books: &Books| Exposures::compute(books, &probe.directory, member, date);
     (node.read_books(compute).await, close_ms)
 }

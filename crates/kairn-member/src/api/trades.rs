@@ -237,13 +237,17 @@ async fn stream_pending(
 ) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
     // It refreshes the suspensions.
-    state.probe_network(&node).await;
+    let directory = state.probe_network(&node).await.directory;
     let page = node.read_books(move |books| {
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| add_instructions(books, pending)).collect();
         let next = pending.next().and(trades.last()).map(|last| U64(last.pending.trade.number.0));
-        (trades, next, books.count_pending(), books.shortfalls().to_vec())
+        let shortfalls = match directory.parameters().is_readmission_enabled {
+            true => books.shortfalls().to_vec(),
+            false => books.list_shortfalls_without_readmission(),
+        };
+        (trades, next, books.count_pending(), shortfalls)
     });
     let (trades, next, total_count, shortfalls) = page.await;
     let describe = |names: &Names, shortfalls: &Vec<_>| names.describe_shortfalls(shortfalls);

@@ -323,7 +323,7 @@ pub struct FundingCallView {
     pub batch_id: u64,
     pub close_time_ms: u64,
     pub positions: Vec<PositionView>,
-    /// The most that the exclusion of other members can leave this member owing.
+    /// The most that the exclusion of other members, and unmatched trades, can leave this member owing.
     pub worst_case_cash: U128,
     /// The cash balance, less the most that earlier batches can still draw.
     pub cash_headroom: U64,

@@ -41,8 +41,8 @@ pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
-    MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    AssetId, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis,
+    LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub(crate) use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
@@ -89,6 +89,8 @@ struct FrozenBatch {
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
+    /// The shortfalls of all rolled trades. It is empty until a batch has settled in this process.
+    exclusion_shortfalls: Vec<(AssetId, u128)>,
     carried_recorder: CarriedRecorder,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
@@ -150,6 +152,7 @@ impl Books {
         checkpoint.undo_tail();
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
+            exclusion_shortfalls: Vec::new(),
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),

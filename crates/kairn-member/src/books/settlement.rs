@@ -67,6 +67,7 @@ impl Books {
         checkpoint.settled_digest = verified.digest;
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
+            self.exclusion_shortfalls = verified.exclusion_shortfalls;
         }
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);

@@ -87,6 +87,10 @@ pub(super) fn compute_shortfalls(
     (shortfalls, Some(reasons))
 }
 
+pub(super) fn is_shortage(reason: RollReason) -> bool {
+    reason.is_own_shortage() || reason.is_counterparty_shortage()
+}
+
 fn is_own_shortage(reason: Option<RollReason>) -> bool {
     reason.is_some_and(RollReason::is_own_shortage)
 }
@@ -100,14 +104,17 @@ pub(super) struct CarryChanges {
 
 impl CarryChanges {
     pub fn new(call: &FundingCall) -> Self {
-        call.carried.as_ref().map_or_else(Self::default, |carried| Self {
-            joined: call.retried.iter().collect(),
-            withdrawn: carried.withdrawn.iter().collect(),
-        })
+        if call.carried.is_some() { Self::with_retried(call) } else { Self::default() }
+    }
+
+    /// Like [`Self::new`], but the trades that a batch retries before rules 4 count as joined.
+    pub fn with_retried(call: &FundingCall) -> Self {
+        let withdrawn = call.carried.iter().flat_map(|carried| carried.withdrawn.iter());
+        Self { joined: call.retried.iter().collect(), withdrawn: withdrawn.collect() }
     }
 
     /// Returns whether the trade at `index` of `table` is carried after these changes.
-    fn is_carried(&self, table: &TradeTable, index: usize) -> bool {
+    pub fn is_carried(&self, table: &TradeTable, index: usize) -> bool {
         let number = &table.get_number(index);
         match table.is_carried(index) {
             true => self.withdrawn.binary_search(number).is_err(),
@@ -151,17 +158,18 @@ impl Books {
         uncovered.add_totals(-1, &removed.compute_totals())
     }
 
-    /// Returns the net of the trades that rolled for the member's cover too recently to be carried.
-    /// `account` is at the close of funding of `batch`.
+    /// Returns the net of the trades that rolled too recently to be carried, for a reason that
+    /// `is_counted` accepts. `account` is at the close of funding of `batch`.
     pub(super) fn net_uncarried_uncovered(
         &self,
         batch: &FrozenBatch,
         changes: &CarryChanges,
         outcomes: &Outcomes,
         account: &Account,
+        is_counted: fn(RollReason) -> bool,
     ) -> NetTotals {
         let mut net = Net::default();
-        for (index, _) in outcomes.new_rolled.iter().filter(|it| it.1.is_own_shortage()) {
+        for (index, _) in outcomes.new_rolled.iter().filter(|it| is_counted(it.1)) {
             net.add_trade(batch.period.trades.get_terms(*index));
         }
         let batch_id = batch.call.batch_id.0;
@@ -178,7 +186,7 @@ impl Books {
             for index in table.iter_indexes(|state| !state.is_unmatched()) {
                 // A trade that this batch withdraws is withheld, for example by a suspension.
                 if !table.is_carried(index)
-                    && is_own_shortage(table.get_roll_reason(index))
+                    && table.get_roll_reason(index).is_some_and(is_counted)
                     && !changes.is_carried(table, index)
                     && !account.is_suspended
                     && !is_withheld(index)

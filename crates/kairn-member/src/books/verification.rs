@@ -8,13 +8,13 @@ use kairn_protocol::{
 };
 
 use super::{
-    Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net,
+    Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net, NetTotals,
     TradeLocation, TradeTable,
     account::BatchEffects,
     add_positions,
     backlog::BacklogNets,
     outcomes::{Outcomes, TradeOutcome},
-    shortfalls::{CarryChanges, Shortfalls, compute_shortfalls, get_batch_cap},
+    shortfalls::{CarryChanges, Shortfalls, compute_shortfalls, get_batch_cap, is_shortage},
 };
 
 /// A smaller backlog is stored with every date, so that the date's files depend on no others.
@@ -64,6 +64,8 @@ pub(super) struct VerifiedBatch {
     pub backlog_nets: BacklogNets,
     /// `None` if those of the previous batch still apply.
     pub shortfalls: Option<Shortfalls>,
+    /// See [`Books::list_shortfalls_without_readmission`].
+    pub exclusion_shortfalls: Vec<(AssetId, u128)>,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -135,10 +137,20 @@ impl Books {
         // A batch that froze before the previous one settled says nothing about its rolled trades.
         let has_earlier_trades = !outcomes.earlier.is_empty() || batch.call.carried.is_some();
         let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
+        let mut exclusion_shortfalls = Vec::new();
         let shortfalls = if result.rules_version >= RULES_4 {
-            let uncarried = self.net_uncarried_uncovered(batch, &changes, &outcomes, &account);
-            let uncovered = backlog_nets.uncovered.add_totals(1, &uncarried).positions;
+            let add_uncarried = |carried: &NetTotals, is_counted| {
+                let uncarried =
+                    self.net_uncarried_uncovered(batch, &changes, &outcomes, &account, is_counted);
+                carried.add_totals(1, &uncarried).positions
+            };
+            let uncovered = add_uncarried(&backlog_nets.uncovered, RollReason::is_own_shortage);
             let authorisation = account.authorisations.get(&batch_id);
+            if !uncovered.is_empty() {
+                let rolled = add_uncarried(&backlog_nets.carried, is_shortage);
+                (exclusion_shortfalls, _) =
+                    compute_shortfalls(&account, authorisation, &nets, &rolled);
+            }
             (is_informative || uncovered.is_empty())
                 .then(|| compute_shortfalls(&account, authorisation, &nets, &uncovered))
         } else {
@@ -167,6 +179,7 @@ impl Books {
             cash_paid,
             backlog_nets,
             shortfalls,
+            exclusion_shortfalls,
             frozen_account,
             account,
             movements,

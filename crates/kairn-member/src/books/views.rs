@@ -1,13 +1,19 @@
 //! Read access to the books.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kairn_protocol::{
     Agreement, AssetId, BatchId, Digest, FundingCall, HistoryEpochId, Holding, LogIndex,
-    RequestKey, TradeDate, TradeNumber,
+    RequestKey, Side, TradeDate, TradeNumber,
 };
 
-use super::{Books, FinishedRequest, PendingTrade, TradeInstructions, TradeTable};
+use super::{
+    Books, FinishedRequest, PendingTrade, TradeInstructions, TradeTable, shortfalls::CarryChanges,
+    trade_table::MatchState,
+};
 
 /// The funding call of an unsettled batch, whose positions equal the member's own net.
 #[derive(Clone, Debug)]
@@ -96,6 +102,17 @@ impl Books {
         &self.checkpoint.shortfalls
     }
 
+    /// Without readmission, one uncovered position rolls every trade of the member, and a trade whose
+    /// reason names the counterparty counts in that position too.
+    pub(crate) fn list_shortfalls_without_readmission(&self) -> Vec<(AssetId, u128)> {
+        let mut amounts = BTreeMap::<_, u128>::new();
+        for (asset, amount) in self.shortfalls().iter().chain(&self.exclusion_shortfalls) {
+            let entry = amounts.entry(*asset).or_default();
+            *entry = (*entry).max(*amount);
+        }
+        amounts.into_iter().collect()
+    }
+
     /// Returns the sum of the net cash debits of the settled batches of `date`.
     pub fn get_daily_cash_paid(&self, date: TradeDate) -> u64 {
         self.checkpoint.extension.cash_paid.get(&date).copied().unwrap_or(0)
@@ -141,6 +158,36 @@ impl Books {
         calls.collect()
     }
 
+    /// Returns the `worst_case_cash` of `state`'s call without the receipts of unmatched sales, which
+    /// the ledger counts although they can roll. With trades of earlier batches, it is an upper bound.
+    pub(crate) fn compute_worst_case_cash(&self, state: &CallState) -> u128 {
+        let FundingCall { batch_id, worst_case_cash, .. } = *state.call;
+        let Some(table) = self.get_table(batch_id) else { return worst_case_cash };
+        // By counterparty: the unmatched receipts, and the least credit of the call that includes them.
+        let mut edges = BTreeMap::<_, (u128, i128)>::new();
+        for terms in table.iter_indexes(MatchState::is_unmatched).map(|it| table.get_terms(it)) {
+            if terms.side == Side::Sell {
+                edges.entry(terms.counterparty).or_default().0 += u128::from(terms.amount);
+            }
+        }
+        if edges.is_empty() {
+            return worst_case_cash;
+        }
+        let trades = self.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
+        for trade in trades.take_while(|trade| trade.number.batch_id() <= batch_id) {
+            let Some((_, credit)) = edges.get_mut(&trade.terms.counterparty) else { continue };
+            if trade.terms.side == Side::Buy {
+                *credit -= i128::from(trade.terms.amount);
+            } else if trade.number.batch_id() == batch_id {
+                *credit += i128::from(trade.terms.amount);
+            }
+        }
+        let increases = edges
+            .values()
+            .map(|(receipts, credit)| receipts.saturating_sub((*credit).max(0).unsigned_abs()));
+        (worst_case_cash + increases.sum::<u128>()).min(state.gross_cash)
+    }
+
     pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         let frozen = self.frozen.iter().map(|batch| &batch.period.trades);
         self.checkpoint.backlog.iter_tables().chain(frozen).chain([&self.collecting.trades])
@@ -155,6 +202,27 @@ impl Books {
         self.iter_tables()
             .flat_map(move |table| table.iter_pending(after))
             .map(|it| self.update_reason(it))
+    }
+
+    /// Returns each pending trade, and the index in [`Self::list_calls`] of the call that includes it.
+    pub(crate) fn iter_pending_with_call(
+        &self,
+    ) -> impl Iterator<Item = (PendingTrade, Option<usize>)> {
+        let changes: Arc<[_]> =
+            self.frozen.iter().map(|it| CarryChanges::with_retried(&it.call)).collect();
+        let rows = self
+            .iter_tables()
+            .flat_map(|it| it.iter_indexes(|_| true).map(move |index| (it, index)));
+        rows.map(move |(table, index)| {
+            let batch_id = table.get_number(index).batch_id();
+            let call_index = self.frozen.iter().zip(&*changes).position(|(batch, changes)| {
+                let has_earlier_trades =
+                    batch.call.carried.is_some() || !batch.call.retried.is_empty();
+                batch.call.batch_id == batch_id
+                    || has_earlier_trades && changes.is_carried(table, index)
+            });
+            (table.get_pending(index), call_index)
+        })
     }
 
     pub fn find_pending(&self, number: TradeNumber) -> Option<PendingTrade> {
