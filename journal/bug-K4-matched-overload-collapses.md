@@ -20,14 +20,23 @@ takes that many of its duplicates for matches (`ExpectedMatches`). A flood of re
 If both back offices submit on their own, the member that is behind has only matches at the head of its outbox, so it now catches up. One that submits a trade only after it has
 received it, as `--matched` does, has its matches behind its own excess of new trades. The backlog then grows while that excess does, up to the quotas.
 
+One run each of that layout for 50 s, with development builds, on a host with a load of 135 to 170:
+
+| Offered | Without the fix | With it |
+|---|---|---|
+| 120,000/s | The trades that a batch rolled grew to 90,000, and acknowledgements took up to 10 s. | No batch rolled more than 1,000, and the last acknowledgements took up to 0.6 s. |
+| 400,000/s, 2 gateways | 3.9 of 5.5 million accepted trades were unsettled at the end. | 3.4 of 5.5 million: **the collapse remains.** |
+
 **Not built.**
 
 - Sending matches ahead in the outbox, as is done for rows that a quota refuses. That search copies the ids of all queued rows under the outbox's lock, and reads every pending trade.
   With millions of each, in every second of an overload, it would delay funding answers (K5). It needs an index of the unmatched trades by id, and changes the order of a member's rows.
+- Recognising a match when it is submitted, from a bounded set of the trades that arrived while the outbox had a backlog, and queueing it first. This is the likeliest fix. The row must still not pass
+  a variant, an inherited copy or its lane, also after a restart, and a mistake there settles wrong terms.
 - Priority for a member with many unmatched trades against it. Two members could keep it for ever by not matching.
 
 **Cost.** While a member catches up under overload, it gets up to 64 shares. The counts start at 0 in each process, so matches of earlier trades are charged as before.
 Matches of trades that are six batches old are still limited in flight, because they read the disk.
 
-**Tests.** `matches_keep_up_with_two_counterparties_under_overload` left 61 of 120 groups unmatched without the refund, and 7 with it. `matches_keep_up_above_the_quota_for_repeated_trades` covers the quota.
+**Tests.** `matches_keep_up_with_two_counterparties_under_overload` left 61 of 120 groups unmatched without the refund, and 7 with it. `matches_keep_up_above_the_quota_for_repeated_trades` left 76 of 160 without the fix.
 `match_does_not_wait_for_the_new_trades_in_its_outbox` is expected to fail.
