@@ -141,9 +141,11 @@ class LocalNetwork:
                 lines = self.get_config_path(node).with_name("node.log").read_text().splitlines()
                 raise CheckError(f"{node} exited with {process.returncode}: {lines[-5:]}")
 
-    def wait_for_check(self, check: Callable[[], object]) -> None:
+    def wait_for_check(
+        self, check: Callable[[], object], timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> None:
         """Repeat `check` until it raises no CheckError. At the timeout, raise its last one."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
+        deadline = time.monotonic() + timeout_seconds
         while True:
             self.check_nodes_running()
             try:
@@ -181,12 +183,13 @@ class LocalNetwork:
 
         self.wait_for_check(check_snapshots)
 
-    def wait_for_batches(self, batch_count: int) -> None:
+    def wait_for_batches(self, batch_count: int, timeout_seconds: float = TIMEOUT_SECONDS) -> None:
         last_batch = self.get_settled_batch() + batch_count
         self.wait_for_check(
             lambda: check_equal(
                 "the last settled batch", min(self.get_settled_batch(), last_batch), last_batch
-            )
+            ),
+            timeout_seconds,
         )
 
 

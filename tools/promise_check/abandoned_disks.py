@@ -5,7 +5,7 @@ import json
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -48,9 +48,7 @@ def return_replicas_after_restore(injector: Injector) -> None:
 
             def check_stopped_or_serving() -> None:
                 if early_process.poll() is None:
-                    serving = [status["replica"] for status in network.list_statuses()]
-                    is_serving = get_node_id(early_node) in serving
-                    check_equal(f"whether {early_node} serves", is_serving, True)
+                    check_replica_serving(network, early_node)
 
             network.wait_for_check(check_stopped_or_serving)
     has_rejoined = early_process.poll() is None
@@ -107,24 +105,19 @@ def restart_without_log_retention(network: RoutedNetwork) -> None:
             network.set_option(node, key, str(byte_count))
 
 
-def hash_files(directory: Path, pattern: str) -> dict[str, Path]:
-    """Return the paths by digest. A file that the replica removes meanwhile is omitted."""
-    paths = {}
+def hash_files(directory: Path, pattern: str) -> dict[Path, str]:
+    """Return each file's digest. A file that the replica removes meanwhile is omitted."""
+    digests = {}
     for path in directory.glob(pattern):
-        # A replica keeps these as evidence, and the audits show that it does not read them.
-        if path.suffix == ".rejected":
-            continue
-        try:
-            paths[hashlib.sha256(path.read_bytes()).hexdigest()] = path
-        except (FileNotFoundError, IsADirectoryError):
-            continue
-    return paths
+        with suppress(FileNotFoundError, IsADirectoryError):
+            digests[path] = hashlib.sha256(path.read_bytes()).hexdigest()
+    return digests
 
 
 def find_abandoned_chunks(network: RoutedNetwork, node: str, last_batch: int) -> dict[str, int]:
     """Return the batches of the node's image that follow `last_batch`, by file digest."""
-    paths = hash_files(network.get_path(node, "image"), "history/*.chunk")
-    chunks = {key: int(path.stem) for key, path in paths.items() if int(path.stem) > last_batch}
+    digests = hash_files(network.get_path(node, "image"), "history/*.chunk")
+    chunks = {key: int(path.stem) for path, key in digests.items() if int(path.stem) > last_batch}
     check_equal(f"whether the image of {node} has an abandoned batch", bool(chunks), True)
     return chunks
 
@@ -152,6 +145,24 @@ def read_batches_repeatedly(
 
 
 def check_rejoined_replica(injector: Injector, node: str, abandoned_chunks: dict[str, int]) -> None:
+    """It must not use the abandoned chunks that it keeps, even once they are its only copies."""
+    network = injector.network
+    check_replica_history(injector, node, abandoned_chunks)
+    with network.crash_and_restart(node):
+        for batch_id in abandoned_chunks.values():
+            (network.get_path(node, "data") / f"history/{batch_id:012}.chunk").unlink()
+    network.wait_for_check(partial(check_replica_serving, network, node))
+    check_replica_history(injector, node, abandoned_chunks)
+    # A replica publishes a snapshot only if a majority has the same state.
+    network.wait_for_snapshots()
+
+
+def check_replica_serving(network: RoutedNetwork, node: str) -> None:
+    serving = [status["replica"] for status in network.list_statuses()]
+    check_equal(f"whether {node} serves", get_node_id(node) in serving, True)
+
+
+def check_replica_history(injector: Injector, node: str, abandoned_chunks: dict[str, int]) -> None:
     """Audit the events that `node` serves and those that it stores, and search its files."""
     network, record = injector.network, injector.record
     last_batch = max(abandoned_chunks.values())
@@ -161,7 +172,7 @@ def check_rejoined_replica(injector: Injector, node: str, abandoned_chunks: dict
         check_equal(f"whether {node} has settled batch {last_batch + 1}", is_settled, True)
 
     network.wait_for_check(check_batches_replaced)
-    client = f"auditors/{len(record.intervals)}"
+    client = f"auditors/{len(record.observations)}"
     network.create_host(client)
     directory = network.get_path(node, "data")
     other_nodes = [other for other in network.replicas + network.gateways if other != node]
@@ -180,7 +191,14 @@ def check_rejoined_replica(injector: Injector, node: str, abandoned_chunks: dict
             batch = network.run_command("batch", batch_id, f"--replica={peer}")
             digests = (audit["settlement_digest"], batch["settlement_digest"])
             record.add_observation("Restore", f"the last digest of {subject}", *digests)
-    paths = [path for key, path in hash_files(directory, "**/*").items() if key in abandoned_chunks]
-    record.add_observation("Restore", f"the abandoned chunks that {node} stores", paths, [])
-    # A replica publishes a snapshot only if a majority has the same state.
-    network.wait_for_snapshots()
+    # Each is kept once, as evidence, in a file such as `history/000000000007.chunk.ID.rejected`.
+    actual = sorted(
+        (str(path.parent.relative_to(directory)), path.name.partition(".")[0], path.suffix, digest)
+        for path, digest in hash_files(directory, "**/*").items()
+        if digest in abandoned_chunks
+    )
+    expected = sorted(
+        ("history", f"{batch_id:012}", ".rejected", digest)
+        for digest, batch_id in abandoned_chunks.items()
+    )
+    record.add_observation("Restore", f"the abandoned chunks that {node} stores", actual, expected)

@@ -7,7 +7,7 @@ from pathlib import Path
 DESCRIPTION = "Run a network under load and faults, and check what its clients saw."
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(fault_names: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="tools/promise_check", description=DESCRIPTION, allow_abbrev=False
     )
@@ -24,6 +24,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
     parser.add_argument(
         "--recoveries", action="store_true", help="repeat losses of data for all of --duration"
+    )
+    parser.add_argument(
+        "--fault",
+        action="append",
+        default=[],
+        choices=fault_names,
+        metavar="NAME",
+        help="inject only this fault, and require no check of every promise; one of %(choices)s",
     )
     remote_group = parser.add_argument_group("replicas on other machines")
     mode_group = remote_group.add_mutually_exclusive_group()
@@ -51,6 +59,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--attach and --recoveries need a positive --duration")
     if arguments.attach and arguments.recoveries:
         parser.error("--recoveries needs control of the replicas, which --attach lacks")
+    if arguments.fault and (arguments.attach or arguments.recoveries):
+        parser.error("--fault excludes --attach and --recoveries")
     if shutil.which(arguments.executable.resolve()) is None:
         parser.error(f"{arguments.executable} is not an executable file")
     return arguments

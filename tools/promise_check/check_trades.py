@@ -46,6 +46,24 @@ def check_answers(history: History, report: Report) -> None:
                 )
 
 
+def check_rejected_trades(history: History, report: Report) -> None:
+    """The clients repeat a rejected trade until it is acknowledged, or else never again."""
+    answers = [
+        (trade, result)
+        for submission in history.record.submissions
+        if submission.results is not None
+        for trade, result in zip(submission.trades, submission.results, strict=True)
+    ]
+    rejected_terms = {get_terms(trade) for trade, result in answers if not result.is_acknowledged}
+    acknowledged_terms = {get_terms(trade) for trade, result in answers if result.is_acknowledged}
+    for trade in history.trades.values():
+        if (terms := get_terms(trade)) in rejected_terms:
+            is_acknowledged = terms in acknowledged_terms
+            report.check_rule(
+                "Rejections", "no trade that was only rejected", is_acknowledged, trade
+            )
+
+
 def check_accepted_trades(history: History, report: Report) -> None:
     check = report.check_rule
     for bic, member in history.members.items():

@@ -62,6 +62,7 @@ def check_record(record: Record) -> Report:
     history, report = History(record), Report()
     for check in (
         check_trades.check_answers,
+        check_trades.check_rejected_trades,
         check_trades.check_accepted_trades,
         check_trades.check_suspensions,
         check_trades.check_holds,

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .network import get_node_id
 from .recorder import Recorder
+from .workload import Workload
 
 
 def list_links_between(first: list[str], second: list[str]) -> list[tuple[str, str]]:
@@ -23,6 +24,10 @@ class Injector:
 
     def sleep_randomly(self) -> None:
         time.sleep(self.generator.uniform(1.0, 2.5))
+
+    def create_workload(self, name: str) -> Workload:
+        """Return a workload whose trade ids no other has."""
+        return Workload(self.recorder, 0, f"{name}-{self.generator.getrandbits(32):x}")
 
     def flip_bit(self, path: Path) -> None:
         if content := bytearray(path.read_bytes()):

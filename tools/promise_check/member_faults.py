@@ -10,6 +10,7 @@ from local_network import check_equal
 
 from kairn import KairnError
 
+from .delay_faults import MEMBER_DELAY_FAULTS
 from .founding import (
     BROKER,
     DAILY_LIMIT_MEMBER,
@@ -22,7 +23,6 @@ from .founding import (
 from .injector import Fault, Injector
 from .record import CURRENCY, Suspension
 from .recorder import map_concurrently
-from .workload import Workload
 
 
 def ensure_active(injector: Injector, bic: str) -> None:
@@ -149,7 +149,7 @@ def skew_member_clock(injector: Injector) -> None:
 def crash_every_node(injector: Injector) -> None:
     """Trades that a node has queued must reach the ledger without another submission."""
     recorder, network = injector.recorder, injector.network
-    workload = Workload(recorder, 0, f"queued-{injector.generator.getrandbits(32):x}")
+    workload = injector.create_workload("queued")
     trades = [workload.build_trade(BROKER, DEALER) for _ in range(20)]
     client = recorder.get_client(BROKER)
     member_nodes = [node for bic in MEMBERS for node in list_member_nodes(bic)]
@@ -227,4 +227,4 @@ MEMBER_PROCESS_FAULTS: list[Fault] = [
     rotate_member_key,
     recover_member_key,
 ]
-MEMBER_FAULTS = [*MEMBER_PROCESS_FAULTS, skew_member_clock]
+MEMBER_FAULTS = [*MEMBER_PROCESS_FAULTS, *MEMBER_DELAY_FAULTS, skew_member_clock]

@@ -5,15 +5,13 @@ import time
 
 from local_network import check_equal
 
-from .founding import (
-    BROKER,
-    create_replica,
-)
+from .founding import BROKER
 from .injector import Fault, Injector, list_links_between
 from .network import get_node_id
 from .readers import read_statuses
 from .record import CURRENCY, is_date_rejection
 from .recorder import map_concurrently
+from .replica_changes import replace_replica
 
 
 def crash_leader_and_pause_follower(injector: Injector) -> None:
@@ -125,28 +123,6 @@ def overlap_replica_faults(injector: Injector) -> None:
 def slow_leader_link(injector: Injector) -> None:
     with injector.network.limit_bandwidth(injector.list_replicas()[0], 2):
         time.sleep(4)
-
-
-def replace_replica(injector: Injector) -> None:
-    network, old_node = injector.network, injector.list_replicas()[0]
-    new_id = max(map(get_node_id, network.replicas)) + 1
-    new_node = f"replicas/{new_id}"
-    network.crash_nodes(old_node)
-    address = network.create_host(new_node)
-    public_key = create_replica(network, new_node, address)
-    options = (f"--id={new_id}", f"--public-key={public_key}", f"--address={address}")
-    network.run_operator_command("replace-replica", get_node_id(old_node), *options)
-    network.run_operator_command("export-network", "exported.toml")
-    (network.directory / "exported.toml").replace(network.directory / "network/network.toml")
-    network.replicas = [new_node if node == old_node else node for node in network.replicas]
-    network.start_nodes(new_node)
-    network.wait_for_all_replicas()
-
-    def check_voters() -> None:
-        voters = {frozenset(status["voters"]) for status in network.list_statuses()}
-        check_equal("voters", voters, {frozenset(map(get_node_id, network.replicas))})
-
-    network.wait_for_check(check_voters)
 
 
 def isolate_minority(injector: Injector) -> None:

@@ -7,6 +7,7 @@ PROMISES = {
     "ExactlyOnce": "A trade is accepted once, is in one batch at a time, and ends once.",
     "Outbox": "A queued trade reaches the ledger after a crash, without another submission.",
     "Rejections": "A trade, hold or cancellation is rejected only for a documented reason.",
+    "Quotas": "A quota delays only the new trades that exceed it, and no conflict's hold.",
     "Agreements": "No trade binds a member without its agreement.",
     "Suspension": "No trade of a suspended member is accepted or settles.",
     "FrozenPositions": "Positions are the net of the batch, sum to zero, and never change.",
@@ -30,6 +31,7 @@ PROMISES = {
     "MinorityRefusal": "Replicas without a majority acknowledge, settle and serve nothing.",
     "Clocks": "No minority of wrong clocks moves the schedule.",
     "History": "Every replica has every batch, after damage and repairs in turn.",
+    "ReplicaChanges": "After any permitted change of replicas, a minority's crash stops nothing.",
     "Restore": "A restore keeps what preceded the backup, pauses, and stops running member nodes.",
     "Audit": "The audit and the statements verify, with the totals that the clients saw.",
 }

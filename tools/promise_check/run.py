@@ -25,6 +25,7 @@ from .abandoned_disks import return_replicas_after_restore
 from .arguments import parse_arguments
 from .checker import check_record
 from .control_faults import compute_wrong_result, crash_leaders_at_freeze
+from .delay_faults import delay_reinstatement
 from .founding import (
     MEMBERS,
     create_genesis,
@@ -44,12 +45,14 @@ from .member_faults import (
     rotate_member_key,
 )
 from .network import RoutedNetwork
+from .quota_faults import reach_pair_quota
 from .recorder import Recorder, map_concurrently
 from .recovery import (
     lose_majority_after_deposing_leader,
     lose_majority_of_disks,
     restore_backup,
 )
+from .replica_changes import replace_replica, replace_replicas_during_pause
 from .replica_faults import (
     REPLICA_FAULTS,
     crash_all_replicas,
@@ -57,14 +60,17 @@ from .replica_faults import (
     erase_replica_disks,
     isolate_minority,
     overlap_replica_faults,
-    replace_replica,
 )
+from .report import Report
 from .workload import Workload, end_shortages, list_steps, open_account
 
 # Each sequence has the longest delay before one of its faults, so that all last about equally long.
 FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 3.0), (GATEWAY_FAULTS, 8.0))
 # Each starts as soon as the runbook of the one before has ended.
 CONSECUTIVE_FAULTS: list[Fault] = [
+    delay_reinstatement,
+    reach_pair_quota,
+    replace_replicas_during_pause,
     replace_replica,
     restore_backup,
     lose_majority_after_deposing_leader,
@@ -89,6 +95,11 @@ FAULTS_AFTER_RECOVERY: list[Fault] = [
     promote_both_nodes,
     rotate_member_key,
 ]
+FAULTS_BY_NAME = {
+    fault.__name__: fault
+    for faults in (REPLICA_FAULTS, MEMBER_FAULTS, GATEWAY_FAULTS, CONSECUTIVE_FAULTS, DATA_LOSSES)
+    for fault in faults
+}
 
 
 class Run:
@@ -108,6 +119,9 @@ class Run:
         """Return the error that ended the run early, if any."""
         self._start_thread(self._run_phases)
         return self._results.get()
+
+    def list_untested_promises(self, report: Report) -> tuple[str, ...]:
+        return self.untested_promises
 
     def _start_thread(self, function: Callable[[], None]) -> threading.Thread:
         def report_failure() -> None:
@@ -221,6 +235,8 @@ class Run:
 class RecoveryRun(Run):
     """Alternates a loss of data with another fault, to repeat the races of a recovery."""
 
+    untested_promises = ("Quotas", "ReplicaChanges")
+
     def _inject_faults_until(self, deadline: float) -> None:
         injector = Injector(self.recorder, self._fork_generator())
         # Some promises are checked only during these.
@@ -230,10 +246,27 @@ class RecoveryRun(Run):
             self._inject_faults(injector, faults, 0)
 
 
+class SelectiveRun(Run):
+    """Injects only the faults of `--fault`, one at a time."""
+
+    def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
+        super().__init__(recorder, arguments)
+        self._faults = [FAULTS_BY_NAME[name] for name in arguments.fault]
+
+    def _inject_faults_until(self, deadline: float) -> None:
+        injector = Injector(self.recorder, self._fork_generator())
+        self._inject_faults(injector, self._faults, 0)
+        while time.monotonic() < deadline:
+            self._inject_faults(injector, self._faults, 0)
+
+    def list_untested_promises(self, report: Report) -> tuple[str, ...]:
+        return tuple(name for name, check_count in report.check_counts.items() if not check_count)
+
+
 class RemoteRun(Run):
     """Runs only the members and the gateways. Others run the replicas, and inject their faults."""
 
-    untested_promises = ("MinorityRefusal", "Outbox")
+    untested_promises = ("MinorityRefusal", "Outbox", "Quotas", "ReplicaChanges")
 
     def __init__(self, recorder: Recorder, arguments: argparse.Namespace) -> None:
         super().__init__(recorder, arguments)
@@ -258,7 +291,7 @@ class RemoteRun(Run):
 
 
 def main() -> int:
-    arguments = parse_arguments()
+    arguments = parse_arguments(sorted(FAULTS_BY_NAME))
     if arguments.create:
         arguments.create.mkdir(parents=True)
         network = RoutedNetwork(arguments.create.resolve(), arguments.executable.resolve())
@@ -272,7 +305,7 @@ def main() -> int:
     executable = Path(shutil.copy(arguments.executable, directory / "kairn"))
     recorder = Recorder(RoutedNetwork(directory, executable))
     run_class = RemoteRun if arguments.attach else RecoveryRun if arguments.recoveries else Run
-    run = run_class(recorder, arguments)
+    run = (SelectiveRun if arguments.fault else run_class)(recorder, arguments)
     error = run.record_history()
     if error:
         traceback.print_exception(error)
@@ -282,7 +315,7 @@ def main() -> int:
         recorder.network.kill_nodes()
         recorder.print_step("checking the record")
         report = check_record(recorder.record)
-        report.omit_promises(run.untested_promises)
+        report.omit_promises(run.list_untested_promises(report))
         print(report.format_table())
         has_passed = report.has_passed()
     if has_passed and not arguments.keep:

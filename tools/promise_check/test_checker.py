@@ -138,7 +138,8 @@ def build_record():
         ],
         suspensions=[Suspension("A", range(3, 4))],
         observations=[
-            Observation(name, "", True, True) for name in ("History", "Restore", "Outbox")
+            Observation(name, "", True, True)
+            for name in ("History", "Restore", "Outbox", "Quotas", "ReplicaChanges")
         ],
         supplies={"EUR": 93, "X": 9},
         movements=[("A", "EUR", 100), ("A", "EUR", -7), ("B", "X", 9)],
@@ -197,13 +198,21 @@ def add_interval(*fields):
 HALF_PAYMENT = Movement(1, "transfer", "EUR", "B", -5)
 
 
-# By the rule that must fail.
+def reject_every_submission(record):
+    """The first trade is rejected for a suspension that did exist, and settles anyway."""
+    rejection = TradeResult("SETTLED", "rejected", None, None, "the buyer is suspended")
+    for submission in record.submissions[:2]:
+        submission.results[0] = rejection
+    record.intervals.append(Interval("suspension", 1, 4))
+
+
 def add_revocation(record, amount):
     """After batch 2, the undrawn cap is 1."""
     revocation = Command("A", "revoke", "revocation", "EUR", start=22, end=23, value=amount)
     record.commands.append(replace(revocation, outcome="applied"))
 
 
+# By the rule that must fail.
 CORRUPTIONS = {
     "a stored trade": change_duplicate_result(batch_id=2),
     "wrong clocks": change_duplicate_result(status="rejected", reason="outside the window"),
@@ -215,6 +224,7 @@ CORRUPTIONS = {
     "a final trade": change_command(
         "hold", subject="LOST", outcome="rejected", error="is not an unsettled trade of the signer"
     ),
+    "no trade that was only rejected": reject_every_submission,
     "no new trade": change_accepted_trade(batch_id=3),
     "no settled trade": change_item("suspensions", 0, batch_ids=range(2, 4)),
     "the sum of the balances": lambda record: record.supplies.update(X=10),
