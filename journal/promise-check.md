@@ -11,11 +11,11 @@ earlier releases appeared when runbooks followed each other quickly, on real pro
 with the documented commands, and uses only the command line and the Python client.
 
 ```sh
-python3 tools/promise_check target/release/kairn --seed 1    # about 5 minutes; --duration SECONDS repeats the faults
+python3 tools/promise_check target/release/kairn --seed 1    # about 10 minutes; --duration SECONDS repeats the faults
 python3 tools/promise_check target/release/kairn --seed 1 --recoveries --duration 300 --rate 600    # one loss of data after another
 ```
 
-It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the 29 promises. A promise without any check fails the run.
+It needs Linux namespaces, `ip`, `tc`, libfaketime and the Python client. `report.py` lists the 31 promises. A promise without any check fails the run.
 `test_checker.py` corrupts a correct record once for each rule. The seed fixes the load and the order of faults, but not their timing.
 
 - **Network.** 5 replicas and 2 gateways, each in a network namespace; 7 members, of which 3 have a standby; batches of one second.
@@ -216,10 +216,40 @@ during a one-way partition and during a full one. Unsynced writes were dropped e
 
 ## Not covered
 
-Dishonest nodes, delayed commands, earlier rules, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
+Dishonest nodes, delayed deposits, earlier rules, the peak rate, the work of exclusion, agreement limits, one trade id for two unrelated pairs, full disks, and a power loss of a member's machine.
 [The upgrade](upgrade.md) has its own script. Signatures are checked only by `kairn audit` and `kairn verify`.
 
 ## The check of the release
 
 On ccafec0, the last commit that changes product code, one full run and one with `--recoveries` found no violation. The rehearsals of the upgrade from 0.4.0 and of the runbooks passed too, as did
 `kairn bench --batches 12 --faults all` without and with gateways. All ran on one host with a tmpfs. Power loss on separate machines was last checked on an earlier commit.
+
+## The faults that 0.5.0 lacked
+
+The check passed on 0.5.0, and testers then found over 70 bugs in that release. Three kinds of fault found many of them, and the check had none of the three.
+[Testing](../docs/testing.md#a-second-checker) describes each.
+
+```sh
+python3 tools/promise_check KAIRN --rate 600 --fault delay_funding_resume --fault delay_bulk_release --fault delay_rejected_trade \
+    --fault delay_reinstatement --fault reach_pair_quota --fault replace_replicas_during_pause
+```
+
+The machine's load average was 100 to 270. No other rule was violated in any of these runs.
+
+| fault | 0.5.0 (0143891), two runs | bug | 4ca0332 |
+|---|---|---|---|
+| `delay_funding_resume` | The delayed request got 200. FundingStop: 5 and 4 batches debited the member. | F22 | 409 `superseded`; passed |
+| `delay_bulk_release` | 200. Holds: the trade settled over 1.7 s before its release, in both. | F23 | 409 `superseded`; passed |
+| `delay_rejected_trade` | 200 `accepted`. Rejections: a trade that was only rejected is in the history, in both. | K3 | 409 `stale_order_token`; passed |
+| `delay_reinstatement` | Suspension: a trade was accepted in 1 and 0 of 8 trials. With 12 trials and this fault alone, in 2. | F21 | passed |
+| `reach_pair_quota` | Quotas: neither the trade with another member nor the conflicting row had an answer in 20 s, in both. | F34, F33 | passed |
+| `replace_replicas_during_pause` | Both replacements were permitted. ReplicaChanges: nothing settled for 40 s with four of five replicas, in both. | F2 | Both were refused, and the first was forced; passed |
+
+`delay_reinstatement` can miss the bug, because 0.5.0 drew a random sequence, so the delayed command was not always the higher. On a network without load it applied in 3 of 10 trials.
+Its first proxy searched for the number of socket reads that precede the command. That number varies, and the search found 3 commands in 90 s. The proxy now
+recognises the command by the length of its TLS record, and a trial counts only with exit code 3.
+
+On 0.5.0 the conflicting row also waits behind the refused ones, so that violation does not tell F33 from F34.
+
+One full run of 4ca0332 (`--seed 1 --rate 1000`, 323,845 settled trades) had the members' delays among the overlapping faults. Its only violation was
+[F138](bug-F138-one-recovery-begins-two-epochs.md), which none of the new faults caused.

@@ -15,8 +15,8 @@ from .proxies import HttpDelayProxy, TlsDelayProxy
 from .record import Submission, is_suspension_rejection
 from .recorder import REQUEST_TIMEOUT_SECONDS
 
-# Without an order among the operator's commands, a delayed one would apply in half of the trials.
-OPERATOR_TRIAL_COUNT = 8
+# Without an order among the operator's commands, a delayed one applies in about a third of trials.
+OPERATOR_TRIAL_COUNT = 12
 UNKNOWN_OUTCOME_EXIT_CODE = 3
 # The signed `reinstate` takes about 110 bytes. Queries take less, and the first headers more.
 # A trial counts only if its exit code shows that the command was in transit.

@@ -14,7 +14,7 @@ from local_network import TIMEOUT_SECONDS
 RECEIVE_BYTES = 1 << 16
 TLS_HEADER_BYTES = 5
 # A replica cancels a call whose connection closes before the command has entered its log.
-LINGER_SECONDS = 0.3
+LINGER_SECONDS = 0.5
 
 
 def start_daemon(function: Callable[[], None]) -> None:
