@@ -203,6 +203,11 @@ fn remove_abandoned_answers(records: &[Record]) -> Cow<'_, [Record]> {
             *answer = Err("the answer is of an abandoned history".to_owned());
             true
         }
+        Exchange::Command { member: Some(member), key: None, command, outcome } => {
+            let (member, command, outcome) = (*member, command.clone(), outcome.clone());
+            record.exchange = Exchange::UncertainCommand { member, command, outcome };
+            true
+        }
         other => matches!(other, Exchange::FundingDecision { .. } | Exchange::FundingSwitch { .. }),
     });
     records.into()

@@ -19,6 +19,8 @@ const ACK_LATENCY: LatencyNames = ["ack_p50_ms", "ack_p99_ms", "ack_max_ms"];
 struct Requests<'a> {
     /// For each encoded command and outcome: the times answered, less the times recorded.
     surpluses: BTreeMap<Vec<u8>, (i64, &'a Command)>,
+    /// For the same keys: the answers that a restore may or may not have abandoned.
+    uncertain_counts: BTreeMap<Vec<u8>, i64>,
     outcomes_by_key: HashMap<&'a str, &'a Outcome>,
     deposits: Vec<AssetAmount>,
     decisions: HashSet<(BatchId, u128)>,
@@ -210,6 +212,11 @@ impl Checker<'_> {
                         ),
                     }
                 }
+                Exchange::UncertainCommand { member, command, outcome } => {
+                    verdict.add_count("uncertain_commands", 1);
+                    let counts = &mut requests.entry(*member).or_default().uncertain_counts;
+                    *counts.entry(encode(&(command, outcome))).or_default() += 1;
+                }
                 Exchange::Command { command: Command::Deposit(rows), .. } => deposits.extend(rows),
                 Exchange::Command { command: Command::DepositOnce(rows), .. } => {
                     for row in rows {
@@ -285,11 +292,12 @@ impl<'a> Requests<'a> {
                 _ => self.count_command(command, outcome, -1),
             }
         }
-        for (surplus, command) in self.surpluses.into_values() {
+        for (encoded, (surplus, command)) in self.surpluses {
+            let uncertain_count = self.uncertain_counts.get(&encoded).copied().unwrap_or(0);
             check!(
                 verdict,
                 CommandsOnce,
-                surplus == 0 || is_lost && surplus < 0,
+                (-uncertain_count..=0).contains(&surplus) || is_lost && surplus < 0,
                 "answers less records is {surplus} for {command:?}"
             );
         }

@@ -4,13 +4,17 @@ use std::{cell::Cell, convert::Infallible, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use kairn_client::Client;
+use kairn_client::{Client, ClientError};
 use kairn_protocol::{BatchId, MemberId};
 
 use super::{Fault, context::format_replicas, schedule::HISTORY_READ_BATCHES};
+use crate::clock::{Poller, sleep_ms};
 
 /// The first members, of which one is a workload's dealer, read beside the auditor.
 const READER_COUNT: usize = 4;
+/// How much longer than planned the reads may go on without any statement.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL_MS: u64 = 100;
 
 pub async fn read_old_history(fault: &Fault<'_>) -> Result<String> {
     let (mut replicas, counts) = (fault.shuffle_replicas(true).await?, ReadCounts::default());
@@ -21,13 +25,30 @@ pub async fn read_old_history(fault: &Fault<'_>) -> Result<String> {
         let members = fault.group.members.iter().take(READER_COUNT);
         let members = members.map(|it| (it.id, it.endpoint.create_client().with_replica(*replica)));
         let auditor = fault.monitor.endpoint.create_client().with_replica(*replica);
-        read_history(auditor, members.collect(), &counts)
+        read_history_with_retries(auditor, members.collect(), &counts)
     });
     let duration = Duration::from_millis(HISTORY_READ_BATCHES * fault.get_batch_interval_ms());
-    tokio::time::timeout(duration, try_join_all(reads)).await.ok().transpose()?;
+    let start = tokio::time::Instant::now();
+    let wait_for_end = async {
+        tokio::time::sleep(duration).await;
+        let poller = Poller::new("a statement has been read", READ_TIMEOUT);
+        while counts.statement_count.get() == 0 {
+            poller.wait_for_retry().await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        biased;
+        Err(error) = try_join_all(reads) => return Err(error),
+        result = wait_for_end => result?,
+    }
+    let (duration, retry_count) = (start.elapsed(), counts.retry_count.get());
     let (megabytes, count) = (counts.byte_count.get() / 1_000_000, counts.statement_count.get());
     let replicas = format_replicas(&replicas);
-    Ok(format!("{replicas} served {megabytes} MB of events and {count} statements in {duration:?}"))
+    Ok(format!(
+        "{replicas} served {megabytes} MB of events and {count} statements in {duration:.1?}, \
+         with {retry_count} retries"
+    ))
 }
 
 /// The amounts that have been read.
@@ -35,6 +56,23 @@ pub async fn read_old_history(fault: &Fault<'_>) -> Result<String> {
 struct ReadCounts {
     byte_count: Cell<usize>,
     statement_count: Cell<usize>,
+    retry_count: Cell<usize>,
+}
+
+/// A client of one replica makes one attempt, which fails during any election.
+async fn read_history_with_retries(
+    auditor: Client,
+    members: Vec<(MemberId, Client)>,
+    counts: &ReadCounts,
+) -> Result<Infallible> {
+    loop {
+        let Err(error) = read_history(&auditor, &members, counts).await;
+        if !matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. })) {
+            return Err(error);
+        }
+        counts.retry_count.update(|count| count + 1);
+        sleep_ms(RETRY_INTERVAL_MS).await;
+    }
 }
 
 /// Returns the settled batches, oldest first.
@@ -45,13 +83,13 @@ async fn list_settled_batches(client: &Client) -> Result<impl Iterator<Item = Ba
 /// The auditor downloads every batch, as an audit does. Each of `members` asks for its statements,
 /// and reads its stream from the start. All repeat until the future is dropped.
 async fn read_history(
-    auditor: Client,
-    members: Vec<(MemberId, Client)>,
+    auditor: &Client,
+    members: &[(MemberId, Client)],
     counts: &ReadCounts,
 ) -> Result<Infallible> {
     let download_batches = async {
         loop {
-            for batch_id in list_settled_batches(&auditor).await? {
+            for batch_id in list_settled_batches(auditor).await? {
                 let streams = auditor.read_history(batch_id).await?;
                 let streams =
                     streams.with_context(|| format!("batch {batch_id} has no history"))?;

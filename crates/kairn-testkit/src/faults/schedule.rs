@@ -21,6 +21,7 @@ const HIGH_RATE: u64 = 200_000;
 impl Cluster<'_> {
     /// Returns once the fault has been injected and repaired.
     pub async fn inject_fault(&self, kind: FaultKind, is_overlapping: bool) -> Result<()> {
+        self.authorities.may_be_restored.update(|it| it || kind == FaultKind::Restore);
         let fault = Fault { cluster: self, kind, is_overlapping, record: None.into() };
         if !is_overlapping {
             self.monitor.update_usage().await;

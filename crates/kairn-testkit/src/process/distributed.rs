@@ -201,7 +201,6 @@ async fn play_members(
     let actions = Actions::new(&group, None);
     let play_actions = async {
         let Some(actions) = &actions else { return Ok(()) };
-        actions.grant_opening_caps().await?;
         // A member may read only its own trades. One reader is enough, however many machines there are.
         let read_trades = async {
             let dealer = group.members.iter().find(|member| member.id == DEALER)?;

@@ -83,6 +83,9 @@ pub enum Exchange {
     /// The last record: every replica has been read through `batch_id`. With `is_drained`, every
     /// shortage had ended in time for every trade to settle.
     Finished { batch_id: BatchId, is_drained: bool },
+    /// The checker's form of a `Command` without a key that was answered between the start of a backup
+    /// and its restore. No repeat can show whether the backup has it.
+    UncertainCommand { member: MemberId, command: Command, outcome: Outcome },
 }
 
 /// A record holds this instead of a large value that the replicas also store.

@@ -14,7 +14,7 @@ pub use cluster::Cluster;
 pub use evidence::{AuditMode, RunResult, check_run};
 use futures::{
     FutureExt,
-    future::{try_join_all, try_join3},
+    future::{try_join_all, try_join4},
 };
 use kairn_protocol::{BatchId, StreamId};
 pub use monitor::{ReplicaMonitor, fetch_current_status, wait_for_replicas};
@@ -149,13 +149,12 @@ impl Cluster<'_> {
     ) -> Result<RunResult> {
         let Self { group, monitor, options, .. } = self;
         let (plan, actions) = (&group.plan, Actions::new(group, Some(&self.authorities)));
-        let actions_and_faults = async {
-            let Some(actions) = &actions else { return faults.await };
-            actions.grant_opening_caps().await?;
-            futures::try_join!(actions.play_actions(group.get_clock()), faults).map(drop)
+        let play_actions = async {
+            let Some(actions) = &actions else { return Ok(()) };
+            actions.play_actions(group.get_clock()).await
         };
         let events = play_events(group, &self.authorities, &monitor.client);
-        let load = try_join3(events, group.play_trades(), actions_and_faults);
+        let load = try_join4(events, group.play_trades(), play_actions, faults);
         let load_duration = Duration::from_millis(plan.compute_load_duration_ms());
         let timeout = options.phase_timeout.map(|timeout| load_duration + timeout);
         let (last_event_batch, ..) = limit_time("the load and its faults", timeout, load).await?;

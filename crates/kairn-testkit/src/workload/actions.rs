@@ -60,21 +60,15 @@ impl<'a> Actions<'a> {
         Some(Self { workload, group, authorities, random, sent, last_serial })
     }
 
-    /// It must precede a backup. The probe member's command has no idempotency key, so after a restore
-    /// nobody could tell whether to repeat it.
-    pub async fn grant_opening_caps(&self) -> Result<()> {
+    /// Sends random commands and probes for as long as the plan has trades, and waits for all answers.
+    pub async fn play_actions(&self, clock: RunClock) -> Result<()> {
         try_join_all(self.group.members.iter().map(async |member| {
             if self.workload.get_profile(member.id).funding == FundingStyle::StandingCap {
                 self.grant_ample_caps(member, member.direct_client.is_some()).await?;
             }
             anyhow::Ok(())
         }))
-        .await
-        .map(drop)
-    }
-
-    /// Sends random commands and probes for as long as the plan has trades, and waits for all answers.
-    pub async fn play_actions(&self, clock: RunClock) -> Result<()> {
+        .await?;
         clock.sleep_until(0).await;
         let traders = Vec::from_iter(self.group.iter_traders());
         let duration = Duration::from_millis(self.group.plan.compute_load_duration_ms());

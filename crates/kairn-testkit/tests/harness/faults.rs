@@ -91,6 +91,9 @@ fn each_fault_of_the_process_driver_runs_alone_in_the_simulation() {
                 .unwrap_or_else(|error| panic!("{kind}, {gateway_count} gateways: {error:#}"))
                 .report;
             assert_eq!((report.faults[0].kind, report.failures), (kind, Vec::new()));
+            // Simulated replicas are never short of CPU time, so they must answer every read.
+            let detail = &report.faults[0].detail;
+            assert!(kind != FaultKind::HistoryReads || detail.ends_with(" 0 retries"), "{detail}");
         }
     }
 }
@@ -144,8 +147,35 @@ fn stopping_each_follower_in_turn_barely_delays_acknowledgements() {
     });
     // In simulated time, so this bounds round trips and timeouts, not speed.
     assert!(result.report.ack_ms.p99 <= 50.0, "{}", result.report);
-    // This also covers the drain, in which a client without a node first queries its sequence.
+    // These also cover the drain.
+    assert!(result.verdict.counts["ack_p99_ms"] <= 50, "{}", result.verdict);
     assert!(result.verdict.counts["ack_max_ms"] <= 100, "{}", result.verdict);
+}
+
+#[test]
+fn backup_may_start_before_the_opening_caps_are_granted() {
+    for is_immediate in [true, false] {
+        let RunResult { mut records, evidence, verdict, .. } =
+            simulate(&build_settings(1, 6), async |cluster| match is_immediate {
+                true => cluster.inject_fault(FaultKind::Restore, true).await,
+                false => cluster.inject_in_turn(&[FaultKind::Restore]).await,
+            })
+            .unwrap();
+        assert!(verdict.list_violated().is_empty(), "{verdict}");
+        // The later backup has the opening caps. It counts as a slow one that began before them.
+        let is_keyless_cap = |it: &&Record| {
+            matches!(
+                it.exchange,
+                Exchange::Command { key: None, command: Command::Authorise(_), .. }
+            )
+        };
+        let start_us = records.iter().find(is_keyless_cap).unwrap().end_us - 1;
+        let restore = records.iter_mut().find(|it| it.exchange == Exchange::Restored).unwrap();
+        restore.start_us = restore.start_us.min(start_us);
+        let verdict = check_records(&evidence.genesis, evidence.member_count, &records, 0).unwrap();
+        assert!(verdict.list_violated().is_empty(), "{verdict}");
+        assert!(verdict.counts.get("uncertain_commands") > Some(&0), "{verdict}");
+    }
 }
 
 #[test]

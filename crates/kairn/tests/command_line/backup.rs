@@ -121,6 +121,8 @@ pub fn start_restored_cluster(workspace: &mut Workspace) {
         allow_lost_majority(workspace, id);
         workspace.start_replica(id);
     }
+    // As the runbook says. Until then, a slow replica can begin a further history epoch.
+    workspace.wait_for_replicas(3);
 }
 
 #[test]
@@ -173,7 +175,6 @@ fn a_deposit_that_runs_across_a_restore_does_not_credit_the_new_owner_of_a_membe
         descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|path| path.ends_with("journal")))
     });
     start_restored_cluster(&mut workspace);
-    workspace.wait_for_replicas(3);
     admit_member(&workspace, bics[1]);
     journal.unlock().unwrap();
     let output = process.wait_with_output().unwrap();
@@ -211,7 +212,6 @@ fn a_repeated_deposit_follows_its_names_after_a_restore_reassigns_their_ids() {
         remove_data(&workspace, &format!("members/{bic}"));
     }
     start_restored_cluster(&mut workspace);
-    workspace.wait_for_replicas(3);
     for index in [1, 0] {
         register_names(&workspace, index);
     }

@@ -43,9 +43,19 @@ fn the_operator_maintains_the_directory_and_the_parameters() {
     let network = workspace.read_file("network/network.toml");
     workspace.write_file("other.toml", &network.replace("EUR", "USD"));
     let status = "status --network other.toml --key network/operator/key.pem";
-    workspace.expect_error(status, 1, "kairn-network-id");
+    expect_status_refusal(&workspace, status, "kairn-network-id");
     workspace.generate_key("stranger");
-    workspace.expect_error("status --as stranger", 1, "not admitted");
+    expect_status_refusal(&workspace, "status --as stranger", "not admitted");
+}
+
+/// `status` waits only 2 s for a replica, so the command is repeated until one has answered.
+fn expect_status_refusal(workspace: &Workspace, arguments: &str, expected: &str) {
+    wait_for_condition(&format!("{arguments}: no replica has answered"), || {
+        let message = workspace.expect_error(arguments, 1, "");
+        let is_refused = message.contains(expected);
+        assert!(is_refused || message.contains("No answer from replica 1, 2"), "{message}");
+        is_refused
+    });
 }
 
 #[test]

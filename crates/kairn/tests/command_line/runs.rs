@@ -192,19 +192,23 @@ fn check_member_faults(gateway_count: usize) {
 fn bench_reports_the_members_of_a_killed_follower_apart_from_the_others() {
     let arguments = "bench --rate 400 --members 32 --instruments 30 --batch-interval-ms 1000 \
                      --batches 6 --replicas 3 --faults kill";
-    let report = get_report(&Workspace::new(), arguments);
-    let fault = &report["faults"][0];
-    let detail = fault["detail"].as_str().unwrap();
-    assert!(detail.starts_with(&format!("replicas {} ", fault["struck_replicas"])), "{fault}");
-    let get_counts =
-        |key: &str| ["struck_members", "other_members"].map(|it| fault[it][key].as_u64().unwrap());
-    assert_eq!(get_counts("member_count").iter().sum::<u64>(), 32);
-    // Members leave a follower that lags, so on a busy host either group can be empty.
-    // `fault_record_separates_the_members_of_a_killed_follower_from_the_others` requires both.
-    let find_zeros = |key| get_counts(key).map(|count| count == 0);
-    for key in ["trade_count", "finality_count"] {
-        assert_eq!(find_zeros(key), find_zeros("member_count"), "{key} in {fault}");
-    }
+    let has_both_groups = |_| {
+        let report = get_report(&Workspace::new(), arguments);
+        let fault = &report["faults"][0];
+        let detail = fault["detail"].as_str().unwrap();
+        assert!(detail.starts_with(&format!("replicas {} ", fault["struck_replicas"])), "{fault}");
+        let get_counts = |key: &str| {
+            ["struck_members", "other_members"].map(|it| fault[it][key].as_u64().unwrap())
+        };
+        assert_eq!(get_counts("member_count").iter().sum::<u64>(), 32);
+        let find_zeros = |key| get_counts(key).map(|count| count == 0);
+        for key in ["trade_count", "finality_count"] {
+            assert_eq!(find_zeros(key), find_zeros("member_count"), "{key} in {fault}");
+        }
+        find_zeros("member_count") == [false; 2]
+    };
+    // Members leave a follower that lags, so on a busy host a run can have an empty group.
+    assert!((0..20).any(has_both_groups), "no run had members on both followers");
 }
 
 #[test]
