@@ -11,3 +11,4 @@ A model testing the fix of F83 found it. `status` reported no pause and epoch 0 
 **Cost.** None.
 
 **Test.** `rejoining_replica_ranks_below_a_follower_with_a_lower_term`.
+It fails [without the fix](restored-checks.md#tests-that-had-never-failed).

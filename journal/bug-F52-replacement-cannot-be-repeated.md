@@ -15,3 +15,4 @@ the table uses only the one that its own ledger does not have yet, in both direc
 **Cost.** None.
 
 **Tests.** `replacement_returns_once_the_old_key_is_revoked_and_can_be_repeated_after_each_step` and `key_that_was_added_again_has_only_its_newer_id`.
+The latter fails [without the fix](restored-checks.md#tests-that-had-never-failed).

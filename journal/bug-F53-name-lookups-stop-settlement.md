@@ -14,4 +14,5 @@ name servers down, no connection could be opened.
 
 **Cost.** While a name does not resolve, connections go to its last address, where the pinned key protects them.
 
-**Test.** `slow_name_has_one_lookup_whose_result_outlasts_its_callers`.
+**Tests.** `slow_name_has_one_lookup_whose_result_outlasts_its_callers` and `name_lookup_needs_no_thread_of_the_blocking_pool`.
+They fail [without the fix](restored-checks.md#tests-that-had-never-failed).

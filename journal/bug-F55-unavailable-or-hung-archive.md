@@ -14,3 +14,4 @@ Only the worker that lists and fills the archive calls it directly, and holds no
 **Cost.** One thread start for each read of an archived file. A start beside a hung archive takes 10 s longer.
 
 **Test.** `hung_archive_blocks_only_the_thread_that_moves_chunks`.
+It fails [without the fix](restored-checks.md#tests-that-had-never-failed).

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Tests.** `a_member_rotates_its_key_after_every_replica_of_its_network_file_has_stopped` in `crates/kairn/tests/command_line/keys.rs`. Case (b) has none; it was checked on real processes, with a delaying proxy.
+**Tests.** `a_member_rotates_its_key_after_every_replica_of_its_network_file_has_stopped` in `crates/kairn/tests/command_line/keys.rs`. Case (b) is `a_member_starts_although_its_key_is_replaced_after_it_has_looked_for_a_new_one`, which stops the search at a named pipe. It fails without the fix.

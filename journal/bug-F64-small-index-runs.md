@@ -13,3 +13,4 @@ A model testing stored data found it. A replica with the default was rebuilt fro
 **Cost.** That insertion waits while the date is rewritten: at most four million entries, unless 0.5.0 let it grow further. The default never rewrites.
 
 **Test.** `small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger`.
+It fails [without the fix](restored-checks.md#tests-that-had-never-failed).

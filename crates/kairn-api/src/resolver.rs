@@ -125,7 +125,9 @@ mod tests {
         assert_eq!(lookup_count.load(SeqCst), 1);
 
         // The next lookup hangs, and then fails.
-        assert_eq!(resolver.resolve("host:1").await.unwrap(), expected);
+        let result =
+            tokio::time::timeout(Duration::from_secs(60), resolver.resolve("host:1")).await;
+        assert_eq!(result.expect("the connection waited for the lookup").unwrap(), expected);
         drop(results);
         assert_eq!(resolver.resolve("host:1").await.unwrap(), expected);
         resolver.resolve("other:1").await.unwrap_err();

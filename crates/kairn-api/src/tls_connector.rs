@@ -97,3 +97,26 @@ fn convert_error(error: tonic::transport::Error) -> Status {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn name_lookup_needs_no_thread_of_the_blocking_pool() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_sender, receiver) = mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = format!("localhost:{}", listener.local_addr().unwrap().port());
+            let key = SecretKey::from_seed([1; 32]);
+            let config = Credentials::new(&key).create_client_config(key.public_key());
+            tokio::spawn(connect_tls(address, config));
+            let connection = tokio::time::timeout(Duration::from_secs(60), listener.accept()).await;
+            connection.expect("the lookup waited for the blocking pool").unwrap();
+        });
+    }
+}

@@ -3,7 +3,7 @@
 use std::{
     io,
     path::Path,
-    sync::{Arc, RwLock},
+    sync::{Arc, RwLock, mpsc},
     time::Duration,
 };
 
@@ -180,7 +180,16 @@ async fn hung_archive_blocks_only_the_thread_that_moves_chunks() {
     };
     wait_for_archive();
     std::thread::scope(|scope| {
-        let hang = gate.write().unwrap();
+        // The hang ends by itself, so that a caller without a timeout fails the test.
+        let ((hang, end_receiver), (start_sender, start_receiver)) =
+            (mpsc::channel::<()>(), mpsc::channel());
+        let gate = &gate;
+        scope.spawn(move || {
+            let _guard = gate.write().unwrap();
+            start_sender.send(()).unwrap();
+            end_receiver.recv_timeout(Duration::from_secs(120))
+        });
+        start_receiver.recv().unwrap();
         scope.spawn(|| handle.archive_chunks(BatchId(3)));
         assert!(handle.read(STREAMS[0], 0, 100).is_err());
         assert!(handle.check_archive().unwrap_err().to_string().contains("has not answered"));

@@ -356,7 +356,12 @@ async fn small_runs_are_rewritten_when_they_are_many_or_the_setting_is_larger() 
         let (earlier_checkpoint, keys) =
             (index.checkpoint(), [build_trade(5)].map(|it| (it.0, it.1)));
         let partial = index.get_reader().start_lookup(&keys).unwrap();
-        (1..60)
+        insert_trades(&mut index, 1000..2000).unwrap();
+        // There are few runs yet, so only the larger setting can have caused a rewrite.
+        publish_checkpoint(&store, index.checkpoint(), 2000).unwrap();
+        let file_count = store.get_latest().unwrap().index_files.len();
+        assert!(file_count <= max_file_count, "{file_count} files after one insertion");
+        (2..60)
             .for_each(|step| insert_trades(&mut index, step * 1000..step * 1000 + 1000).unwrap());
         check_contents(&index, 60_000).unwrap();
         assert_eq!(index.finish_lookup(&keys, partial).unwrap(), [Some(build_trade(5).2)]);

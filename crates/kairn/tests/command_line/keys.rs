@@ -1,6 +1,8 @@
 //! Rotation and recovery of keys.
 
-use std::fs;
+use std::{cell::OnceCell, fs, io::Write};
+
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 
 use crate::fixture::*;
 
@@ -142,6 +144,34 @@ fn a_member_rotates_its_key_after_every_replica_of_its_network_file_has_stopped(
     workspace.kill_node("replicas/3");
     workspace.wait_until(&format!("authorise EUR 1 --idempotency-key b --as {BUYER}"), |_| true);
     workspace.get_text(&format!("rotate-key --as {BUYER}"));
+}
+
+#[test]
+fn a_member_starts_although_its_key_is_replaced_after_it_has_looked_for_a_new_one() {
+    let mut workspace = Workspace::start_network();
+    let directory = format!("network/members/{BUYER}");
+    // The process waits at this pipe, in its search for the key of an interrupted rotation.
+    let candidate_path = workspace.get_path(&format!("{directory}/key.pem.next"));
+    mkfifoat(CWD, &candidate_path, Mode::RUSR | Mode::WUSR).unwrap();
+    workspace.start_node(&format!("members/{BUYER}"), "member");
+    let mut pipe = OnceCell::new();
+    wait_for_condition("the process has not opened key.pem.next", || {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        rustix::fs::open(&candidate_path, flags, Mode::empty()).is_ok_and(|it| pipe.set(it).is_ok())
+    });
+
+    workspace.get_text(&format!(
+        "key recover --recovery-key {directory}/recovery-key.pem --new-key new.pem"
+    ));
+    let new_key = workspace.read_file("new.pem");
+    fs::rename(workspace.get_path("new.pem"), &candidate_path).unwrap();
+    // That search finds an unregistered key, as it does while the rotation is in transit.
+    workspace.generate_key("unregistered");
+    let unregistered_key = workspace.read_file("network/unregistered/key.pem");
+    fs::File::from(pipe.take().unwrap()).write_all(unregistered_key.as_bytes()).unwrap();
+
+    workspace.wait_until(&format!("funding --as {BUYER}"), |it| it["node"]["is_ready"] == true);
+    assert_eq!(workspace.read_file(&format!("{directory}/key.pem")), new_key);
 }
 
 #[test]
