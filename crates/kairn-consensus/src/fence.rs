@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kairn_coordinator::{
-    generations::{Generation, GenerationVector, Generations},
+    generations::{Generation, GenerationVector, Generations, get_epoch},
     rejoin::compute_epoch,
 };
 use kairn_protocol::{ReplicaId, decode, encode};
@@ -37,6 +37,15 @@ impl Interceptor for EncodedVector {
         self.insert_header(request.metadata_mut());
         Ok(request)
     }
+}
+
+/// The generation that a caller gives for itself.
+pub(crate) struct Claim {
+    /// It is above the known one.
+    pub is_new: bool,
+    pub is_from_other_epoch: bool,
+    /// The caller's vector without its other entries.
+    pub own_entry: EncodedVector,
 }
 
 pub(crate) struct Fence {
@@ -77,16 +86,17 @@ impl Fence {
         self.state.lock().0.accept_floors(generation)
     }
 
-    /// Returns `vector` without the generation of `sender`, if that is above the known one.
-    pub fn remove_new_generation(
-        &self,
-        sender: ReplicaId,
-        vector: &EncodedVector,
-    ) -> Option<EncodedVector> {
-        let mut vector: GenerationVector = decode(&vector.0).ok()?;
-        let generation = vector.remove(&sender)?;
-        let is_new = self.state.lock().0.get_vector().get(&sender) < Some(&generation);
-        is_new.then(|| EncodedVector(encode(&vector).into()))
+    /// Returns what `vector`, of a call from `sender`, says of that process. Release 0.5.0 says nothing.
+    pub fn read_claim(&self, sender: ReplicaId, vector: &EncodedVector) -> Option<Claim> {
+        let vector: GenerationVector = decode(&vector.0).ok()?;
+        let (generation, epoch) = (*vector.get(&sender)?, compute_epoch(self.log.get_vote().term));
+        Some(Claim {
+            is_new: self.state.lock().0.get_vector().get(&sender) < Some(&generation),
+            is_from_other_epoch: get_epoch(&vector) != epoch,
+            own_entry: EncodedVector(
+                encode(&GenerationVector::from([(sender, generation)])).into(),
+            ),
+        })
     }
 
     /// Merges the `vector` of a message from `sender`. Fails if either process has been superseded.

@@ -22,7 +22,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::{
     error::FatalError,
     failover::{self, StreamWatch},
-    fence::EncodedVector,
+    fence::{Claim, EncodedVector},
     node::Node,
     output::SnapshotPoint,
     poll::{answer_poll, start_verification},
@@ -40,6 +40,8 @@ use crate::{
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
 /// Decoding can wait for the network, and these many appends wait at the same time.
 const MAX_DECODING_APPENDS: usize = 64;
+
+const UNVERIFIED_CALLER: &str = "the caller has not answered at its address";
 
 type Reply = Result<Response<Envelope>, Status>;
 
@@ -65,33 +67,54 @@ impl Service {
     }
 
     /// Authorises a call that a process makes before it has floors, and returns whether its generation
-    /// is known. A new one counts only once it answers at the replica's address. Otherwise a start on
-    /// a moved replica's old machine, which cannot serve, would stop the process that does.
-    fn authorize_rejoin<T>(&self, mut request: Request<T>) -> Result<(Call<T>, bool), Status> {
-        let node = self.get_node()?;
-        let caller = node.transport.authorize_caller(&Caller::from_request(&request)?.0)?;
-        let vector = EncodedVector::from_metadata(request.metadata());
-        let reduced = node.transport.fence.remove_new_generation(caller, &vector);
-        let reduced = reduced.filter(|_| node.transport.get_endpoint(caller).is_ok());
-        if let Some(vector) = &reduced {
-            vector.insert_header(request.metadata_mut());
-            start_verification(&node, caller);
-        }
-        Ok((self.authorize(request)?, reduced.is_none()))
+    /// is known. A new one counts only once it answers at the replica's address, and those that it gives
+    /// for other replicas never do. Otherwise a start on a moved replica's old machine, which cannot
+    /// serve, would stop the process that does.
+    fn authorize_rejoin<T>(&self, request: Request<T>) -> Result<(Call<T>, bool), Status> {
+        let mut call = self.identify_caller(request)?;
+        let claim = call.node.transport.fence.read_claim(call.caller, &call.generations);
+        let is_unverified = claim.as_ref().is_some_and(|claim| call.start_verification(claim));
+        call.generations =
+            claim.filter(|_| !is_unverified).map(|it| it.own_entry).unwrap_or_default();
+        Ok((call.check_generation()?, !is_unverified))
     }
 
+    /// Floors from another history epoch prove nothing here: the caller may be a restored copy on
+    /// another machine. So its generation too must answer at the replica's address.
     fn authorize<T>(&self, request: Request<T>) -> Result<Call<T>, Status> {
+        let call = self.identify_caller(request)?;
+        let claim = call.node.transport.fence.read_claim(call.caller, &call.generations);
+        if claim.is_some_and(|claim| claim.is_from_other_epoch && call.start_verification(&claim)) {
+            return Err(to_refusal(UNVERIFIED_CALLER));
+        }
+        call.check_generation()
+    }
+
+    fn identify_caller<T>(&self, request: Request<T>) -> Result<Call<T>, Status> {
         let node = self.get_node()?;
         let Caller(key) = Caller::from_request(&request)?;
         let caller = node.transport.authorize_caller(&key)?;
         let generations = EncodedVector::from_metadata(request.metadata());
-        node.transport.fence.check_message(caller, &generations.0)?;
-        node.transport.record_call(caller);
         Ok(Call { node, key, caller, generations, message: request.into_inner() })
     }
 }
 
 impl<T> Call<T> {
+    /// Polls the caller's address if `claim` is new, and returns whether that poll is pending.
+    fn start_verification(&self, claim: &Claim) -> bool {
+        let is_needed = claim.is_new && self.node.transport.get_endpoint(self.caller).is_ok();
+        if is_needed {
+            start_verification(&self.node, self.caller);
+        }
+        is_needed
+    }
+
+    fn check_generation(self) -> Result<Self, Status> {
+        self.node.transport.fence.check_message(self.caller, &self.generations.0)?;
+        self.node.transport.record_call(self.caller);
+        Ok(self)
+    }
+
     /// The caller may have been removed or superseded while Raft handled its request.
     fn reply<R>(&self, message: R) -> Result<Response<R>, Status> {
         let transport = &self.node.transport;
@@ -312,7 +335,7 @@ impl raft_server::Raft for Service {
 
     async fn get_floors(&self, request: Request<Envelope>) -> Reply {
         let (call, true) = self.authorize_rejoin(request)? else {
-            return Err(to_refusal("the caller has not answered at its address"));
+            return Err(to_refusal(UNVERIFIED_CALLER));
         };
         let raft = call.get_raft()?;
         if call.node.rejoin.lock().is_rejoined() {

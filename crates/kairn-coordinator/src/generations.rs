@@ -25,7 +25,7 @@ pub type GenerationVector = BTreeMap<ReplicaId, Generation>;
 /// No replica has this id. Its entry's number is the history epoch to which the vector belongs.
 const EPOCH_KEY: ReplicaId = ReplicaId(0);
 
-fn get_epoch(vector: &GenerationVector) -> u64 {
+pub fn get_epoch(vector: &GenerationVector) -> u64 {
     vector.get(&EPOCH_KEY).map_or(0, |entry| entry.number)
 }
 

@@ -80,6 +80,6 @@ pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaEr
         tokio::time::sleep(HEALTH_INTERVAL).await;
         let (mut peers, reports) = (node.peers.list_peers(), node.peers.list_health());
         peers.retain(|id| reports.iter().all(|report| report.status.replica != *id));
-        join_all(peers.into_iter().map(|id| node.peers.locate_replica(id))).await;
+        join_all(peers.into_iter().map(|id| node.peers.locate_replica(id, |_| true))).await;
     }
 }

@@ -160,6 +160,7 @@ pub(crate) async fn run_replica_with_console(
     )?;
 
     peers.update_directory(state.admission.directory());
+    peers.locate_rejoined_peers().await;
     let (broadcast, relay) = (Arc::new(BroadcastStore::new(core_count)), Relay::default());
     relay.update_directory(state.admission.directory());
     let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };

@@ -203,7 +203,9 @@ impl Cluster {
     }
 
     pub fn execute(&mut self, step: Step) {
-        if self.list_participants(step).is_some_and(|ids| !self.exchange_generations(ids)) {
+        let is_rejoin_call = matches!(step, Step::Poll { .. } | Step::RequestFloors { .. });
+        let participants = self.list_participants(step);
+        if participants.is_some_and(|ids| !self.exchange_generations(ids, is_rejoin_call)) {
             return;
         }
         match step {
@@ -259,8 +261,9 @@ impl Cluster {
         }
     }
 
-    /// Returns whether the request and its reply both pass the fence.
-    fn exchange_generations(&mut self, [caller, callee]: [usize; 2]) -> bool {
+    /// Returns whether the request and its reply both pass the fence. The request of a call of Rejoin
+    /// carries only the caller's own generation.
+    fn exchange_generations(&mut self, [caller, callee]: [usize; 2], is_rejoin_call: bool) -> bool {
         let mut is_accepted =
             !self.replicas[caller].is_stopped && !self.replicas[callee].is_stopped;
         for ids @ [sender_id, _] in [[caller, callee], [callee, caller]] {
@@ -272,7 +275,11 @@ impl Cluster {
                 return false;
             }
             let own_generation = known.get_own();
-            receiver.is_stopped = known.merge(to_replica_id(sender_id), sent.get_vector()).is_err();
+            let mut vector = sent.get_vector().clone();
+            if is_rejoin_call && sender_id == caller {
+                vector.retain(|id, _| *id == to_replica_id(caller));
+            }
+            receiver.is_stopped = known.merge(to_replica_id(sender_id), &vector).is_err();
             is_accepted &= !receiver.is_stopped
                 && known.is_current(to_replica_id(sender_id), sent.get_vector());
             if let Some(recovery) =
@@ -296,7 +303,8 @@ impl Cluster {
         }
         // Every process has exchanged messages with the others since it started.
         for caller in 0..self.replicas.len() {
-            self.iter_peers(caller).for_each(|peer| _ = self.exchange_generations([caller, peer]));
+            self.iter_peers(caller)
+                .for_each(|peer| _ = self.exchange_generations([caller, peer], true));
         }
         self.other_process = Some(Box::new((id, self.replicas[id].clone())));
         self.restart(id, disk);

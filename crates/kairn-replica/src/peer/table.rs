@@ -10,7 +10,9 @@ use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_api::{Channel, Connector, NetworkConfig};
 use kairn_consensus::{PeerEndpoint, Peers};
 use kairn_ledger::Directory;
-use kairn_protocol::{HistoryEpochId, PublicKey, ReplicaId, ReplicaInfo, decode, encode};
+use kairn_protocol::{
+    HistoryEpochId, PublicKey, ReplicaId, ReplicaInfo, ReplicaRole, decode, encode,
+};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tonic::Status;
@@ -21,6 +23,8 @@ use super::{
 };
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a start waits for an address that only the network file lists.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A channel, and the address to which it connects.
 type Connection = (String, Channel);
@@ -204,12 +208,22 @@ impl PeerTable {
             .collect()
     }
 
-    /// Changes to another address of replica `id` if the replica answers there. TLS pins its key.
-    pub async fn locate_replica(&self, id: ReplicaId) {
+    /// Changes to another address of each peer if a process that has rejoined answers there. The old
+    /// machine of a moved replica may answer too, and consensus would take it for the replica.
+    pub async fn locate_rejoined_peers(&self) {
+        let has_rejoined = |health: &PeerHealth| health.status.role != ReplicaRole::Rejoining;
+        let searches =
+            self.list_peers().into_iter().map(|id| self.locate_replica(id, has_rejoined));
+        tokio::time::timeout(SEARCH_TIMEOUT, future::join_all(searches)).await.ok();
+    }
+
+    /// Changes to another address of replica `id` if the replica answers there, with a health that
+    /// `is_acceptable`. TLS pins its key.
+    pub async fn locate_replica(&self, id: ReplicaId, is_acceptable: fn(&PeerHealth) -> bool) {
         let probe = async |PeerEndpoint { address, key }| {
             let channel = self.connector.create_channel(&address, key);
             let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;
-            (health.status.replica == id).then_some(address)
+            (health.status.replica == id && is_acceptable(&health)).then_some(address)
         };
         let probes: FuturesUnordered<_> =
             self.list_other_endpoints(id).into_iter().map(probe).collect();

@@ -14,3 +14,4 @@ mod index_records;
 mod overload;
 mod repair;
 mod replica_changes;
+mod second_processes;
