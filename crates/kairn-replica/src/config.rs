@@ -156,7 +156,7 @@ impl Validate for ReplicaConfig {
         if self.fault_injection.is_some() && !cfg!(feature = "fault-injection") {
             return Err("fault_injection is set, but this build has no test harness".to_owned());
         }
-        let tuning = &self.tuning;
+        let (tuning, consensus) = (&self.tuning, &self.consensus);
         let ranges = [
             ("id", self.id, 1..=u64::MAX),
             ("tuning.forward_interval_ms", tuning.forward_interval_ms, 0..=100),
@@ -174,6 +174,13 @@ impl Validate for ReplicaConfig {
             ),
             ("tuning.scrub_bytes_per_second", tuning.scrub_bytes_per_second, 64 << 10..=1 << 40),
             ("tuning.index_run_bits", tuning.index_run_bits.into(), 6..=20),
+            ("tuning.min_prefault_bytes", tuning.min_prefault_bytes, 0..=1 << 40),
+            ("consensus.election_timeout_ms", consensus.election_timeout_ms, 50..=600_000),
+            (
+                "consensus.heartbeat_interval_ms",
+                consensus.heartbeat_interval_ms,
+                1..=consensus.election_timeout_ms / 2,
+            ),
         ];
         match ranges.iter().find(|(_, value, range)| !range.contains(value)) {
             Some((name, value, range)) => {
@@ -199,5 +206,23 @@ mod tests {
         kairn_api::save_toml(&path, &ReplicaConfig::load(&path).unwrap()).unwrap();
         let written = std::fs::read_to_string(&path).unwrap();
         assert!(!written.contains("\nprefault") && !written.contains("majority"), "{written}");
+    }
+
+    #[test]
+    fn consensus_durations_out_of_range_are_refused() {
+        let largest = i64::MAX as u64;
+        for (heartbeat_interval_ms, election_timeout_ms, key) in [
+            (50, largest, "election_timeout_ms"),
+            (0, 0, "election_timeout_ms"),
+            (largest, 540, "heartbeat_interval_ms"),
+            (271, 540, "heartbeat_interval_ms"),
+            (0, 540, "heartbeat_interval_ms"),
+        ] {
+            let mut config = ReplicaConfig::new(1, "n", "k", "d", "127.0.0.1:7400");
+            config.consensus =
+                ConsensusTuning { heartbeat_interval_ms, election_timeout_ms, ..config.consensus };
+            let error = config.validate().unwrap_err();
+            assert!(error.starts_with(&format!("consensus.{key} is")), "{error}");
+        }
     }
 }
