@@ -14,3 +14,4 @@ or if a stage stood still behind a majority. It does so only if the other voters
 **Cost.** Such a fault lasts 5 to 11 s, or until a transfer times out. Beyond 1 MiB, unread log lines are dropped and counted.
 
 **Tests.** `stalled_leaders.rs` in the consensus tests, which also has a slow link and an idle leader, and `replica_serves_although_its_log_is_not_read`.
+On whole replicas, `leader_keeps_leading_through_a_minute_of_overload` and `leader_keeps_leading_through_a_close_of_half_a_minute` show that a healthy leader stays.

@@ -12,4 +12,13 @@ with an old disk, the network continues without that entry.
 **Why it is open.** With old disks on every holder the entry no longer exists, so no fix is possible; a member node that had the acknowledgement stops. A resumed process
 cannot know that it was resumed. Its peers narrow that case by what they remember of it ([rejoin](rejoin.md)), but a peer that never saw its later state cannot.
 
-**Test.** `test_trade_survives_old_disks_of_all_replicas` in `tests/known_issues`, which is expected to fail. The memory image has no test.
+Take three replicas, of which Q is cut off. In one execution P is paused, the leader dies, and P and Q must elect a successor (A4). In the other P runs on, commits an entry with the leader, and is then put back to the moment of that pause.
+P and Q have the same memory, disks and messages in both. These were considered, and none was built:
+
+- **Rejoin after each long silence.** A pause and one dead replica would then stop the network, as in [K7](bug-K7-restarted-majority-waits.md). The image also restores the clock that measures the silence.
+- **Comparing the clocks of P and Q.** It shows a pause, which both executions have, and a wrong clock looks the same.
+- **A generation id from the hypervisor.** It differs between the two, but only some platforms have one, a checkpoint of a container has none, and its notification races with the first vote.
+- **Committing only on every replica.** One slow replica would stop settlement.
+
+**Tests.** `test_trade_survives_old_disks_of_all_replicas` in `tests/known_issues`, and `replica_resumed_from_a_memory_image_does_not_vote_for_a_stale_log`, are expected to fail.
+The second gives a restarted replica the state of Rejoin that its image had.

@@ -6,6 +6,7 @@ use std::{
 
 use kairn_coordinator::rejoin::compute_epoch;
 use kairn_platform::{Environment, FileSystem, MemoryFileSystem};
+use kairn_protocol::ReplicaId;
 
 use super::cluster::*;
 use crate::{Consensus, FatalError, SnapshotPoint};
@@ -252,6 +253,33 @@ async fn process_stops_when_a_peer_has_seen_a_later_state_of_it() {
     answer_count.store(earlier_count, SeqCst);
     let error = tokio::time::timeout(Duration::from_secs(1), consensus.wait_for_fatal_error());
     assert!(matches!(error.await, Ok(crate::FatalError::RolledBack { .. })));
+}
+
+/// The image has the disk of its time, the floors of its start, and a running Raft.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K15")]
+async fn replica_resumed_from_a_memory_image_does_not_vote_for_a_stale_log() {
+    let mut cluster = Cluster::launch(3).await;
+    let leader = cluster.wait_for_leader().await;
+    let [resumed, stale] = cluster.list_followers(leader)[..] else { unreachable!() };
+    let floors = cluster.get_consensus(resumed).node.rejoin.lock().get_floors().unwrap();
+    let image = cluster.copy_disk(resumed);
+    cluster.set_isolated(stale, true);
+    cluster.write(3).await;
+    cluster.kill(leader).await;
+    cluster.replace_disk(resumed, image).await;
+    // The appends that the isolation holds back time out.
+    sleep_ms(11_000).await;
+    cluster.forget_history();
+    cluster.start(resumed).await;
+    let node = cluster.get_consensus(resumed).node.clone();
+    node.rejoin.lock().handle_floors(floors);
+    node.rejoin.lock().handle_flush(node.log.get_durable_log_id());
+    node.start_raft().await.unwrap();
+    cluster.network.heal();
+    sleep_ms(10_000).await;
+    let has_leader = cluster.get_status(stale).leader == Some(ReplicaId(stale));
+    assert!(!has_leader, "known issue K15: a log without the acknowledged entries was elected");
 }
 
 #[tokio::test(start_paused = true)]

@@ -289,3 +289,43 @@ async fn rolled_trades_count_against_the_limit_of_a_batch() {
     // Three batches can be in flight.
     assert!(unsettled_count <= 4 * 10 * GROUP_TRADES, "known issue K9: {unsettled_count} trades");
 }
+
+/// Returns a network whose replicas all have the same delay of `Settlement`, and its term.
+async fn start_with_shared_delay() -> (Fixture, Arc<AtomicU64>, u64) {
+    let mut fixture = Fixture::start().await;
+    let delay_ms = install_settlement_delay(&mut fixture, &[1, 2, 3, 4, 5].map(ReplicaId)).await;
+    let term = fixture.operator.get_status().await.unwrap().term;
+    (fixture, delay_ms, term)
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_keeps_leading_through_a_minute_of_overload() {
+    let (mut fixture, delay_ms, term) = start_with_shared_delay().await;
+    let start = tokio::time::Instant::now();
+    delay_ms.store(1_000, Relaxed);
+    // The smallest batches keep the flood waiting at the leader throughout.
+    let parameters =
+        Parameters { max_batch_trades: 1, ..fixture.cluster.config.genesis.parameters.clone() };
+    fixture.operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+    submit_flood(fixture.members[0].clone(), 70).await;
+    assert!(start.elapsed() > Duration::from_secs(60), "{:?}", start.elapsed());
+    assert_eq!(fixture.wait_for_status(ReplicaId(1), |it| it.is_serving).await.term, term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_keeps_leading_through_a_close_of_half_a_minute() {
+    let (mut fixture, delay_ms, term) = start_with_shared_delay().await;
+    revoke_standing_cap(&fixture).await;
+    let (leader, batch_id) =
+        (fixture.find_leader().await, fixture.purchase("short").await.batch_id());
+    // Member 0 does not answer its call, so the next entries are those that close the funding.
+    fixture.wait_for_status(leader, |it| it.pipeline.last_frozen == batch_id).await;
+    sleep_ms(50).await;
+    delay_ms.store(30_000, Relaxed);
+    fixture.wait_for_status(leader, |it| it.pipeline.last_closed == batch_id).await;
+    delay_ms.store(0, Relaxed);
+    sleep_ms(25_000).await;
+    assert!(fixture.get_status(leader).await.unwrap().pipeline.last_settled < batch_id);
+    let status = fixture.wait_for_status(leader, |it| it.pipeline.last_settled > batch_id).await;
+    assert_eq!(status.term, term);
+}
