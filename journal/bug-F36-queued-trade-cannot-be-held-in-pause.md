@@ -1,6 +1,6 @@
 # F36: a trade that is queued during a pause cannot be held
 
-Status: open
+Status: fixed
 
 **Found by** a model testing recovery.
 
@@ -11,12 +11,15 @@ Status: open
 **Fix.** The dates are fixed under rules 5, by `ReportDate` (F85). During a pause the leader no longer limits a batch by its cores, under any rules. After a restore, a queued trade is unmatched
 until its counterparty grants trust again, and needs its submitter's `funding resume` (K29).
 
-**Still open.** A trade beyond `max_batch_trades`, the pending quotas or the replicas' memory stays `queued`, and `hold` and `cancel` do not find it. The operator can raise the parameters during the pause, and the member can stop
-funding until it has held the trade.
+A trade beyond `max_batch_trades`, a quota or the replicas' memory still stays `queued`. Under rules 5, a hold or cancellation during a pause withdraws it (`api/queued_trades.rs`): the node moves its row into a group with
+the flag `adds_no_trade` ([F82](bug-F82-low-disk-refuses-conflict-and-match.md)), and the ledger rejects it. If the row was signed, a fence comes first. If it was accepted meanwhile, the instruction applies to the trade.
+An `Instruct` without trades then uses the request's key, so a repeat does not withdraw a later submission.
 
-**Rejected.** Accepting it would exceed a limit that protects the replicas' memory. A hold that waits for the acceptance races with the close of funding. The sound fix is to withdraw the row from the outbox, which must first prove that no
-signed copy can still apply. It was not attempted.
+**Rejected.** Accepting the trade would exceed a limit that protects the replicas' memory. Answering no funding call until a stored hold has applied: standing caps close funding without an answer.
+Removing the row only from the outbox: an old disk would send it again. A row that carries its hold would keep the trade, but needs a second kind of hold in the ledger, the auditor and the books, and a release for it.
 
-**Cost.** The first batch after a pause can be larger, and late.
+**Cost.** The first batch after a pause can be larger, and late. A withdrawn trade must be submitted again instead of released, and the counterparty can still submit it under a trusted agreement.
+If the node crashes before it has used the key, a repeat of the request finds no trade. Earlier rules withdraw nothing (K39).
 
-**Test.** `accepted_dates_follow_the_clocks_while_no_batch_freezes` (kairn-replica) and `only_max_count_limits_a_paused_batch` (kairn-coordinator). `a_trade_that_exceeds_a_paused_batch_can_be_held` (kairn) is expected to fail.
+**Test.** `accepted_dates_follow_the_clocks_while_no_batch_freezes` (kairn-replica), `only_max_count_limits_a_paused_batch` (kairn-coordinator), `a_trade_that_exceeds_a_paused_batch_can_be_held` (kairn), and in kairn-member
+`bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades`, `repeated_or_delayed_hold_does_not_withdraw_a_later_submission` and `withdrawn_trade_is_not_sent_again_from_an_old_outbox`.

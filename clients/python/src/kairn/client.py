@@ -396,8 +396,10 @@ class MemberClient:
 
     def hold_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
-    ) -> None:
-        self._instruct_trade("hold", trade_id, trade_date, idempotency_key)
+    ) -> bool:
+        """Hold a trade. Return True if it was queued during a pause, and is withdrawn instead."""
+        result = self._instruct_trade("hold", trade_id, trade_date, idempotency_key)
+        return bool(result.get("is_withdrawn"))
 
     def release_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
@@ -439,6 +441,7 @@ class MemberClient:
             sum(report.cancelled_count for report in reports),
             sum(report.failed_count for report in reports),
             [failure for report in reports for failure in report.failures],
+            sum(report.withdrawn_count for report in reports),
         )
 
     def instruct_counterparty_trades(

@@ -344,6 +344,7 @@ impl ApiClient {
                 self.send_ordered_write(&write, &mut order_token).await?.json().await?;
             total.applied_count += report.applied_count;
             total.cancelled_count += report.cancelled_count;
+            total.withdrawn_count += report.withdrawn_count;
             total.failed_count += report.failed_count;
             total.failures.extend(report.failures);
             request.trades = remaining.filter(|trades| !trades.is_empty());

@@ -19,8 +19,9 @@ use super::{
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
+    trade_references::withdraw_listed_trade,
     trades::find_trade,
-    types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, U64},
+    types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, TradeReference, U64},
 };
 use crate::{
     Books, MemberError, MemberNode,
@@ -67,6 +68,13 @@ pub(super) async fn execute_command(
         Receipt::Cancellation { is_complete } => {
             CommandResult { is_cancellation_complete: Some(is_complete), ..Default::default() }
         }
+        // See `withdraw_queued_trade`.
+        Receipt::Instructions(_) => CommandResult {
+            is_withdrawn: true,
+            is_cancellation_complete: matches!(request, CommandRequest::Cancel { .. })
+                .then_some(true),
+            ..Default::default()
+        },
         _ => CommandResult::default(),
     }))
 }
@@ -136,7 +144,10 @@ async fn execute_once(
         CommandRequest::SetAgreements { .. } => Some(state.agreement_lock.lock().await),
         _ => None,
     };
-    let (command, changes) = resolve_command(state, node, request.clone()).await?;
+    let (command, changes) = match withdraw_queued_trade(state, node, start, request).await? {
+        Some(command) => (command, Vec::new()),
+        None => resolve_command(state, node, request.clone()).await?,
+    };
     if let Command::Withdraw(withdrawal) = command
         && is_recovering(state, node).await?
         && let Err(error) = check_withdrawal(node, withdrawal).await
@@ -152,6 +163,26 @@ async fn execute_once(
         MemberError::Superseded { .. } => ApiError::outcome_unknown(error),
         error => describe_error(error, request),
     })
+}
+
+/// If `request` withdraws a queued trade, returns an instruction without trades. That uses the request's
+/// key, so a repeat gets the same result, and leaves a later submission of the trade alone.
+async fn withdraw_queued_trade(
+    state: &ApiState,
+    node: &MemberNode,
+    start: RequestStart,
+    request: &CommandRequest,
+) -> Result<Option<Command>, ApiError> {
+    let (instruction, trade_id, trade_date) = match request.clone() {
+        CommandRequest::Hold { trade_id, trade_date } => (Instruction::Hold, trade_id, trade_date),
+        CommandRequest::Cancel { trade_id, trade_date } => {
+            (Instruction::Cancel, trade_id, trade_date)
+        }
+        _ => return Ok(None),
+    };
+    let reference = TradeReference { trade_id, trade_date };
+    let is_withdrawn = withdraw_listed_trade(state, node, (instruction, start), reference).await?;
+    Ok(is_withdrawn.then_some(Command::Instruct { instruction, trades: Vec::new() }))
 }
 
 async fn resolve_command(

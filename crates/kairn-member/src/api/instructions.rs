@@ -15,9 +15,10 @@ use super::{
     error::{ApiError, ApiResult, JsonBody},
     freshness::wait_for_own_commands,
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
+    queued_trades::SelectedTrade,
     recovery::is_recovering,
     state::NETWORK_TIMEOUT,
-    trade_references::resolve_references,
+    trade_references::{select_counterparty_trades, select_listed_trades},
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
 };
 use crate::{
@@ -61,17 +62,11 @@ pub(super) async fn instruct_trades(
                 &[Change::from_selection(member, instruction, position)],
                 position,
             )?;
-            let select = move |books: &Books| {
-                let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
-                trades
-                    .filter(|it| it.terms.counterparty == member)
-                    .map(|it| Ok(it.number))
-                    .collect()
-            };
-            (Vec::new(), node.read_books(select).await)
+            (Vec::new(), select_counterparty_trades(&node, (instruction, start), member).await?)
         }
         (None, Some(references)) if references.len() <= MAX_LISTED_TRADES => {
-            let selection = resolve_references(&state, &node, &references).await?;
+            let selection =
+                select_listed_trades(&state, &node, (instruction, start), &references).await?;
             (references, selection)
         }
         (None, Some(_)) => {
@@ -81,7 +76,10 @@ pub(super) async fn instruct_trades(
         }
         _ => return Err(ApiError::invalid("pass either counterparty or trades")),
     };
-    let numbers: Vec<_> = selection.iter().flatten().copied().collect();
+    let numbers = Vec::from_iter(selection.iter().filter_map(|selected| match selected {
+        Ok(SelectedTrade::Pending(number)) => Some(*number),
+        _ => None,
+    }));
     let holds_incomplete =
         instruction == Instruction::Cancel && is_recovering(&state, &node).await?;
     let results = send_instructions(&node, (instruction, start), numbers.clone()).await?;
@@ -98,7 +96,12 @@ pub(super) async fn instruct_trades(
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
     for selected in selection {
         let reference = references.next();
-        let result = selected.and_then(|_| results.next().unwrap_or(Err(SKIPPED)));
+        report.withdrawn_count += u64::from(matches!(selected, Ok(SelectedTrade::Queued(_))));
+        let result = selected.and_then(|selected| match (selected, instruction) {
+            (SelectedTrade::Pending(_), _) => results.next().unwrap_or(Err(SKIPPED)),
+            (SelectedTrade::Queued(_), Instruction::Cancel) => Ok(InstructionResult::Cancelled),
+            (SelectedTrade::Queued(_), _) => Ok(InstructionResult::Applied),
+        });
         match result {
             Ok(result) => {
                 report.applied_count += 1;

@@ -18,6 +18,7 @@ mod order_token;
 mod problems;
 mod projection;
 mod queued_conflicts;
+mod queued_trades;
 mod recovery;
 mod responses;
 mod server;

@@ -1,35 +1,45 @@
-//! Finds the pending trades that a bulk instruction lists.
+//! Finds the trades that an instruction names.
 
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::ClientError;
 use kairn_protocol::{
-    TradeDate, TradeId, TradeNumber, limits::MAX_TRADE_LOOKUPS, parse_trade_date,
+    Instruction, MemberId, TradeDate, TradeId, TradeNumber, limits::MAX_TRADE_LOOKUPS,
+    parse_trade_date,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{ApiState, error::ApiError, trades::list_retained_dates, types::TradeReference};
-use crate::{Books, MemberNode};
+use super::{
+    ApiState,
+    error::ApiError,
+    queued_trades::{QueuedTrades, SelectedTrade, Selection, find_numbers},
+    trades::list_retained_dates,
+    types::TradeReference,
+};
+use crate::{Books, MemberNode, NewTrade, request_order::RequestStart};
 
-const NOT_PENDING: &str = "the member has no such pending trade";
+pub(super) const NOT_PENDING: &str = "the member has no such pending trade";
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
 const MAX_CONCURRENT_SEARCHES: usize = 2;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns, for each of `references`, the number of its pending trade, or why it has none.
+/// Returns, for each of `references`, its pending trade, or else that of `queued`, or why it has none.
 ///
 /// An id without a date is ambiguous even if its other trade is final, because the caller may mean
 /// that one. The books have only pending trades, so the network is asked about each other date.
-pub(super) async fn resolve_references(
+async fn resolve_references(
     state: &ApiState,
     node: &MemberNode,
     references: &[TradeReference],
-) -> Result<Vec<Result<TradeNumber, &'static str>>, ApiError> {
+    queued: &QueuedTrades,
+) -> Result<Selection, ApiError> {
+    let queued = Vec::from_iter(queued.iter_trades());
     let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
-    let (mut results, keys) = node.read_books(|books| (find_pending(books, &keys), keys)).await;
+    let (mut results, keys) =
+        node.read_books(move |books| (find_pending(books, &queued, &keys), keys)).await;
     let undated: Vec<_> = (keys.into_iter().zip(&results).enumerate())
         .filter(|(_, ((_, trade_date), _))| trade_date.is_none())
         .filter_map(|(index, ((trade_id, _), result))| Some((index, trade_id, result.ok()?.1)))
@@ -45,7 +55,68 @@ pub(super) async fn resolve_references(
         })??;
         indexes.into_iter().for_each(|index| results[index] = Err(AMBIGUOUS));
     }
-    Ok(results.into_iter().map(|result| result.map(|(number, _)| number)).collect())
+    Ok(results.into_iter().map(|result| result.map(|(selected, _)| selected)).collect())
+}
+
+/// Like [`resolve_references`], but it also withdraws the queued trades among them.
+pub(super) async fn select_listed_trades(
+    state: &ApiState,
+    node: &MemberNode,
+    request: (Instruction, RequestStart),
+    references: &[TradeReference],
+) -> Result<Selection, ApiError> {
+    let trade_ids = FxHashSet::from_iter(references.iter().map(|it| it.trade_id.clone()));
+    let is_listed = move |trade: &NewTrade| trade_ids.contains(trade.trade_id.as_str());
+    let queued = QueuedTrades::find_rows(node, request, is_listed).await?;
+    let mut selection = resolve_references(state, node, references, &queued).await?;
+    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    Ok(selection)
+}
+
+/// Withdraws the trade of `reference` if it is queued. Returns whether it did.
+pub(super) async fn withdraw_listed_trade(
+    state: &ApiState,
+    node: &MemberNode,
+    request: (Instruction, RequestStart),
+    reference: TradeReference,
+) -> Result<bool, ApiError> {
+    let trade_id = reference.trade_id.clone();
+    let is_listed = move |trade: &NewTrade| trade.trade_id.as_str() == trade_id;
+    let queued = QueuedTrades::find_rows(node, request, is_listed).await?;
+    if queued.iter_trades().next().is_none() {
+        return Ok(false);
+    }
+    let mut selection = resolve_references(state, node, &[reference], &queued).await?;
+    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    match selection[0] {
+        Err(AMBIGUOUS) => Err(ApiError::invalid(AMBIGUOUS)),
+        selected => Ok(matches!(selected, Ok(SelectedTrade::Queued(_)))),
+    }
+}
+
+/// Returns the trades with `counterparty`, and withdraws the queued ones.
+pub(super) async fn select_counterparty_trades(
+    node: &MemberNode,
+    request: (Instruction, RequestStart),
+    counterparty: MemberId,
+) -> Result<Selection, ApiError> {
+    let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
+    let queued = QueuedTrades::find_rows(node, request, is_selected).await?;
+    let mut subjects = FxHashSet::from_iter(queued.iter_trades().map(NewTrade::to_subject));
+    let select = move |books: &Books| {
+        if !subjects.is_empty() {
+            let pending = find_numbers(books, &subjects);
+            subjects.retain(|subject| !pending.contains_key(subject));
+        }
+        let trades = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
+        let pending = trades
+            .filter(|it| it.terms.counterparty == counterparty)
+            .map(|it| SelectedTrade::Pending(it.number));
+        pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
+    };
+    let mut selection = node.read_books(select).await;
+    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    Ok(selection)
 }
 
 fn parse_reference(reference: &TradeReference) -> Result<(TradeId, Option<TradeDate>), ApiError> {
@@ -61,14 +132,21 @@ fn parse_reference(reference: &TradeReference) -> Result<(TradeId, Option<TradeD
 /// Finds all of `keys` in one pass over the pending trades.
 fn find_pending(
     books: &Books,
+    queued: &[NewTrade],
     keys: &[(TradeId, Option<TradeDate>)],
-) -> Vec<Result<(TradeNumber, TradeDate), &'static str>> {
+) -> Vec<Result<(SelectedTrade, TradeDate), &'static str>> {
     let mut results: FxHashMap<_, _> = keys.iter().map(|key| (*key, Err(NOT_PENDING))).collect();
-    for trade in books.iter_pending(TradeNumber(0)).map(|pending| pending.trade) {
-        for trade_date in [Some(trade.trade_date), None] {
-            if let Some(result) = results.get_mut(&(trade.trade_id, trade_date)) {
-                *result = match *result {
-                    Err(NOT_PENDING) => Ok((trade.number, trade.trade_date)),
+    let pending = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
+    let pending = pending.map(|it| (it.trade_id, it.trade_date, SelectedTrade::Pending(it.number)));
+    let queued = queued
+        .iter()
+        .map(|it| (it.trade_id, it.trade_date, SelectedTrade::Queued(it.to_subject())));
+    for (trade_id, trade_date, selected) in pending.chain(queued) {
+        for key_date in [Some(trade_date), None] {
+            if let Some(result) = results.get_mut(&(trade_id, key_date)) {
+                *result = match (*result, selected) {
+                    (Err(NOT_PENDING), _) => Ok((selected, trade_date)),
+                    (Ok(first), SelectedTrade::Queued(_)) if first.1 == trade_date => Ok(first),
                     _ => Err(AMBIGUOUS),
                 };
             }

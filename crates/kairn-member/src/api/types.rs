@@ -408,6 +408,9 @@ pub enum CommandRequest {
 pub struct CommandResult {
     pub revoked_amount: Option<U64>,
     pub is_cancellation_complete: Option<bool>,
+    /// Whether a hold or a cancellation withdrew a queued trade, which settles only if it is submitted again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
     /// After a withdrawal, the projected shortfall of its asset, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub projected_shortfall: Option<U128>,
@@ -458,6 +461,9 @@ pub struct InstructionReport {
     pub applied_count: u64,
     /// The applied cancellations to which both parties have now agreed.
     pub cancelled_count: u64,
+    /// The applied holds or cancellations that withdrew a queued trade. Such a cancellation is complete.
+    #[serde(default)]
+    pub withdrawn_count: u64,
     /// With `counterparty`, these trades are settling or have just settled.
     pub failed_count: u64,
     /// The failed items of `trades`, in their order.

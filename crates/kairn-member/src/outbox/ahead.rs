@@ -6,18 +6,24 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kairn_protocol::{MemberId, TradeGroup};
+use kairn_protocol::{MemberId, TradeAck, TradeGroup, TradeRejection};
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    OutboxState,
+    OutboxState, RowId, Submission,
     command::Route,
     lanes::MAX_UNORDERED_GROUPS,
     queue::{Chunk, unpack_trades},
+    submission::Waiter,
 };
-use crate::{context::Context, request_order::TradeSubject};
+use crate::{
+    MemberError,
+    context::Context,
+    request_order::{Position, TradeSubject},
+};
 
+const WITHDRAWAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A later search, which may find new conflicts, waits at most this long for an earlier one's rows.
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,6 +67,42 @@ pub(super) async fn send_ahead(
     if scope == RowScope::All {
         context.outbox.update(|state| state.fence_open_rows(&subjects));
     }
+}
+
+/// Sends `rows` ahead, and waits until each has its answer. Returns the subjects of those that were withdrawn.
+pub(crate) async fn withdraw_rows(
+    context: &Context,
+    rows: Vec<RowId>,
+    arrival: Position,
+) -> Result<FxHashSet<TradeSubject>, MemberError> {
+    let (mut submission, caller) = Submission::new(rows.len(), arrival);
+    let subjects = context.outbox.update(|state| {
+        let (mut subjects, caller) = (FxHashSet::default(), caller);
+        for (index, row) in rows.iter().enumerate() {
+            if state.unanswered.has_row(row) {
+                state.unanswered.insert_row(*row, Waiter { caller: caller.clone(), index });
+                subjects.insert(row.subject);
+            }
+        }
+        Arc::new(subjects)
+    });
+    let send_repeatedly = async {
+        loop {
+            send_ahead(context, subjects.clone(), RowScope::All).await;
+            sleep(WITHDRAWAL_RETRY_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        // Its result is an error also if a row had its answer already.
+        _ = submission.wait_until_answered() => {}
+        () = send_repeatedly => {}
+    }
+    context.outbox.read(OutboxState::check_active)?;
+    let answers = rows.iter().zip(submission.into_progress().acks);
+    let withdrawn =
+        answers.filter(|(_, ack)| *ack == Some(TradeAck::Rejected(TradeRejection::Withdrawn)));
+    Ok(withdrawn.map(|(row, _)| row.subject).collect())
 }
 
 impl OutboxState {

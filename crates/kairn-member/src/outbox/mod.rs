@@ -33,6 +33,7 @@ mod unanswered;
 mod variants;
 mod window;
 
+pub(crate) use ahead::withdraw_rows;
 pub(crate) use command::{CommandRequest, Precondition, Signer};
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};

@@ -324,3 +324,81 @@ async fn delayed_key_rotation_does_not_replace_a_later_key() {
     }
     buyer.api.rotate_key().await.unwrap();
 }
+
+/// Pauses a network whose batch is full with `ACCEPTED`. Returns the buyer, which has queued `trade_ids`.
+async fn queue_during_pause(fixture: &ProcessFixture, trade_ids: &[String]) -> MemberProcess {
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let parameters =
+        Parameters { max_batch_trades: 1, ..fixture.network.genesis.parameters.clone() };
+    for command in [Command::SetParameters(parameters), Command::SetPaused { is_paused: true }] {
+        fixture.connect("operator").execute(&command).await.unwrap();
+    }
+    buyer.api.submit_trades(&[fixture.create_trade("ACCEPTED", 1)]).await.unwrap();
+    queue_trades(fixture, &buyer, trade_ids).await;
+    buyer
+}
+
+async fn queue_trades(fixture: &ProcessFixture, member: &MemberProcess, trade_ids: &[String]) {
+    let trades = Vec::from_iter(trade_ids.iter().map(|id| fixture.create_trade(id, 1)));
+    let response =
+        confirm_request(member, "trades?timeout_ms=100", json!({ "trades": trades })).await;
+    assert_eq!(response["results"][0]["status"], "queued");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades() {
+    let fixture = ProcessFixture::start_today().await;
+    let trade_ids = Vec::from_iter((0..5000).map(|index| format!("T{index}")));
+    let buyer = queue_during_pause(&fixture, &trade_ids).await;
+    let get_counts = |report: Value| {
+        ["applied_count", "withdrawn_count", "failed_count"]
+            .map(|name| report[name].as_u64().unwrap())
+    };
+    let trades = ["T0", "T4999", "ACCEPTED", "UNKNOWN"].map(|id| json!({ "trade_id": id }));
+    let listed = json!({ "instruction": "hold", "trades": trades });
+    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [3, 2, 1]);
+    assert!(is_held(&buyer, "ACCEPTED").await);
+    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 4998);
+    let all = json!({ "instruction": "cancel", "counterparty": get_bic(SELLER) });
+    assert_eq!(get_counts(confirm_request(&buyer, "instructions", all).await), [4999, 4998, 0]);
+    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_or_delayed_hold_does_not_withdraw_a_later_submission() {
+    let (fixture, trade_ids) = (ProcessFixture::start_today().await, ["T".to_owned()]);
+    let buyer = queue_during_pause(&fixture, &trade_ids).await;
+    let body = json!({ "action": "hold", "trade_id": "T" });
+    let hold = begin_request(&buyer, "commands", body.clone()).await;
+    let delayed = begin_request(&buyer, "commands", body).await;
+    for _ in 0..2 {
+        let (_, result) = send_request(hold.try_clone().unwrap()).await;
+        assert_eq!(result["is_withdrawn"], true, "{result}");
+        queue_trades(&fixture, &buyer, &trade_ids).await;
+    }
+    assert_eq!(send_request(delayed).await.0, StatusCode::NOT_FOUND);
+    let (_, result) = send_request(hold).await;
+    assert_eq!(result["is_withdrawn"], true, "{result}");
+    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn withdrawn_trade_is_not_sent_again_from_an_old_outbox() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    let (config, old_directory) = (buyer.stop().await, fixture.directory.path().join("old"));
+    let copy = std::process::Command::new("cp")
+        .arg("-a")
+        .args([&config.data_directory, &old_directory])
+        .status();
+    assert!(copy.unwrap().success());
+    let buyer = MemberProcess::start(config).await;
+    let result =
+        confirm_request(&buyer, "commands", json!({ "action": "cancel", "trade_id": "T" })).await;
+    assert_eq!([&result["is_withdrawn"], &result["is_cancellation_complete"]], [true, true]);
+    let mut config = buyer.stop().await;
+    config.data_directory = old_directory;
+    let buyer = MemberProcess::start(config).await;
+    wait_until(async || (buyer.api.list_queued().await.unwrap().total_count == 0).then_some(()))
+        .await;
+}

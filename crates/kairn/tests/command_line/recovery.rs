@@ -108,7 +108,6 @@ fn a_backup_that_follows_an_activation_has_the_new_rules() {
 }
 
 #[test]
-#[should_panic(expected = "known issue F36")]
 fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
     let workspace = Workspace::start_trading_network("");
     workspace.get_text("operator parameters --max-batch-trades 1");
@@ -122,6 +121,6 @@ fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
         workspace.get_text(&format!("queued --as {BUYER}")).contains("T2,")
     });
     submission.kill().and_then(|()| submission.wait()).unwrap();
-    let output = workspace.run_command(&format!("hold T2 --as {BUYER}"));
-    assert!(output.status.success(), "known issue F36: a queued trade cannot be held");
+    assert!(workspace.get_text(&format!("hold T2 --as {BUYER}")).contains("is withdrawn"));
+    assert!(!workspace.get_text(&format!("queued --as {BUYER}")).contains("T2,"));
 }

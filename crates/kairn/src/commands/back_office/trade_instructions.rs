@@ -93,12 +93,23 @@ async fn instruct_trade(
     };
     let result = args.idempotency.execute_command(client, &request, output).await?;
     let text = if result.is_cancellation_complete == Some(true) { "is cancelled" } else { text };
+    let text = if result.is_withdrawn {
+        "was queued, and is withdrawn; to settle it, submit it again"
+    } else {
+        text
+    };
     output.print(&result, || format!("trade {id} {text}"))
 }
 
 fn format_report(report: &InstructionReport, instruction: InstructionKind) -> String {
-    let InstructionReport { applied_count, cancelled_count, failed_count, failures } = report;
-    let applied = match instruction {
+    let InstructionReport {
+        applied_count,
+        cancelled_count,
+        withdrawn_count,
+        failed_count,
+        failures,
+    } = report;
+    let mut applied = match instruction {
         InstructionKind::Hold => format!("{applied_count} held"),
         InstructionKind::Release => format!("{applied_count} released"),
         InstructionKind::Cancel => format!(
@@ -106,6 +117,11 @@ fn format_report(report: &InstructionReport, instruction: InstructionKind) -> St
             applied_count - cancelled_count
         ),
     };
+    if *withdrawn_count > 0 {
+        applied += &format!(
+            " ({withdrawn_count} were queued, and are withdrawn; to settle one, submit it again)"
+        );
+    }
     if failures.is_empty() {
         return format!("{applied}, {failed_count} already settling");
     }
