@@ -15,4 +15,4 @@ sent ahead. `UnansweredRows` is keyed by date and id, so it finds such rows with
 **Cost.** Such a repeat, and the rows behind it, wait for the earlier group's answer or its split. While two such rows are queued, each group is decoded once more. Not measured.
 A row with another counterparty is another trade, and is not ordered against the first.
 
-**Test.** `repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_row`. It covers the main queue only.
+**Test.** `repeat_with_other_terms_or_conflict_flag_does_not_overtake_the_refused_row`. It covers the main queue. `lane_sends_no_row_while_its_variant_is_open` and `row_is_not_sent_ahead_while_its_variant_is_open` cover the others.

@@ -38,3 +38,8 @@ silence timeout. The cost under a real overload was not measured.
 The first version merged stored chunks into one group, and handed out the answers in order. Recovered chunks have no caller, so
 later callers got other rows' answers. The node's own tests passed; the simulation failed in about a quarter of its 200 seeds.
 Each caller's part now carries its first row.
+
+## A repeat shares an earlier rejection
+
+A repeat can arrive after the ledger has rejected the first copy for a missing agreement, and before that answer arrives. It then gets that rejection, although the agreement may exist by then.
+This is intended. Sending the repeat by itself would let a trade settle after its rejection was reported, which is [K3](bug-K3-rejected-trade-settles.md). The rejected trade never settles, and the next submission is accepted.

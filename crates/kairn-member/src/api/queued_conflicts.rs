@@ -32,14 +32,18 @@ pub(super) async fn wait_for_queued_conflicts(
     let numbers: Vec<_> =
         trades.iter().filter(|it| blocked.contains(&it.1)).map(|it| it.0).collect();
     let list_matching = move |books: &Books| {
-        let pending = numbers.into_iter().filter_map(|number| books.find_pending(number));
-        let rows = pending.map(|pending| {
-            let BookedTrade { trade_date, trade_id, terms, .. } = pending.trade;
-            RowId::new(&NewTrade { trade_date, trade_id, terms }, true)
-        });
-        rows.collect()
+        let (mut matching, mut own_subjects) = (FxHashSet::default(), FxHashSet::default());
+        for pending in numbers.into_iter().filter_map(|number| books.find_pending(number)) {
+            let BookedTrade { trade_date, trade_id, terms, is_own_submission, .. } = pending.trade;
+            let row = RowId::new(&NewTrade { trade_date, trade_id, terms }, true);
+            matching.insert(row);
+            own_subjects.extend(is_own_submission.then_some(row.subject));
+        }
+        (matching, own_subjects)
     };
-    let matching = node.read_books(list_matching).await;
+    let (matching, own_subjects) = node.read_books(list_matching).await;
+    // A row holds only a trade that the counterparty submitted.
+    blocked.retain(|subject| !own_subjects.contains(subject));
     loop {
         blocked = context.outbox.list_possible_conflicts(&blocked, &matching);
         if blocked.is_empty() || Instant::now() >= deadline {

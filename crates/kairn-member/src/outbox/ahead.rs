@@ -124,7 +124,7 @@ impl OutboxState {
     }
 
     /// Sends those rows of one chunk that have `subjects`. Returns false if it must wait to do so.
-    fn send_rows_ahead(
+    pub(super) fn send_rows_ahead(
         &mut self,
         (counterparty, chunk_id): ChunkKey,
         subjects: &FxHashSet<TradeSubject>,

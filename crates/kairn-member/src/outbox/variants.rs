@@ -58,3 +58,72 @@ impl OutboxState {
         queue.blocking_sequence.is_some_and(|sequence| self.open.contains_key(&sequence))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::*;
+    use rustc_hash::FxHashSet;
+    use tokio::time::Instant;
+
+    use super::{
+        super::{RowId, Signer, command::Route, queue::Chunk, record::RecordBuffer},
+        *,
+    };
+    use crate::{NodeRole, request_order::RequestOrder, role::RoleState};
+
+    const COUNTERPARTY: MemberId = MemberId(1);
+
+    /// Returns an outbox that has a row in an open group of `route`, and a variant of it in a lane.
+    fn create_outbox(route: Route) -> (OutboxState, TradeSubject) {
+        let signer = Signer {
+            network_id: NetworkId([0; 32]),
+            member: MemberId(0),
+            key: SecretKey::from_seed([1; 32]),
+            history_epoch: Default::default(),
+        };
+        let mut state = OutboxState::new(signer, RequestOrder::new(0), 1, RecordBuffer::new(0..0));
+        state.change_role(RoleState {
+            role: NodeRole::Active,
+            epoch: NodeEpoch(1),
+            claim_index: 0,
+        });
+        let terms = TradeTerms {
+            side: Side::Buy,
+            counterparty: COUNTERPARTY,
+            instrument: AssetId(1),
+            quantity: 1,
+            amount: 1,
+        };
+        let trade =
+            NewTrade { trade_date: TradeDate(1), trade_id: TradeId::new(b"T").unwrap(), terms };
+        let [first, mut second] = [true, false].map(|holds_conflicts| {
+            state.unanswered.insert_inherited_row(RowId::new(&trade, holds_conflicts));
+            Chunk::new(&[trade], holds_conflicts)
+        });
+        second.store(&mut state.records);
+        state.send_group(first, route, false);
+        state.lanes.entry(COUNTERPARTY).or_default().queue.push_chunk(second, Instant::now());
+        (state, trade.to_subject())
+    }
+
+    #[test]
+    fn lane_sends_no_row_while_its_variant_is_open() {
+        let (mut state, _) = create_outbox(Route::Ahead);
+        state.send_lane_groups();
+        assert_eq!(state.count_unsigned_trades(), 1);
+        state.open.clear();
+        state.send_lane_groups();
+        assert_eq!(state.count_unsigned_trades(), 0);
+    }
+
+    #[test]
+    fn row_is_not_sent_ahead_while_its_variant_is_open() {
+        let (mut state, subject) = create_outbox(Route::Lane(COUNTERPARTY));
+        let (chunk_key, subjects) = ((Some(COUNTERPARTY), 0), FxHashSet::from_iter([subject]));
+        state.send_rows_ahead(chunk_key, &subjects);
+        assert_eq!(state.count_unsigned_trades(), 1);
+        state.open.clear();
+        state.send_rows_ahead(chunk_key, &subjects);
+        assert_eq!(state.count_unsigned_trades(), 0);
+    }
+}
