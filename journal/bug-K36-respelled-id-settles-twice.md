@@ -10,8 +10,12 @@ Status: open
 
 **Open part.** A back office that removes the space by itself still gets a second trade, until that trade date leaves the retention window.
 
-**Considered.** The index has only a hash of each id, so finding the padded forms of `"T1"` takes up to 50 look-ups for trailing spaces alone, for every new trade. The ledger cannot change its
-results for those dates. What could work is a set of the member's padded ids, read once from its event stream over the retention window. Submissions would have to wait for that read,
-which is days of trades for a dealer. It was not built.
+**Tried.** The index has only a hash of each id, so a prototype asked a replica for each padded form of each new id, in batched queries. It found the padded trade. For ids of 12 characters, trailing spaces take 40 look-ups a row,
+and gave 7,500 rows a second. Spaces at both ends take 860, and gave 500 rows a second. Both are one run of one client against one replica, in the test profile on a loaded machine.
+Every member of a network that began before rules 4 would pay that for each new trade, and could not queue a trade during an outage. It was dropped.
+
+**Considered.** The ledger cannot change its results for those dates. The node's archive of 0.4.0 has no ids. What could work is to read the member's stream once over the retention window, keep the lengths of the paddings
+that it has, and look up only those forms. To be sound, the node must take no trade until that read ends, so an unreadable day of history would stop every member of an upgraded network. The bug needs a trade of 0.4.0 within the
+retention window, and a back office that respells its own ids. It was not built.
 
 **Tests.** `a_padded_trade_id_that_the_network_has_is_a_duplicate` (kairn). `repeat_without_its_padding_is_not_a_second_trade` (kairn-member) is expected to fail.

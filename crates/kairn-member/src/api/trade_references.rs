@@ -21,6 +21,8 @@ use crate::{Books, MemberNode, NewTrade, request_order::RequestStart};
 
 pub(super) const NOT_PENDING: &str = "the member has no such pending trade";
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
+/// This many of the longest ids fit the 16 KiB that a replica reads of a query.
+const MAX_IDS_PER_QUERY: usize = 256;
 const MAX_CONCURRENT_SEARCHES: usize = 2;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
@@ -155,13 +157,17 @@ fn find_pending(
     keys.iter().map(|key| results[key]).collect()
 }
 
+fn compute_ids_per_query(date_count: usize) -> usize {
+    (MAX_TRADE_LOOKUPS / date_count).clamp(1, MAX_IDS_PER_QUERY)
+}
+
 /// Returns the index of each of `trades` whose id also exists on another of `dates`.
 async fn find_reused_ids(
     node: &MemberNode,
     trades: Vec<(usize, TradeId, TradeDate)>,
     dates: Vec<TradeDate>,
 ) -> Result<Vec<usize>, ApiError> {
-    let chunks = trades.chunks((MAX_TRADE_LOOKUPS / dates.len()).max(1)).map(<[_]>::to_vec);
+    let chunks = trades.chunks(compute_ids_per_query(dates.len())).map(<[_]>::to_vec);
     let dates = &dates;
     let searches = stream::iter(Vec::from_iter(chunks)).map(|trades| async move {
         let trade_ids: Vec<_> = trades.iter().map(|(_, trade_id, _)| *trade_id).collect();
@@ -191,4 +197,23 @@ async fn query_each_trade(
         Ok(found)
     });
     searches.buffered(MAX_CONCURRENT_QUERIES).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use kairn_protocol::{Query, encode};
+
+    use super::*;
+
+    #[test]
+    fn search_for_the_longest_ids_fits_a_read_request() {
+        for date_count in [1, 7, 32, 400] {
+            let trade_id = TradeId::new(&[b'T'; 52]).unwrap();
+            let query = Query::TradeDates {
+                trade_ids: vec![trade_id; compute_ids_per_query(date_count)],
+                trade_dates: vec![TradeDate(u16::MAX); date_count],
+            };
+            assert!(encode(&query).len() < 16_000, "{date_count} dates");
+        }
+    }
 }
