@@ -63,4 +63,7 @@ On one core at the lowest priority, replicas lose their majority for over 10 s, 
 
 ## Planted defects
 
-Every planted defect is caught by the random seeds. `no-rejoin` is no longer caught by the run with only `old-disk`, so `experiments/planted-defects/run` fails. The cause has not been traced.
+Every planted defect is caught by the random seeds. `no-rejoin` once escaped the run with only `old-disk`.
+
+No newer protection masked it: the patch removed only a part of Rejoin. It lowered the log floor, but the replica still waited for a leader or for every peer, and that wait is what `old-disk` attacks.
+Only 3 of 600 seeds caught the rest, so about one set of 200 in three would miss it, and any change of the timing draws a new set. The patch now skips the wait too, and 174 of 200 seeds catch it.
