@@ -18,7 +18,8 @@ Raft's log ids do not show the fork. A fork with a higher term even counted as t
 **What failed.** The comparison of digests alone: a snapshot replaced the forked state first, and the forked chunks stayed. A delay before *serving*: the replica had
 by then written an entry in a new term, and counted as forked at its next start. Stopping at a call from any unknown key was rejected, because anybody can make a key.
 
-**What no replica can do.** An image with its old file that none of the others reaches has exactly the inputs of a one-replica network, and serves. It stops at their first contact.
+**What no replica can do.** An image with its old file that none of the others reaches has exactly the inputs of a one-replica network, and serves. It stops at their first contact; [F114](bug-F114-old-image-ignores-growth-certificate.md) closed the cases in which it did not.
+Once the first replica has been removed, the others no longer call it, so its old image serves any client that still has the old file.
 
 **Cost.** A sole voter starts 1 s later, and waits for an added replica that its file lists (`lost_replicas` overrides that). Every replica needs one more round trip before it serves.
 

@@ -16,4 +16,7 @@ that was rebuilt before all replicas served may have to be rebuilt again.
 **Proposed fix, not tried.** Join an epoch whose vote a replica with a lost disk has stored. That needs a proof that such a vote never belongs to an earlier recovery, whose entries
 may have been lost since: two histories in one epoch would be far worse than two epochs.
 
+A second reading found no such proof. A replica can store the vote, stall while the others commit in that epoch, and give the same report after they have lost their disks again. Waiting for the peers to
+rejoin would be safe, but needs a timeout, because they may have restarted since. It would only make the case rarer, and was not built.
+
 **Test.** `late_replica_joins_the_epoch_that_its_peers_have_begun` (kairn-coordinator), which is expected to fail.
