@@ -64,7 +64,7 @@ pub(crate) struct Preference {
     /// Members on the leader would slow every other member.
     pub is_busy: bool,
     pub is_lagging: bool,
-    is_replica: bool,
+    pub is_replica: bool,
     /// 0 for a near gateway or one that was not tried, and 1 more for each doubling of the latency.
     distance: u32,
     is_overloaded: bool,
@@ -165,7 +165,7 @@ impl Server {
         }
     }
 
-    /// Records whether the server leads or is being drained.
+    /// Records whether the server leads, cannot reach the leader, or is being drained.
     pub fn set_busy(&self, is_busy: bool) {
         self.state.lock().busy_until = is_busy.then(|| Instant::now() + OBSERVATION_LIFETIME);
     }

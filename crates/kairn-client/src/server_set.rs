@@ -1,13 +1,18 @@
 //! The replicas and gateways that a client knows, and the choice among them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use kairn_api::{
     Channel, Connector, MemberKeyring, NetworkConfig, create_settlement_client,
     proto::settlement_client,
 };
 use kairn_platform::Environment;
-use kairn_protocol::{GatewayView, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey};
+use kairn_protocol::{
+    GatewayView, HistoryEpochId, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey,
+};
 use parking_lot::Mutex;
 use tonic::{Code, Status};
 
@@ -26,6 +31,8 @@ pub(crate) struct ServerSet {
     /// It has keys only once there are gateways.
     pub keyring: Arc<MemberKeyring>,
     pub topology: TopologyState,
+    /// See [`crate::Client::require_history_epoch`].
+    pub required_epoch: OnceLock<HistoryEpochId>,
     client_key: PublicKey,
     replicas: Mutex<Vec<Arc<Server>>>,
     gateways: Mutex<Vec<Arc<Server>>>,
@@ -47,6 +54,7 @@ impl ServerSet {
             network_id,
             keyring: Arc::new(MemberKeyring::new(network_id, key.clone(), &[])),
             topology: TopologyState::new(&network.genesis.parameters),
+            required_epoch: OnceLock::new(),
             client_key: key.public_key(),
             replicas: Mutex::default(),
             gateways: Mutex::default(),

@@ -61,6 +61,12 @@ impl Context {
                 break result;
             }
         };
+        if matches!(
+            result,
+            Ok(_) | Err(MemberError::Rejected(_) | MemberError::IdempotencyKeyReused)
+        ) {
+            self.confirm_known_results();
+        }
         match result {
             Err(MemberError::Rejected(
                 Rejection::RequestRepeated { .. } | Rejection::RequestKeyReused,
@@ -81,11 +87,12 @@ impl Context {
         self.role.check_active()?;
         let early_result = early_rules::find_result(self, key).await;
         if early_result.is_some() || !self.role.get_state().has_rules_4() {
-            return early_result.transpose();
+            return early_result.inspect(|_| self.confirm_known_results()).transpose();
         }
         let Some(first) = retry_query(|| self.client.get_request(key.key)).await? else {
             return Ok(None);
         };
+        self.confirm_known_results();
         match first.outcome {
             _ if first.request != key.request => Err(MemberError::IdempotencyKeyReused),
             Outcome::Applied(receipt) => Ok(Some(receipt)),
@@ -94,6 +101,14 @@ impl Context {
                 Err(ClientError::InvalidResponse(format!("a stored refusal: {refusal}")).into())
             }
         }
+    }
+
+    /// Makes each later start check that the ledger still has this node's claim, the commands of earlier
+    /// processes, and those that have an outcome now. The outbox does that only for its own applied ones.
+    pub fn confirm_known_results(&self) {
+        let known_sequence = self.identity.lock().next_sequence.saturating_sub(1);
+        let sequence = known_sequence.max(self.role.get_state().epoch.claim_sequence());
+        self.outbox.update(|it| it.record_confirmation(sequence.max(it.applied_sequence())));
     }
 
     /// Sends `request` ahead of all queued trades, and waits for its final outcome.

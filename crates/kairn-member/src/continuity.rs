@@ -5,7 +5,7 @@ use std::time::Duration;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NetworkView, NodeEpoch,
-    is_in_history,
+    RULES_4, is_in_history,
 };
 
 use crate::{
@@ -48,8 +48,23 @@ pub(crate) async fn wait_for_network(client: &Client) -> Result<Option<NetworkVi
 
 /// Returns the history epochs, oldest first. There is at least one.
 pub(crate) async fn wait_for_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
-    let epochs = wait_for_network(client).await?.map(|network| network.epochs);
-    Ok(epochs.filter(|epochs| !epochs.is_empty()).unwrap_or_else(|| vec![HistoryEpoch::default()]))
+    wait_for_network(client).await.map(list_epochs)
+}
+
+fn list_epochs(network: Option<NetworkView>) -> Vec<HistoryEpoch> {
+    let epochs = network.map(|network| network.epochs);
+    epochs.filter(|epochs| !epochs.is_empty()).unwrap_or_else(|| vec![HistoryEpoch::default()])
+}
+
+/// Like [`wait_for_epochs`]. Before rules 4, `client` then sends commands only in the last of them.
+pub(crate) async fn bind_to_epochs(client: &Client) -> Result<Vec<HistoryEpoch>, ClientError> {
+    let network = wait_for_network(client).await?;
+    let has_rules_4 = network.as_ref().is_some_and(|network| network.rules_version >= RULES_4);
+    let epochs = list_epochs(network);
+    if !has_rules_4 {
+        client.require_history_epoch(epochs[epochs.len() - 1].id);
+    }
+    Ok(epochs)
 }
 
 /// Checks that the log through `held`, as the member read it in `epoch`, is part of the history.

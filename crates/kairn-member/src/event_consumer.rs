@@ -13,6 +13,7 @@ use crate::{
     books::{BooksUpdate, Checkpoint, StatementRecord},
     context::{Context, Progress},
     continuity::{find_current_index, find_signer_change},
+    liveness::record_probes,
     rebuild::Rebuilder,
 };
 
@@ -83,6 +84,7 @@ pub(crate) async fn consume_events(
             "the checkpoint at log index {} is ahead of the books at {cursor}",
             progress.checkpoint_cursor
         );
+        record_probes(context, &recorded);
         if has_epoch_changed {
             context.role.check_requested.notify_one();
         }

@@ -62,6 +62,15 @@ pub(crate) async fn has_run_in_epoch(
     context.disk.run(compare).await
 }
 
+/// Returns whether the directory was last active at another path or on another machine.
+pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, MemberError> {
+    let compare = |disk: &Disk| {
+        let run = disk.read::<LastRun>(&get_run_file())?;
+        Ok(run.is_some_and(|run| run.location != disk.compute_location_digest()))
+    };
+    context.disk.run(compare).await
+}
+
 /// Stores the outbox. The node's tasks must have ended.
 pub(crate) async fn end_run(context: &Context) -> Result<(), MemberError> {
     context.outbox.flush_queued_trades().await?;

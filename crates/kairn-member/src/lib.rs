@@ -25,6 +25,7 @@ mod error;
 mod event_consumer;
 mod funding;
 mod last_run;
+mod liveness;
 mod metrics;
 mod migration;
 mod node;

@@ -21,14 +21,15 @@ use crate::{
     archive::{ArchiveWriter, Backfill},
     context::{Context, Progress},
     continuity::{
-        check_epoch, check_identity, monitor_continuity, retry_query, store_outbox_epoch,
-        wait_for_epochs, wait_for_identity,
+        bind_to_epochs, check_epoch, check_identity, monitor_continuity, retry_query,
+        store_outbox_epoch, wait_for_epochs, wait_for_identity,
     },
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
     event_consumer::consume_events,
     funding::{EarlyStop, Funder, FundingSwitch, send_early_stops},
     last_run::{check_last_run, end_run},
+    liveness::answer_probes,
     metrics::Metrics,
     migration::migrate_directory,
     outbox::{Outbox, RecoveredOutbox, Signer, handle_known_trades, send_commands},
@@ -154,7 +155,7 @@ impl MemberNode {
             return Err(MemberError::ForeignDataDirectory);
         }
         let checkpoint_epoch = checkpoint.history_epoch();
-        let epochs = wait_for_epochs(&client).await?;
+        let epochs = bind_to_epochs(&client).await?;
         let history_epoch = epochs[epochs.len() - 1].id;
         let has_unanswered_trades = recovered.has_unanswered_trades();
         let progress = Progress::new(&books, held, identity.log_index);
@@ -440,6 +441,7 @@ async fn send_policy_commands(
     };
     tokio::try_join!(
         settings,
+        answer_probes(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),
         handle_known_trades(&context)

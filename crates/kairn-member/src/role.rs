@@ -17,7 +17,8 @@ use crate::{
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
     disk::{Disk, ValueFile},
-    last_run::{begin_run, has_run_in_epoch},
+    last_run::{begin_run, has_location_changed, has_run_in_epoch},
+    liveness::probe_active_node,
     outbox::OutboxState,
     request_order::RequestStart,
 };
@@ -67,6 +68,8 @@ pub(crate) struct SharedRole {
     pub state: watch::Sender<RoleState>,
     /// Notified at each sign that the rules or the active epoch have changed.
     pub check_requested: Notify,
+    /// The sequence of the last probe in the stream; see [`crate::liveness`].
+    pub probe_sequence: watch::Sender<u64>,
 }
 
 impl SharedRole {
@@ -133,6 +136,12 @@ impl RoleManager {
         loop {
             let view = manager.get_view().await?;
             match decide_start_role(stored, is_standby, &view.unwrap_or_default()) {
+                NodeRole::Active if is_standby && manager.is_original_running(view).await? => {
+                    // The directory is now a standby's, also once the original has stopped.
+                    manager.stored = None;
+                    manager.context.disk.run(|disk| disk.remove(&get_role_file())).await?;
+                    manager.deactivate(NodeRole::Standby, view.unwrap_or_default().epoch).await?;
+                }
                 // The claim of a previous process on this directory may have been in flight.
                 NodeRole::Active if !manager.activate(view, false).await? => continue,
                 NodeRole::Active => {}
@@ -140,6 +149,14 @@ impl RoleManager {
             }
             return Ok(manager);
         }
+    }
+
+    /// Returns whether this directory is a copy of that of a node which still runs. Its files alone
+    /// cannot tell that from a node that was moved or restored.
+    async fn is_original_running(&self, view: Option<NodeView>) -> Result<bool, MemberError> {
+        Ok(view.is_some()
+            && has_location_changed(&self.context).await?
+            && probe_active_node(&self.context).await?)
     }
 
     pub async fn run(
@@ -153,6 +170,9 @@ impl RoleManager {
                 () = self.context.role.check_requested.notified() => None,
             };
             let result = self.update_role(promotion.as_ref()).await?;
+            if promotion.is_some() && result.is_ok() {
+                self.context.confirm_known_results();
+            }
             promotion.map(|request| request.reply.send(result));
         }
     }

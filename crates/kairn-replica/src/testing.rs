@@ -76,6 +76,8 @@ pub struct Machine {
     pub wall_clock: WallClock,
     pub thread_delay: Option<ThreadDelay>,
     pub core_count: usize,
+    /// The host that the replica's own calls come from, so that a test can block only those.
+    pub outgoing_host: String,
     pub config: ReplicaConfig,
     process: Option<AbortOnDropHandle<Result<(), ReplicaError>>>,
 }
@@ -142,6 +144,7 @@ impl MemoryCluster {
                 wall_clock: self.wall_clock.clone(),
                 thread_delay: None,
                 core_count: 1,
+                outgoing_host: get_replica_host(id),
                 config,
                 process: None,
             },
@@ -184,11 +187,10 @@ impl MemoryCluster {
         let mut environment = self.create_environment(&disk);
         environment.wall_clock = wall_clock;
         environment.thread_delay = self.get_machine(id).thread_delay.clone();
-        let host = get_replica_host(id);
-        let key = derive_key(&host);
+        let key = derive_key(&get_replica_host(id));
         let setup = ReplicaSetup {
             listener: self.network.listen(&config.listen_address),
-            connector: self.create_connector(&host, &key),
+            connector: self.create_connector(&self.machines[&id].outgoing_host, &key),
             network: self.config.clone(),
             client_runtime: None,
             core_count: self.machines[&id].core_count,

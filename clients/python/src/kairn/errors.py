@@ -36,8 +36,9 @@ class NotActiveError(ApiError):
 class CursorAbandonedError(ApiError):
     """A restore of the network abandoned events that the caller has read.
 
-    Reverse the events after `resume_cursor`, which include every settlement after `settled_batch`,
-    and read on from there. Both are 0 if the node cannot tell what survived.
+    Reverse each page whose `next_cursor` is above `resume_cursor`, and continue from the last
+    cursor that remains. Those pages include every settlement after `settled_batch`. Both are 0 if
+    the node cannot tell what survived.
     """
 
     resume_cursor: int = 0

@@ -94,26 +94,3 @@ impl Hedger {
         self.state = State::Idle;
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A follower that cannot reach the leader applies the standby's copy, and so answers every hedge.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue F58")]
-    async fn leaves_a_server_that_answers_only_hedged_commands() {
-        let mut hedger = Hedger::default();
-        for sequence in 1..100 {
-            let send_time = Some(Instant::now());
-            let Some((time, Action::HedgeOldestCommand)) = hedger.get_deadline(send_time) else {
-                return;
-            };
-            tokio::time::sleep_until(time).await;
-            hedger.record_hedge(sequence);
-            hedger.record_standby_reply(sequence);
-            hedger.record_active_reply(sequence, send_time);
-        }
-        panic!("known issue F58");
-    }
-}

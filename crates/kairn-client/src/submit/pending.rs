@@ -142,6 +142,10 @@ impl PendingCommands {
         self.queued_hedge = Some((standby, sequence));
     }
 
+    pub fn discard_hedge(&mut self, server: ServerId) {
+        self.queued_hedge.take_if(|(standby, _)| *standby == server);
+    }
+
     /// Sends again whatever waits at a server that is not among `routes`.
     pub fn set_routes(&mut self, routes: Vec<ServerId>) {
         for server in std::mem::replace(&mut self.routes, routes) {

@@ -18,8 +18,10 @@ pub(super) fn select_servers(
 ) -> Vec<Arc<Server>> {
     let open = servers.iter().filter(|server| is_open(server)).map(|it| it.get_preference());
     // A replica that failed lately may be back, and is then better than a lagging one or the leader.
-    let retries_replicas =
-        open.clone().any(|it| it.is_lagging) && open.clone().all(|it| it.is_lagging || it.is_busy);
+    // Of two busy replicas, at least one cannot reach the leader.
+    let busy_count = open.clone().filter(|it| it.is_busy && it.is_replica).count();
+    let retries_replicas = (busy_count > 1 || open.clone().any(|it| it.is_lagging))
+        && open.clone().all(|it| it.is_lagging || it.is_busy);
     let mut faulty_count = 0;
     let candidates = servers.into_iter().filter_map(|server| {
         let (preference, is_open) = (server.get_preference(), is_open(&server));

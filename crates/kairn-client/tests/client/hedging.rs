@@ -122,3 +122,18 @@ async fn hedges_promptly_again_after_every_replica_was_slow() {
     set_reply_delay(&fixture, active, 300);
     assert!(time_submission(&client, 50).await < Duration::from_millis(60));
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_busy_follower_for_one_that_failed_lately() {
+    let (leader, mut fixture) = (find_standby().await, Fixture::start().await);
+    fixture.state.lock().leader = Some(leader);
+    let (client, active) = connect_client(&fixture).await;
+    let others: Vec<_> = list_replica_ids().filter(|id| ![leader, active].contains(id)).collect();
+    others.iter().for_each(|id| fixture.kill_replica(*id));
+    sleep_ms(12_000).await;
+    others.iter().for_each(|id| fixture.start_replica(*id));
+    fixture.state.lock().busy_replicas = [active].into();
+    sleep_ms(5_000).await;
+    time_submission(&client, 2).await;
+    assert!(others.contains(&fixture.get_last_receiver()));
+}

@@ -16,6 +16,8 @@ use tonic::{Code, Request, Response, Status, Streaming};
 #[derive(Default)]
 pub struct SharedState {
     pub leader: Option<ReplicaId>,
+    /// Followers that report themselves as busy.
+    pub busy_replicas: BTreeSet<ReplicaId>,
     /// Replicas that fail every call with this code.
     pub failures: BTreeMap<ReplicaId, Code>,
     /// These replicas cannot decode any query.
@@ -135,12 +137,14 @@ impl Settlement for ScriptedReplica {
             futures::stream::select(request.into_inner(), heartbeats).map_ok(move |it| {
                 let replies =
                     it.commands.iter().filter_map(|it| replica.apply_command(it)).collect();
+                let state = replica.state.lock();
                 SubmitResponse {
                     replies,
                     topology_hash: 0,
                     tick_delay_us: 0,
                     tick_period_us: 0,
-                    is_busy: replica.state.lock().leader == Some(replica.id),
+                    is_busy: state.leader == Some(replica.id)
+                        || state.busy_replicas.contains(&replica.id),
                 }
             });
         Ok(Response::new(responses.boxed()))

@@ -68,7 +68,10 @@ mod tests {
         let check = |number| Cursor::from(U128(number)).check_history(&epochs);
         assert!(check(49).is_ok() && check(8 << 64 | 500).is_ok());
         let message = check(120).unwrap_err().to_string();
-        assert!(message.contains("after=49") && message.contains("batch 4"), "{message}");
+        assert!(
+            message.contains("next_cursor is above 49") && message.contains("batch 4"),
+            "{message}"
+        );
         assert!(check(5 << 64 | 10).unwrap_err().to_string().contains("after=0"));
     }
 }

@@ -85,8 +85,9 @@ impl ApiError {
         let message = match &resume {
             Some(ResumePoint { cursor, settled_batch }) => format!(
                 "the network was restored from a backup, and the cursor is in the history that it \
-                 abandoned: reverse the events that you read after cursor {cursor}, which include \
-                 every settlement after batch {settled_batch}, then continue with after={cursor}"
+                 abandoned: reverse each page whose next_cursor is above {cursor}, then continue \
+                 from the last cursor that remains. Those pages include every settlement after \
+                 batch {settled_batch}"
             ),
             None => {
                 "the cursor is not in this network's history: rebuild your records from after=0"

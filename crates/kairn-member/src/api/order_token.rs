@@ -9,6 +9,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{ApiState, error::Query};
@@ -17,6 +18,9 @@ pub(super) const ORDER_TOKEN_HEADER: &str = "Order-Token";
 /// The error code of a request whose token the node cannot order.
 pub(super) const STALE_TOKEN_CODE: &str = "stale_order_token";
 
+/// How long the request for a promotion's token waits for a node that is starting.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const EPOCH_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
@@ -54,9 +58,15 @@ pub(super) async fn get_order_token(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<OrderTokenParameters>,
 ) -> Json<OrderTokenResponse> {
+    let is_for_promotion = parameters.is_for_promotion == Some(true);
+    let deadline = Instant::now() + START_TIMEOUT;
+    // A standby's first role makes every earlier token stale.
+    while is_for_promotion && state.get_node().is_err() && Instant::now() < deadline {
+        sleep(START_POLL_INTERVAL).await;
+    }
     let node = state.get_node().ok();
     let mut epoch = node.as_ref().map(|node| node.node_epoch()).unwrap_or_default();
-    if let Some(node) = node.filter(|_| parameters.is_for_promotion == Some(true))
+    if let Some(node) = node.filter(|_| is_for_promotion)
         && let Ok(view) =
             node.client().with_timeout(EPOCH_QUERY_TIMEOUT).get_node(node.member_id()).await
     {

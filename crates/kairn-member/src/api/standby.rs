@@ -17,7 +17,7 @@ use super::{
     state::NETWORK_TIMEOUT,
     types::{Promotion, QueuedPage, TradeRequest, U64},
 };
-use crate::{NewTrade, outbox::RowId, request_order::RequestStart};
+use crate::{NewTrade, NodeRole, outbox::RowId, request_order::RequestStart};
 
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
@@ -59,6 +59,12 @@ pub(super) async fn list_queued(
 
 async fn stream_queued(state: Arc<ApiState>, limit: usize) -> Result<Response, ApiError> {
     let node = state.get_node()?;
+    if node.role() != NodeRole::Active {
+        // The stream may show that the active node has had answers for some of the trades. A node that
+        // has caught up once lists the others also while it is cut off.
+        state.get_ready_node()?;
+        drop(state.get_current_node().await);
+    }
     let outbox = node.context().outbox.clone();
     let list_trades = move || {
         // A back office that repeats an unanswered request queues its trades again.

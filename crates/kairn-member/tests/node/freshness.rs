@@ -43,3 +43,17 @@ async fn node_that_has_fallen_behind_is_not_ready() {
     drop(stall);
     wait_until(async || is_ready().await.then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_is_not_active_lists_queued_trades_only_once_it_has_caught_up() {
+    let fixture = ProcessFixture::start_today().await;
+    let page_gate = PageGate::default();
+    let mut config = start_proxy(&fixture, BUYER, |_| {}, page_gate.clone()).await;
+    config.standby = true;
+    let stall = page_gate.write().await;
+    let buyer = MemberProcess::spawn(config).await;
+    wait_until(async || buyer.api.get_status().await.ok()).await;
+    assert_eq!(get_error_code(buyer.api.list_queued().await), "unavailable");
+    drop(stall);
+    wait_until(async || buyer.api.list_queued().await.ok()).await;
+}

@@ -415,3 +415,16 @@ async fn queued_amendment_does_not_block_the_release_of_an_own_trade() {
         .await;
     assert!(!is_held(&buyer, "ACCEPTED").await);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promotion_waits_for_a_standby_that_is_starting() {
+    let fixture = ProcessFixture::start_today().await;
+    let config = MemberProcess::start(fixture.create_config(BUYER)).await.stop().await;
+    let config = MemberConfig { standby: true, ..config };
+    let (standby, reconnection) = fixture.spawn_disconnected(&config).await;
+    let mut promotion = std::pin::pin!(standby.api.promote_node());
+    let delay = std::time::Duration::from_millis(100);
+    assert!(tokio::time::timeout(delay, &mut promotion).await.is_err());
+    reconnection.cancel();
+    promotion.await.unwrap();
+}

@@ -4,7 +4,7 @@ use std::{future::poll_fn, task::Poll, time::Duration};
 
 use kairn_client::Client;
 use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
-use kairn_platform::MemoryFileSystem;
+use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use tokio::time::sleep;
 
@@ -350,9 +350,44 @@ async fn old_copy_of_the_directory_starts_active_after_a_failback() {
     assert_eq!(fixture.start_node(BUYER).await.role(), NodeRole::Active);
 }
 
+/// Returns an image of `disk` on a machine with another id.
+fn copy_to_other_machine(disk: &MemoryFileSystem) -> MemoryFileSystem {
+    let copy = disk.clone_image();
+    copy.create_directory("/etc".as_ref()).unwrap();
+    copy.replace_file("/etc/machine-id".as_ref(), b"other").unwrap();
+    copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_on_a_copy_of_a_promoted_directory_takes_over_only_if_the_original_has_stopped() {
+    let mut fixture = Fixture::start(10, create_parameters()).await;
+    let (disk, _seller) = (MemoryFileSystem::new(9), fixture.start_node(SELLER).await);
+    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
+    promoted.promote().await.unwrap();
+    let [standby_disk, restored_disk] = [(); 2].map(|()| copy_to_other_machine(&disk));
+    let submit = async {
+        for index in 0..100 {
+            assert!(matches!(
+                submit_trades(&promoted, index..index + 1).await[0],
+                TradeAck::Accepted(_)
+            ));
+        }
+    };
+    let (copy, ()) =
+        tokio::join!(start_standby(&mut fixture, &standby_disk, UNLIMITED_FUNDING), submit);
+    wait_for_batches(&promoted, 3).await;
+    assert_eq!((promoted.role(), copy.role()), (NodeRole::Active, NodeRole::Standby));
+    assert_buyer_books(&promoted, 1000, 0).await;
+
+    tokio::join!(promoted.shut_down(), copy.shut_down());
+    for (disk, expected) in [(standby_disk, NodeRole::Standby), (restored_disk, NodeRole::Active)] {
+        assert_eq!(start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await.role(), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue K23")]
-async fn standby_on_a_copy_of_a_promoted_directory_does_not_take_over() {
+async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over() {
     let mut fixture = Fixture::start(10, create_parameters()).await;
     let disk = MemoryFileSystem::new(9);
     let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;

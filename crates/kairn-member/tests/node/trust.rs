@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kairn_member::{
-    BooksError, FundingPolicy, MemberError, MemberNode, Rollback, api::types::TradeState,
-    read_confirmed_page,
+    BooksError, FundingPolicy, MemberError, MemberNode, NodeOptions, Rollback,
+    api::types::TradeState, read_confirmed_page,
 };
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
@@ -361,6 +361,40 @@ async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_notices_that_a_restore_lost_a_promotion_a_rejection_or_the_result_of_a_repeat() {
+    let mut unnoticed = Vec::new();
+    for case in ["promotion", "rejection", "repeat"] {
+        let mut fixture = start_with_one_batch().await;
+        let mut buyer = fixture.start_node(BUYER).await;
+        let backup = back_up_after_batch(&mut fixture, &buyer).await;
+        let amount = if case == "rejection" { OPENING_BALANCE + 1 } else { 1 };
+        let result = buyer.execute_command(create_withdrawal(amount), Some("key")).await;
+        assert_eq!(result.is_err(), case == "rejection");
+        let options = NodeOptions { is_standby: case == "promotion", ..NodeOptions::default() };
+        if case != "rejection" {
+            fixture.cut_power(buyer);
+            let disk = MemoryFileSystem::new(9);
+            let start =
+                fixture.try_start_on(BUYER, ("new", &disk), options, UNLIMITED_FUNDING, None);
+            buyer = start.await.unwrap();
+            fixture.disks[BUYER.to_index()] = disk;
+        }
+        match case {
+            "promotion" => _ = buyer.promote().await.unwrap(),
+            "repeat" => {
+                drop(buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap())
+            }
+            _ => {}
+        }
+        buyer.shut_down().await;
+        restore_cluster(&mut fixture, backup);
+        let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        unnoticed.extend((!matches!(result, Err(MemberError::RolledBack(_)))).then_some(case));
+    }
+    assert!(unnoticed.is_empty(), "{unnoticed:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_crashed_just_after_an_answer_notices_that_a_restore_lost_it() {
     for is_restarted_first in [false, true] {
         let mut fixture = start_with_one_batch().await;
@@ -455,7 +489,6 @@ async fn trade_from_before_a_restore_is_not_accepted_in_the_instrument_that_got_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K38")]
 async fn command_from_before_a_restore_affects_no_other_trade_before_rules_4() {
     let parameters = Parameters { batch_interval_ms: 600_000, ..create_parameters() };
     let mut fixture = Fixture::start_with_rules(14, parameters, 3).await;
@@ -474,7 +507,7 @@ async fn command_from_before_a_restore_affects_no_other_trade_before_rules_4() {
     fixture.set_isolated(BUYER, false);
     drop(await_bounded(cancellation).await);
     let receipt = seller.execute(&Command::Cancel { trade }).await.unwrap();
-    assert_eq!(receipt, Receipt::Cancellation { is_complete: false }, "known issue K38");
+    assert_eq!(receipt, Receipt::Cancellation { is_complete: false });
 }
 
 #[tokio::test(start_paused = true)]

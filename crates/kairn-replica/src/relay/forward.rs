@@ -1,14 +1,22 @@
 //! Connects the embedded gateway to the current leader, over the replicas' own connections.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
+use futures::future::OptionFuture;
 use kairn_consensus::{Peers, Status};
 use kairn_gateway::{
     BundleSink, BundledCommand, RESEND_TIMEOUT, broadcast::BundleEncoder, forward_commands,
     link::proto::Bundle,
 };
 use kairn_protocol::ReplicaId;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,6 +24,9 @@ use crate::{ReplicaError, node::Node};
 
 const LEADER_RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const FOLLOWER_RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The leader answers a probe without queueing it, so this need not cover its flow control.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower that is further behind loses bundles, and reads them from the leader.
 const MAX_QUEUED_BROADCASTS: usize = 16;
 
@@ -29,13 +40,19 @@ pub(crate) async fn forward_own_commands(node: Arc<Node>) -> Result<(), ReplicaE
     loop {
         let leadership @ (_, leader, _) = get_leadership(&status.borrow_and_update());
         let forward = async {
-            match leader {
-                Some(leader) if leader == node.id => forward_to_sink(&node, OwnQueue(&node)).await,
-                Some(leader) => stream_to_leader(&node, leader).await,
-                None => {}
+            loop {
+                match leader {
+                    Some(leader) if leader == node.id => {
+                        forward_to_sink(&node, OwnQueue(&node)).await
+                    }
+                    Some(leader) => stream_to_leader(&node, leader).await,
+                    None => {}
+                }
+                sleep(LEADER_RECONNECT_INTERVAL).await;
             }
-            sleep(LEADER_RECONNECT_INTERVAL).await;
         };
+        node.relay.is_leader_unreachable.store(false, Ordering::Relaxed);
+        let probe = leader.filter(|id| *id != node.id).map(|id| probe_leader(&node, id));
         tokio::select! {
             biased;
             result = status.wait_for(|status| get_leadership(status) != leadership) => {
@@ -44,8 +61,41 @@ pub(crate) async fn forward_own_commands(node: Arc<Node>) -> Result<(), ReplicaE
                 }
             }
             () = forward => {}
+            Some(()) = OptionFuture::from(probe) => {}
         }
     }
+}
+
+/// The leader's connection to this replica can work while the opposite one does not. This replica then
+/// stays current and answers every command that another has forwarded, so its clients cannot tell.
+async fn probe_leader(node: &Node, leader: ReplicaId) {
+    let get_committed_index = || node.consensus.get_progress().committed_index;
+    let is_unreachable = &node.relay.is_leader_unreachable;
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let mut probe = std::pin::pin!(async {
+            while send_probe(node, leader).await.is_err() {
+                sleep(PROBE_INTERVAL).await;
+            }
+        });
+        if timeout(PROBE_TIMEOUT / 2, &mut probe).await.is_err() {
+            // A leader that is stalled commits nothing, and is no better at another follower.
+            let committed_index = get_committed_index();
+            while timeout(PROBE_TIMEOUT / 2, &mut probe).await.is_err() {
+                if get_committed_index() > committed_index
+                    && !is_unreachable.swap(true, Ordering::Relaxed)
+                {
+                    tracing::warn!(%leader, "cannot reach the leader, so clients should use another replica");
+                }
+            }
+        }
+        is_unreachable.store(false, Ordering::Relaxed);
+    }
+}
+
+/// Sends an empty stream of bundles, on the connection of [`stream_to_leader`].
+async fn send_probe(node: &Node, leader: ReplicaId) -> Result<(), tonic::Status> {
+    node.peers.get_client(leader, false)?.spread(tokio_stream::empty()).await.map(drop)
 }
 
 async fn forward_to_sink(node: &Node, sink: impl BundleSink) {

@@ -58,6 +58,8 @@ pub(crate) struct Relay {
     /// A moving average over the last few hundred entries.
     pub apply_latency: Mutex<Duration>,
     tick_origin: OnceLock<Instant>,
+    /// Whether the leader commits entries, but does not answer on the connection that forwards commands.
+    pub is_leader_unreachable: AtomicBool,
 }
 
 /// A gateway's newest `Link` call. Dropping it ends the call.

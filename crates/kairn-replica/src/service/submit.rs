@@ -39,7 +39,8 @@ impl Submitter for Access {
 
     fn create_heartbeat(&self) -> SubmitResponse {
         SubmitResponse {
-            is_busy: self.node.consensus.watch_status().borrow().role == Role::Leader,
+            is_busy: self.node.consensus.watch_status().borrow().role == Role::Leader
+                || self.node.relay.is_leader_unreachable.load(Ordering::Relaxed),
             topology_hash: self.node.relay.topology_hash.load(Ordering::Relaxed),
             ..SubmitResponse::default()
         }

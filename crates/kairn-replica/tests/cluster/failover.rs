@@ -159,3 +159,33 @@ async fn client_reaches_a_configured_replica_that_the_ledger_lists_later() {
     assert_eq!(fixture.operator.list_replicas().len(), 5);
     assert_eq!(fixture.get_status(added).await.map(|status| status.replica), Some(added));
 }
+
+#[tokio::test(start_paused = true)]
+async fn client_leaves_a_follower_only_while_that_cannot_reach_the_leader() {
+    let mut fixture = Fixture::start().await;
+    let client = fixture.members[0].clone();
+    fixture.purchase("first").await;
+    let follower = client.get_submit_replica().unwrap();
+    fixture.cluster.kill_replica(follower);
+    fixture.cluster.get_machine(follower).outgoing_host = "outgoing".to_owned();
+    fixture.cluster.start_replica(follower);
+    let (network, leader) = (fixture.cluster.network.clone(), fixture.find_leader().await);
+    let leader_host = get_replica_host(leader);
+    sleep_ms(60_000).await;
+    let mut trade_ids = (0..).map(|index| format!("T{index}"));
+    let mut list_servers = async |trade_count| {
+        let mut servers = Vec::new();
+        for trade_id in trade_ids.by_ref().take(trade_count) {
+            fixture.purchase(&trade_id).await;
+            servers.push(client.get_submit_replica().unwrap());
+            sleep_ms(100).await;
+        }
+        servers
+    };
+    assert_eq!(list_servers(20).await, [follower; 20]);
+    network.set_link_blocked("outgoing", &leader_host, true);
+    let servers = list_servers(200).await;
+    assert!(!servers[15..].contains(&follower), "{servers:?}");
+    network.set_link_blocked("outgoing", &leader_host, false);
+    assert_eq!(list_servers(600).await.last(), Some(&follower));
+}
