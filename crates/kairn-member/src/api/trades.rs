@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use axum::{Json, extract::State, response::Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_protocol::{
-    MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus, parse_trade_date,
+    BatchId, MemberId, TradeDate, TradeId, TradeNumber, TradeRejection, TradeStatus,
+    parse_trade_date,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -168,12 +169,12 @@ pub(super) async fn get_trade(
         (TradeStatus::Settled(batch_id), None) => (TradeState::Settled, Some(batch_id.0)),
         (TradeStatus::Cancelled(batch_id), None) => (TradeState::Cancelled, Some(batch_id.0)),
     };
-    let booked = match &pending {
-        Some(instructed) => Some(instructed.pending.trade),
-        None if final_batch.is_none() => None,
-        None => {
+    let booked = match (&pending, final_batch.map(BatchId)) {
+        (Some(instructed), _) => Some(instructed.pending.trade),
+        (None, None) => None,
+        (None, Some(batch_id)) => {
             wait_for_archive(&node, ARCHIVE_TIMEOUT).await;
-            read_archive(&node, move |mut reader| reader.find_trade(number)).await?
+            read_archive(&node, move |mut reader| reader.find_trade(number, batch_id)).await?
         }
     };
     let describe =

@@ -23,6 +23,11 @@ pub(crate) enum ReadError {
          last_batch, or remove the checkpoint file and restart"
     )]
     MissingNextBatch(BatchId),
+    #[error(
+        "statements/ has no directory of {0}, although batches may have settled on that date; \
+         restore the directory, or remove the checkpoint file and restart"
+    )]
+    MissingDate(TradeDate),
     #[error(transparent)]
     Disk(#[from] MemberError),
     #[error("the stored statements are inconsistent: {0}")]
@@ -89,6 +94,25 @@ impl ArchiveReader {
         Ok(series.map(|batches| batches[0].0..=batches[batches.len() - 1].0).collect())
     }
 
+    /// Returns whether the archive shows that no batch closed on `date`, which has no directory and is
+    /// not after the last settled batch.
+    pub(super) fn is_date_empty(&mut self, date: TradeDate) -> Result<bool, ReadError> {
+        let next_date = self.disk.list_dates()?.into_iter().find(|other| *other > date);
+        let Some(next_date) = next_date else { return Ok(false) };
+        let Some(&first_batch) = self.disk.list_batches(next_date)?.first() else {
+            return Ok(false);
+        };
+        Ok(match self.read_neighbour(next_date, BatchId(first_batch.0 - 1))? {
+            Some(previous) => {
+                let close_time_ms = previous.certificate.result.close_time_ms;
+                !(date..next_date).contains(&TradeDate::from_time_ms(close_time_ms))
+            }
+            // Only the member's first batch starts from an empty account.
+            None => (self.disk.read_opening(next_date, first_batch)?)
+                .is_some_and(|it| it.balances.is_empty()),
+        })
+    }
+
     pub(super) fn find_date(&mut self, batch_id: BatchId) -> Result<Option<TradeDate>, ReadError> {
         loop {
             if let Some((_, (last_batch, date))) = self.series.range(..=batch_id.0).next_back()
@@ -119,8 +143,30 @@ impl ArchiveReader {
         Ok(Some((record, statement)))
     }
 
-    pub fn find_trade(&mut self, number: TradeNumber) -> Result<Option<BookedTrade>, ReadError> {
-        Ok(self.read_batch(number.batch_id())?.and_then(|it| it.0.trades?.find_trade(number)))
+    /// Returns the record of `batch_id`, some of whose trades ended in `final_batch`. The directory of
+    /// that batch's date has a link to it.
+    fn read_trades(
+        &mut self,
+        batch_id: BatchId,
+        final_batch: BatchId,
+    ) -> Result<Option<StatementRecord>, ReadError> {
+        if !self.has_batch(batch_id)?
+            && let Some(date) = self.find_date(final_batch)?
+        {
+            self.add_linked_files(date)?;
+        }
+        Ok(self.read_batch(batch_id)?.map(|(record, _)| record))
+    }
+
+    /// Returns the trade `number`, which `final_batch` settled or cancelled.
+    pub fn find_trade(
+        &mut self,
+        number: TradeNumber,
+        final_batch: BatchId,
+    ) -> Result<Option<BookedTrade>, ReadError> {
+        Ok(self
+            .read_trades(number.batch_id(), final_batch)?
+            .and_then(|it| it.trades?.find_trade(number)))
     }
 
     /// Returns the last `max_count` trades that `batches` ended, newest first, with their final batches.
@@ -137,7 +183,8 @@ impl ArchiveReader {
             ended.reverse();
             ended.truncate(remaining_count);
             for group in ended.chunk_by(|left, right| left.0.batch_id() == right.0.batch_id()) {
-                let rows = self.read_batch(group[0].0.batch_id())?.and_then(|it| it.0.trades);
+                let rows =
+                    self.read_trades(group[0].0.batch_id(), batch_id)?.and_then(|it| it.trades);
                 trades.extend(group.iter().filter_map(|(number, status)| {
                     Some((rows.as_ref()?.find_trade(*number)?, *status, batch_id))
                 }));

@@ -153,6 +153,13 @@ impl Day {
         requested: RangeInclusive<u64>,
     ) -> Result<Self, ReadError> {
         let runs = list_runs(&mut reader, &checkpoint, date, &requested)?;
+        if runs.is_empty()
+            && checkpoint.settled_batch > BatchId(0)
+            && (TradeDate::from_time_ms(genesis.time_ms)..=checkpoint.date).contains(&date)
+            && !reader.is_date_empty(date)?
+        {
+            return Err(ReadError::MissingDate(date));
+        }
         let (mut all_series, mut start) = (Vec::<Series>::new(), None);
         let (mut balances, mut context) = (BalanceReplay::new(Amounts::default()), None);
         let mut is_series_end = false;

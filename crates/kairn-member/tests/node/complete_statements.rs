@@ -6,7 +6,7 @@ use kairn_member::{VerificationError::Mismatch, api::types::*, verify_daily_stat
 use kairn_platform::Environment;
 use kairn_protocol::{Command, DAY_MS, TradeDate};
 
-use crate::process_fixture::*;
+use crate::{process_fixture::*, request_order::create_request};
 
 /// Two past dates. The trade `held` is accepted on the first, and settles on the second.
 struct TwoDates {
@@ -155,4 +155,37 @@ async fn statement_survives_the_daily_removal_of_the_previous_date() {
     }
     let mut entries = fs::read_dir(archive_directory.join(get_date(3))).unwrap();
     assert!(entries.any(|it| it.unwrap().file_name().as_encoded_bytes().starts_with(b"backlog-")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trade_of_a_removed_date_that_settled_later_is_listed_with_its_terms() {
+    let network = TwoDates::start().await;
+    network.get_statement(1).await;
+    fs::remove_dir_all(network.get_directory(0)).unwrap();
+    let details = network.buyer.api.get_trade("held", Some(&network.dates[0])).await.unwrap();
+    assert_eq!(details.trade.map(|trade| trade.amount), Some(U64(20)));
+    let request = create_request(&network.buyer, reqwest::Method::GET, "final-trades");
+    let lines: Vec<FinalTradeLine> = request.send().await.unwrap().json().await.unwrap();
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line.trade.trade_id)), ["held"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removed_date_is_told_from_a_date_without_batches() {
+    let network = TwoDates::start().await;
+    let api = &network.buyer.api;
+    let get_date = |day_count| TradeDate(network.fixture.date.0 + day_count).to_string();
+    let first_close_ms = network.fixture.date.to_time_ms() + 3 * DAY_MS;
+    network
+        .fixture
+        .connect("operator")
+        .execute(&Command::SetSchedule { first_close_ms })
+        .await
+        .unwrap();
+    network.fixture.clock_offset_ms.store(3 * DAY_MS, std::sync::atomic::Ordering::Relaxed);
+    wait_until(async || api.get_statement(&get_date(3)).await.ok()).await;
+    fs::remove_dir_all(network.get_directory(0)).unwrap();
+    assert_eq!(get_error_code(api.get_statement(&get_date(0)).await), "internal");
+    for date in ["2020-01-01".to_owned(), get_date(2), get_date(4)] {
+        assert_eq!(get_error_code(api.get_statement(&date).await), "not_found", "{date}");
+    }
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::{fixture::*, process_fixture::*};
 
-fn create_request(member: &MemberProcess, method: Method, path: &str) -> RequestBuilder {
+pub fn create_request(member: &MemberProcess, method: Method, path: &str) -> RequestBuilder {
     let api = member.config.api.as_ref().unwrap();
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let request = client.request(method, format!("http://{}/v1/{path}", api.listen_address));
