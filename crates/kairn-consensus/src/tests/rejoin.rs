@@ -22,6 +22,14 @@ async fn write_to_bare_majority(cluster: &mut Cluster) -> (u64, Vec<u64>) {
     (leader, followers)
 }
 
+async fn restart_with_permission(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) {
+    for id in ids {
+        cluster.kill(id).await;
+        cluster.allow_lost_majority(id);
+        cluster.start(id).await;
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Damage {
     EmptyDisk,
@@ -132,11 +140,7 @@ async fn refuses_to_start_with_a_majority_of_disks_lost_unless_allowed() {
     cluster.check_no_commit().await;
     assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("[1, 2, 3], a majority"));
 
-    for id in 1..=3 {
-        cluster.kill(id).await;
-        cluster.allow_lost_majority(id);
-        cluster.start(id).await;
-    }
+    restart_with_permission(&mut cluster, 1..=3).await;
     cluster.write(1).await;
     cluster.check_convergence().await;
 }
@@ -187,11 +191,7 @@ async fn each_lost_majority_needs_its_own_permission_and_begins_a_later_epoch() 
         }
         cluster.start_all(1..=2).await;
         cluster.check_no_commit().await;
-        for id in 1..=2 {
-            cluster.kill(id).await;
-            cluster.allow_lost_majority(id);
-            cluster.start(id).await;
-        }
+        restart_with_permission(&mut cluster, 1..=2).await;
         cluster.write(1).await;
         cluster.check_convergence().await;
         epochs.push(compute_epoch(cluster.get_status(3).term));
@@ -453,11 +453,7 @@ async fn abandoned_epoch_does_not_replace_the_only_remaining_copy_of_the_restore
         cluster.erase_disk(3).await;
         cluster.allow_lost_majority(3);
         cluster.start(3).await;
-        for id in [1].into_iter().chain(damage.map(|_| 2)) {
-            cluster.kill(id).await;
-            cluster.allow_lost_majority(id);
-            cluster.start(id).await;
-        }
+        restart_with_permission(&mut cluster, [1].into_iter().chain(damage.map(|_| 2))).await;
         cluster.write(1).await;
         cluster.check_convergence().await;
     }
