@@ -16,7 +16,7 @@ use super::{
     FindTrades, PositionKey, QueueKind, WaitingExposure, WaitingTrades,
     completion::Completion,
     retry::take_retried_trades,
-    set_search::{Revision, SearchInput, search_trade_sets},
+    set_search::{Revision, SearchInput, StepCounts, search_trade_sets},
 };
 use crate::{
     Absence, Cover, FrozenBatch, Funding, MemberStatus, Parallelism, Readmission, Resolution,
@@ -305,7 +305,8 @@ impl<C: Cover> Resolver<'_, C> {
         (mut positions, cover_changes): (Vec<PositionKey>, BTreeSet<PositionKey>),
         visit_limit: u64,
     ) -> bool {
-        let (roles, mut step_counts, mut is_complete) = (self.list_roles(resolution), [0; 2], true);
+        let (roles, mut step_counts, mut is_complete) =
+            (self.list_roles(resolution), StepCounts::default(), true);
         let mut round_visits = 0;
         while is_complete && round_visits < MAX_SEARCH_ROUND_VISITS {
             round_visits += self.retried.len() + self.batch.trades().len();

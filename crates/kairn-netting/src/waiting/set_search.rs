@@ -24,9 +24,9 @@ use crate::{Cover, Resolution, RollCause, readmission::Role};
 
 /// By pass: the most steps for one seed. Cheap passes come first, so that long searches cannot spend
 /// the steps before the short chains are found.
-const SEED_STEP_LIMITS: [u64; 3] = [128, 2048, MAX_STEPS];
+const SEED_STEP_LIMITS: [u64; 3] = [128, 2048, 1 << 19];
 /// The most steps of a batch in each [`Mode`].
-const MAX_STEPS: u64 = 1 << 19;
+const MAX_STEPS: StepCounts = [1 << 19, 1 << 19, 1 << 17];
 /// Trying a trade is one step. The first read of a waiting trade misses the cache in several tables,
 /// and counts as this many more.
 const READ_STEPS: u64 = 16;
@@ -34,6 +34,8 @@ const READ_STEPS: u64 = 16;
 const SKIPPED_KEYS_PER_STEP: u64 = 64;
 /// Bounds the recursion. A longer chain settles only if the retry takes it.
 const MAX_DEPTH: usize = 256;
+/// The most trades of a set in [`Mode::Exhaustive`], each of whose steps reads the whole set.
+const MAX_EXHAUSTIVE_TRADES: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -41,10 +43,12 @@ enum Mode {
     SingleChange,
     /// Keeps each change that succeeds, even if it takes the cover that a later one needs.
     Recursive,
+    /// Backtracks, so it misses no set within its steps. It displaces nothing.
+    Exhaustive,
 }
 
 /// By [`Mode`].
-pub(super) type StepCounts = [u64; 2];
+pub(super) type StepCounts = [u64; 3];
 
 /// What the search reads.
 pub(super) struct SearchInput<'a, C> {
@@ -73,12 +77,12 @@ pub(super) fn search_trade_sets<C: Cover>(
     step_counts: &mut StepCounts,
 ) -> Option<Revision> {
     let has_seeds = !input.resolution.rolled.is_empty() || !changed_positions.is_empty();
-    if !has_seeds || step_counts.iter().all(|count| *count >= MAX_STEPS) {
+    if !has_seeds || step_counts.iter().zip(MAX_STEPS).all(|(count, max)| *count >= max) {
         return None;
     }
     let mut waiting_indexes = std::mem::take(&mut waiting.indexes);
     let mut search = SetSearch::new(input, waiting, &mut waiting_indexes);
-    for mode in [Mode::SingleChange, Mode::Recursive] {
+    for mode in [Mode::SingleChange, Mode::Recursive, Mode::Exhaustive] {
         (search.mode, search.step_count) = (mode, step_counts[mode as usize]);
         search.try_seeds(changed_positions);
         step_counts[mode as usize] = search.step_count;
@@ -220,17 +224,18 @@ impl<'a, C: Cover> SetSearch<'a, C> {
 
     /// The positions take turns, so that a long queue cannot spend the steps of the others.
     fn try_seeds(&mut self, changed_positions: &[PositionKey]) {
-        if self.step_count >= MAX_STEPS {
+        let max_steps = MAX_STEPS[self.mode as usize];
+        if self.step_count >= max_steps {
             return;
         }
         let mut sources = self.list_seed_sources(changed_positions);
         for seed_limit in SEED_STEP_LIMITS {
             let mut unfinished = Vec::new();
-            while self.step_count < MAX_STEPS
+            while self.step_count < max_steps
                 && let Some(mut source) = sources.pop_front()
             {
                 let Some(number) = source.next() else { continue };
-                if !self.try_seed(number, seed_limit.min(MAX_STEPS - self.step_count)) {
+                if !self.try_seed(number, seed_limit.min(max_steps - self.step_count)) {
                     unfinished.push(number);
                 }
                 sources.push_back(source);
@@ -283,7 +288,10 @@ impl<'a, C: Cover> SetSearch<'a, C> {
         (self.seed_batch, self.step_limit) = (number.batch_id(), self.step_count + step_limit);
         let index = self.find_trade_index(number);
         self.search_number += 1;
-        let is_included = self.include_trade(index);
+        let is_included = match self.mode {
+            Mode::Exhaustive => self.visit_trade(index) && self.complete_set(index),
+            _ => self.include_trade(index),
+        };
         for (index, _) in std::mem::take(&mut self.undo_log) {
             self.hide_trade(index);
         }
@@ -328,6 +336,48 @@ impl<'a, C: Cover> SetSearch<'a, C> {
         self.undo_changes(undo_length);
         self.failed_trades.push(index);
         false
+    }
+
+    /// Adds a rolled trade to the included ones, and then unvisited trades until none of their debits is
+    /// short. If no such set exists, it returns false, and no slack has changed.
+    fn complete_set(&mut self, index: usize) -> bool {
+        let undo_length = self.undo_log.len();
+        if self.causes[index].is_none() || undo_length == MAX_EXHAUSTIVE_TRADES {
+            return false;
+        }
+        self.set_cause(index, None);
+        let Some(position @ (member, asset)) = self.find_short_position() else { return true };
+        // Every complete set has one of the position's receipts. One that failed stays visited, because
+        // each set with it has been tried.
+        let mut tried_indexes = Vec::new();
+        for range in IndexKey::list_receipt_ranges(asset, self.get_trade(index).instrument) {
+            let (mut start, end) = range.into_inner();
+            while self.needs_repair(position)
+                && let Some(key) = self.find_first_key(member, start, end)
+            {
+                let receipt_index = self.find_trade_index(key.get_number());
+                if self.visit_trade(receipt_index) {
+                    if self.complete_set(receipt_index) {
+                        return true;
+                    }
+                    tried_indexes.push(receipt_index);
+                }
+                start = key.get_successor();
+            }
+        }
+        tried_indexes.into_iter().for_each(|index| self.last_searches[index] = 0);
+        self.undo_changes(undo_length);
+        false
+    }
+
+    /// Returns a short position that an included trade debits, an instrument's before cash, since an
+    /// instrument has fewer receipts to try.
+    fn find_short_position(&mut self) -> Option<PositionKey> {
+        let mut debits = CAUSES.into_iter().rev().cartesian_product(0..self.undo_log.len());
+        debits.find_map(|(cause, offset)| {
+            let (position, _) = get_debit(&self.get_trade(self.undo_log[offset].0), cause);
+            (self.get_position(position).slack < 0).then_some(position)
+        })
     }
 
     /// Rolls a settled trade for `cause`, and repairs its credits, or changes nothing.

@@ -2,9 +2,11 @@
 //! Tests that take the rules as a parameter also show what rules 4 do with the same input.
 
 use kairn_protocol::{RollReason::*, *};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::{DAVE, count_tried_trades, create_network, run_batch, submit_many};
-use crate::network::*;
+use crate::{model::compute_nets, network::*};
 
 fn run_batches(network: &mut Network, batch_count: usize) -> u64 {
     (0..batch_count).map(|_| run_batch(network, None).settled_count).sum()
@@ -60,6 +62,54 @@ fn waiting_chain_settles_when_its_last_party_has_cover() {
         network.deposit(funded_member, CASH, deposit);
         assert_eq!(run_batches(&mut network, 1), 2, "{funded_member}");
     }
+}
+
+#[test]
+fn two_purchases_and_their_resale_settle_beside_other_waiting_trades() {
+    let mut network = create_network(RULES_5);
+    [CASH, BOND].into_iter().for_each(|asset| _ = network.deposit(BOB, asset, 1000));
+    network.trade(ALICE, build_purchase(BOB, BOND, 3, 27));
+    run_batches(&mut network, 3);
+    for (build_terms, quantity, amount) in [
+        (build_sale as fn(_, _, _, _) -> _, 4, 32),
+        (build_purchase, 2, 22),
+        (build_purchase, 1, 11),
+        (build_purchase, 3, 24),
+        (build_sale, 4, 36),
+    ] {
+        network.trade(ALICE, build_terms(BOB, BOND, quantity, amount));
+    }
+    assert_eq!(run_batches(&mut network, 1), 3);
+}
+
+#[test]
+fn no_set_of_waiting_trades_could_settle_in_a_small_random_market() {
+    let mut settled_count = 0;
+    for seed in 0..400 {
+        let (mut network, mut rng) = (create_network(RULES_5), ChaCha8Rng::seed_from_u64(seed));
+        [CASH, BOND].into_iter().for_each(|asset| _ = network.deposit(BOB, asset, 1000));
+        for _ in 0..3 {
+            for _ in 0..3 {
+                let buyer = rng.random_range(0..3);
+                let seller = MemberId((buyer + rng.random_range(1..3)) % 3);
+                let quantity = rng.random_range(1..5);
+                let amount = quantity * rng.random_range(8..12);
+                network.trade(MemberId(buyer), build_purchase(seller, BOND, quantity, amount));
+            }
+            let member = MemberId(rng.random_range(0..3));
+            network.deposit(member, CASH, rng.random_range(1..4));
+            settled_count += run_batches(&mut network, 1);
+            let trades = Vec::from_iter(network.model.pending.values());
+            for mask in 1..1 << trades.len() {
+                let set = (0..trades.len()).filter(|it| mask >> it & 1 == 1).map(|it| trades[it]);
+                let is_short = compute_nets(set).into_iter().any(|((member, asset), net)| {
+                    net + i128::from(network.get_holding(member, asset).balance) < 0
+                });
+                assert!(is_short, "seed {seed}: the set {mask:b} of {trades:?} could settle");
+            }
+        }
+    }
+    assert!(settled_count > 400, "only {settled_count} trades settled");
 }
 
 #[test]
