@@ -24,7 +24,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 /// client that is still uploading would get that instead of the refusal of its request.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The size of the read buffer, which is also the limit on a request's headers.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
+pub(crate) const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 /// The extension through which a request reaches its connection.
 #[derive(Clone)]
@@ -108,6 +108,15 @@ mod tests {
         for request in ["", "GET / HTTP/1.1\r\nHo", "GET / HTTP/1.1\r\n\r\n"] {
             let (_client, task) = connect(request).await;
             assert_eq!(task.await.unwrap(), IDLE_TIMEOUT, "{request:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn refuses_excessive_headers_that_arrive_in_one_read() {
+        for (size, expected_status) in [(MAX_BUFFER_BYTES - 100, 200), (MAX_BUFFER_BYTES, 431)] {
+            let request = Request::get("/").header("padding", "x".repeat(size)).body(String::new());
+            let router = add_middleware(Router::new().route("/", get(async || ())));
+            assert_eq!(router.oneshot(request.unwrap()).await.unwrap().status(), expected_status);
         }
     }
 

@@ -5,8 +5,8 @@ use std::{error::Error, sync::Arc};
 use anyhow::Context;
 use axum::{
     Router,
-    extract::DefaultBodyLimit,
-    http::{HeaderValue, header},
+    extract::{DefaultBodyLimit, Request},
+    http::{HeaderValue, StatusCode, header},
     middleware,
     response::Response,
 };
@@ -21,7 +21,7 @@ use tower_http::timeout::{RequestBodyTimeoutLayer, TimeoutError};
 
 use crate::{
     ServerConfig, TlsConfig,
-    connection::{ConnectionHandle, IDLE_TIMEOUT, serve_requests},
+    connection::{ConnectionHandle, IDLE_TIMEOUT, MAX_BUFFER_BYTES, serve_requests},
 };
 
 /// Pages load only their own files. Trusted Types make every assignment of markup an error, so text
@@ -95,7 +95,19 @@ pub(crate) fn add_middleware(router: Router) -> Router {
     router
         .layer(DefaultBodyLimit::max(MAX_BUFFERED_BODY_BYTES))
         .layer(RequestBodyTimeoutLayer::new(IDLE_TIMEOUT))
+        .layer(middleware::map_request(check_header_size))
         .layer(middleware::map_response(add_headers))
+}
+
+/// Hyper checks its own limit only after a read that leaves the headers incomplete.
+async fn check_header_size(request: Request) -> Result<Request, StatusCode> {
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let field_sizes =
+        request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    match target_bytes + field_sizes.sum::<usize>() <= MAX_BUFFER_BYTES {
+        true => Ok(request),
+        false => Err(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
+    }
 }
 
 /// Returns whether `error`, from reading a request's body, means that the client stopped sending.
