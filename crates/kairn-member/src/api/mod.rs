@@ -22,6 +22,7 @@ mod queued_trades;
 mod recovery;
 mod responses;
 mod server;
+mod shortfalls;
 mod standby;
 mod state;
 mod statements;

@@ -14,6 +14,7 @@ use super::{
     error::ApiError,
     freshness::{is_node_ready, wait_for_network},
     problems::list_problems,
+    shortfalls::list_shortfalls,
     types::NetworkState,
 };
 
@@ -68,7 +69,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
         (
             "short_assets",
             "Assets with a shortfall in the last batch",
-            books.shortfalls().len() as u64,
+            list_shortfalls(&node, &books).len() as u64,
         ),
     ];
     drop(books);

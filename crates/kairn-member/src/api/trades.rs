@@ -17,6 +17,7 @@ use super::{
     error::{ApiError, ApiResult, Query},
     names::{InstructedTrade, Names},
     responses::stream_named_items,
+    shortfalls::list_shortfalls,
     statements::{read_archive, wait_for_archive},
     types::{PendingPage, TradeDetails, TradeState, U64},
 };
@@ -238,17 +239,14 @@ async fn stream_pending(
 ) -> Result<Response, ApiError> {
     let node = state.get_ready_node()?;
     // It refreshes the suspensions.
-    let directory = state.probe_network(&node).await.directory;
+    state.probe_network(&node).await;
+    let owner = node.clone();
     let page = node.read_books(move |books| {
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| add_instructions(books, pending)).collect();
         let next = pending.next().and(trades.last()).map(|last| U64(last.pending.trade.number.0));
-        let shortfalls = match directory.parameters().is_readmission_enabled {
-            true => books.shortfalls().to_vec(),
-            false => books.list_shortfalls_without_readmission(),
-        };
-        (trades, next, books.count_pending(), shortfalls)
+        (trades, next, books.count_pending(), list_shortfalls(&owner, books))
     });
     let (trades, next, total_count, shortfalls) = page.await;
     let describe = |names: &Names, shortfalls: &Vec<_>| names.describe_shortfalls(shortfalls);
