@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import tomllib
 from datetime import UTC, datetime
@@ -15,6 +16,7 @@ from msgspec.structs import asdict
 import kairn
 
 KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[1] / "target/debug/kairn"))
+LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 class Network(LocalNetwork):
@@ -32,6 +34,16 @@ class Network(LocalNetwork):
             process.send_signal(signal.SIGKILL)
         for process in processes:
             process.wait()
+
+    def restore_replicas(self, backup_name):
+        """Kill every node, and start the replicas from a backup."""
+        self.kill_nodes()
+        for replica in self.replicas:
+            shutil.rmtree(self.get_data_directory(replica))
+            options = ["--config", self.get_config_path(replica), "--allow-lost-majority"]
+            self.run_command("restore", backup_name, *options)
+        self.start_nodes(*self.replicas)
+        self.wait_for_replicas(len(self.replicas))
 
     def get_data_directory(self, node):
         return self.get_config_path(node).with_name("data")

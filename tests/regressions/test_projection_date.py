@@ -2,12 +2,10 @@
 
 import time
 from datetime import timedelta
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-
-LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+from running_network import LIBFAKETIME
 
 
 @pytest.mark.skipif(LIBFAKETIME is None, reason="libfaketime is not installed")

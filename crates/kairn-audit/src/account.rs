@@ -19,6 +19,8 @@ pub(crate) struct Account {
     pub(crate) is_absent: bool,
     /// The funding switch. Only a command under rules 4 changes it.
     pub(crate) is_funding_enabled: bool,
+    /// Whether the switch has been off since a loss of data.
+    pub(crate) is_recovering: bool,
     /// The member's trades that have rolled.
     pub(crate) backlog: BacklogSummary,
 }
@@ -31,6 +33,7 @@ impl Account {
             trade_hasher: BlockHasher::default(),
             is_absent: false,
             is_funding_enabled: true,
+            is_recovering: false,
             backlog: BacklogSummary::default(),
         }
     }

@@ -135,6 +135,7 @@ impl Auditor {
             Command::ReportReady => account.is_absent = false,
             Command::ReportFundingEnabled { is_enabled } if has_rules_4 => {
                 account.is_funding_enabled = *is_enabled;
+                account.is_recovering &= !is_enabled;
                 for call in self.pending.iter_calls_mut(member) {
                     call.authorisation.take_if(|_| call.is_automatic && !is_enabled);
                 }
@@ -237,7 +238,12 @@ impl Auditor {
 
     fn admit_member(&mut self, admission: &MemberAdmission, streams: &mut Streams) -> Check {
         let member = MemberId(self.accounts.len() as u16);
-        self.accounts.push(Account::new());
+        let is_recovering = self.schedule.is_recovering;
+        self.accounts.push(Account {
+            is_funding_enabled: !is_recovering,
+            is_recovering,
+            ..Account::new()
+        });
         self.directory.bics.push(admission.bic.clone());
         self.directory.set_key(Principal::Member(member), admission.key);
         self.directory.set_key(Principal::Recovery(member), admission.recovery_key);
@@ -246,7 +252,11 @@ impl Auditor {
             member.into(),
             "Admitted",
             &Event::Admitted { member, first_batch, key },
-        )
+        )?;
+        if is_recovering {
+            streams.expect_event(member.into(), "PermissionsReset", &Event::PermissionsReset)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn revoke_all_authorisations(&mut self, member: MemberId) {

@@ -32,7 +32,8 @@ impl Auditor {
         (self.schedule.is_recovering, self.schedule.are_withdrawals_blocked) = (true, true);
         self.intake.end_trust();
         for member in iter_member_ids(self.accounts.len()) {
-            self.accounts[member.to_index()].is_funding_enabled = false;
+            let account = &mut self.accounts[member.to_index()];
+            (account.is_funding_enabled, account.is_recovering) = (false, true);
             self.revoke_all_authorisations(member);
         }
         self.expect_broadcast("PermissionsReset", &Event::PermissionsReset, streams)

@@ -156,7 +156,9 @@ impl Auditor {
     fn accept_trade(&mut self, pending: PendingTrade, effects: &mut GroupEffects) {
         let agreement = self.intake.get_agreement_mut(pending.get_agreement());
         agreement.used_value += u128::from(pending.trade.amount);
-        if self.schedule.is_recovering || agreement.limit.get_mode() == Some(AgreementMode::Matched)
+        if self.schedule.is_recovering
+            || self.accounts[pending.submitter.to_index()].is_recovering
+            || agreement.limit.get_mode() == Some(AgreementMode::Matched)
         {
             self.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
             effects.unmatched.push(pending.trade);

@@ -169,7 +169,10 @@ pub(crate) enum Effect {
     /// A submitter's group. The outcome tells which rows were accepted.
     Trades(MemberId, PreparedGroup),
     /// The signing keys of new members, in order of id.
-    AdmitMembers(Vec<PublicKey>),
+    AdmitMembers {
+        keys: Vec<PublicKey>,
+        is_recovering: bool,
+    },
     SetSuspended(MemberId, bool),
     ReportReady(MemberId),
     RevokeAuthorisations(MemberId),

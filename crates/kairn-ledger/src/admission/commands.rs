@@ -14,6 +14,7 @@ use crate::{
     Directory,
     admitted::{Action, BoundDeposit, Effect, Request},
     index_keys::get_log_index,
+    member_table::iter_member_ids,
     prepare::{OtherCommand, PermanentLookup},
 };
 
@@ -109,6 +110,9 @@ impl Admission {
             }
             Command::ReportReady => return Ok(decide_done(Effect::ReportReady(member))),
             Command::ReportFundingEnabled { is_enabled } if self.get_active_rules() >= RULES_4 => {
+                if is_enabled {
+                    self.recovering_members.remove(&member);
+                }
                 return Ok(decide_done(Effect::SetFundingEnabled(member, is_enabled)));
             }
             Command::ReportFundingEnabled { .. } => return Ok(decide_done(Effect::None)),
@@ -160,7 +164,13 @@ impl Admission {
                     self.get_directory_mut().admit_members(&admissions, rules_version)?;
                 self.exposures.resize_with(self.directory.member_count(), Arc::default);
                 let keys = admissions.iter().map(|admission| admission.key).collect();
-                return Ok(decide_assigned(first_id, Effect::AdmitMembers(keys)));
+                // The operator repeats lost admissions in the pause, and such a member has lost its settings too.
+                let is_recovering = self.recovery.requires_match;
+                if is_recovering {
+                    let members = iter_member_ids().take(self.directory.member_count());
+                    self.recovering_members.extend(members.skip(first_id as usize));
+                }
+                return Ok(decide_assigned(first_id, Effect::AdmitMembers { keys, is_recovering }));
             }
             Command::AdmitIssuer { key } => {
                 return Ok(decide_assigned(

@@ -10,7 +10,10 @@ use kairn_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
-use crate::admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle, RetryRules};
+use crate::{
+    admitted::{AdmittedBody, AdmittedClose, AdmittedFreeze, AdmittedSettle, RetryRules},
+    member_table::iter_member_ids,
+};
 
 /// From rules 4, a `Freeze` that is early by more than this, and than an interval, resets the schedule.
 const EARLY_FREEZE_TOLERANCE_MS: u64 = 60_000;
@@ -224,6 +227,8 @@ impl Admission {
         let rules_version = self.get_active_rules();
         if rules_version >= RULES_5 {
             self.recovery = RecoveryState { requires_match: true, blocks_withdrawals: true };
+            self.recovering_members =
+                iter_member_ids().take(self.directory.member_count()).collect();
             self.exposures.iter_mut().for_each(|it| Arc::make_mut(it).end_trust());
         }
         Some(AdmittedBody::BeginEpoch { epoch, rules_version })

@@ -11,7 +11,7 @@ mod signers;
 mod trades;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
     sync::Arc,
 };
@@ -57,6 +57,9 @@ pub struct Admission {
     clock: ClockState,
     index_expiry: Option<IndexExpiry>,
     recovery: RecoveryState,
+    /// Those that have not turned funding on since a loss of data. They may still resubmit lost trades,
+    /// which their counterparties could not hold beforehand, so each of their new trades is unmatched.
+    recovering_members: BTreeSet<MemberId>,
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
 }
@@ -90,6 +93,7 @@ impl Admission {
             },
             index_expiry: None,
             recovery: RecoveryState::default(),
+            recovering_members: BTreeSet::new(),
             reported_date: TradeDate(0),
         })
     }
@@ -343,6 +347,7 @@ impl Admission {
         sections.insert("clock", &self.clock);
         sections.insert("index_expiry", &self.index_expiry);
         sections.insert("recovery", &self.recovery);
+        sections.insert("recovering_members", &self.recovering_members);
         sections.insert("reported_date", &self.reported_date);
         let exposures = self.exposures.iter().enumerate();
         let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
@@ -382,6 +387,7 @@ impl Admission {
             clock: sections.take("clock")?,
             index_expiry: sections.take("index_expiry")?,
             recovery: sections.take("recovery")?,
+            recovering_members: sections.take("recovering_members")?,
             reported_date: sections.take("reported_date")?,
         };
         sections.finish().map(|()| admission)

@@ -113,6 +113,8 @@ impl Admission {
     fn get_scheduled_date(&self) -> TradeDate {
         let close_ms = self.pipeline.state.next_close_ms.unwrap_or(0);
         TradeDate::from_time_ms(match self.get_active_rules() {
+            // Wrong clocks may have set the close, and no `Freeze` corrects it during a pause.
+            RULES_5.. if self.history.is_paused => 0,
             RULES_5.. => {
                 self.pipeline.max_collection_ms.map_or(0, |it| close_ms.saturating_sub(it))
             }
@@ -131,7 +133,8 @@ impl Admission {
             active_rules: self.get_active_rules(),
             rejects_padded_ids: group.holds_conflicts,
             adds_no_trade: group.adds_no_trade,
-            requires_match: self.recovery.requires_match,
+            requires_match: self.recovery.requires_match
+                || self.recovering_members.contains(&submitter),
         }
     }
 

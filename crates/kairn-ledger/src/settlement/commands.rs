@@ -111,7 +111,7 @@ impl Settlement {
                     self.collect_trades(submitter, &group, acks, rules_version, events);
                 }
             }
-            Effect::AdmitMembers(keys) => {
+            Effect::AdmitMembers { keys, is_recovering } => {
                 self.prepared_freeze.0 = None;
                 let first_batch = self.get_collecting_batch();
                 for key in keys {
@@ -119,6 +119,10 @@ impl Settlement {
                     self.members.push(MemberState::default());
                     self.register.accounts.push(Account::new(member, signature));
                     events.push(member.into(), &Event::Admitted { member, first_batch, key });
+                    if is_recovering {
+                        self.set_funding_switch(member, false);
+                        events.push(member.into(), &Event::PermissionsReset);
+                    }
                 }
             }
             Effect::SetSuspended(member, is_suspended) => {

@@ -100,6 +100,7 @@ fn trust_binds_again_only_when_it_is_granted_again_and_settlement_has_resumed() 
     fund_both_parties(&mut network);
     let (sale, purchase) = (build_sale(ALICE, BOND, 1, 1), build_purchase(BOB, BOND, 1, 1));
     network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
+    network.send(BOB, Command::ReportFundingEnabled { is_enabled: true });
     let unmatched = network.trade(BOB, sale);
     network.submit_row(BOB, TODAY, "matched", sale);
     network.submit_row(ALICE, TODAY, "matched", purchase);
@@ -110,6 +111,22 @@ fn trust_binds_again_only_when_it_is_granted_again_and_settlement_has_resumed() 
     for (party, trade) in [(ALICE, unmatched), (BOB, untrusted)] {
         assert_eq!(network.find_roll_reason(party, trade), Some(RollReason::OwnUnmatched));
     }
+}
+
+#[test]
+fn trade_of_a_member_that_has_not_finished_its_recovery_is_unmatched() {
+    let mut network = Network::with_rules(RULES_5, 2, 1);
+    restore_network(&mut network);
+    fund_both_parties(&mut network);
+    network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
+    network.operate(RESUME);
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+    let trades = [false, true].map(|is_enabled| {
+        network.send(BOB, Command::ReportFundingEnabled { is_enabled });
+        network.trade(BOB, build_sale(ALICE, BOND, 1, 1))
+    });
+    assert_eq!(network.run_batch().settled_count, 1);
+    assert_eq!(network.find_roll_reason(ALICE, trades[0]), Some(RollReason::OwnUnmatched));
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct Model {
     closing: Option<Closing>,
     /// Set from a `PermissionsReset` until settlement resumes.
     is_recovering: bool,
+    /// The members that have not turned funding on since a loss of data.
+    recovering_members: BTreeSet<MemberId>,
     /// Members whose caps were all revoked while a batch was closed.
     recovered: BTreeSet<MemberId>,
     suspended: BTreeSet<MemberId>,
@@ -94,6 +96,7 @@ impl Model {
             trade_ids: BTreeSet::new(),
             matched_agreements: BTreeSet::new(),
             is_recovering: false,
+            recovering_members: BTreeSet::new(),
             unmatched: BTreeMap::new(),
             announced_unmatched: BTreeSet::new(),
             receivers: BTreeMap::new(),
@@ -160,6 +163,7 @@ impl Model {
                 }
                 self.receivers.insert(number, member);
                 if self.is_recovering
+                    || self.recovering_members.contains(&terms.counterparty)
                     || self.matched_agreements.contains(&(member, terms.counterparty))
                 {
                     self.unmatched.insert(number, member);
@@ -182,6 +186,7 @@ impl Model {
             }
             Event::PermissionsReset => {
                 self.is_recovering = true;
+                self.recovering_members.insert(member);
                 let submitters = (0..limits::MAX_MEMBERS as u16).map(MemberId);
                 self.matched_agreements.extend(submitters.map(|submitter| (member, submitter)));
                 let stop = Command::ReportFundingEnabled { is_enabled: false };
@@ -246,6 +251,9 @@ impl Model {
             }
             (Command::Revoke { asset }, Receipt::Revoked { amount }) => {
                 *self.standing_caps.entry((member, asset)).or_default() -= i128::from(amount);
+            }
+            (Command::ReportFundingEnabled { is_enabled: true }, _) => {
+                self.recovering_members.remove(&member);
             }
             (Command::RecoverKey { .. }, _) => self.revoke_authorisations(member),
             (Command::AuthoriseBatch(authorisation), _) => {

@@ -10,7 +10,7 @@ use kairn_api::resolve_address;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     Answer, GatewayView, HistoryCopies, HistoryEpoch, NetworkId, NetworkView, Problem, Query,
-    ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
+    RULES_5, ReplicaId, ReplicaInfo, ReplicaRole, ReplicaStatus, StorageStatus,
 };
 use serde::Serialize;
 
@@ -37,7 +37,8 @@ pub struct NetworkStatus {
     network_id: NetworkId,
     /// Whether a majority of the replicas takes commands.
     is_available: bool,
-    /// This and the next two are `None` if no replica has reported them.
+    /// This and the next three are `None` if no replica has reported them.
+    rules_version: Option<u32>,
     is_paused: Option<bool>,
     history_epoch: Option<HistoryEpoch>,
     history_copies: Option<HistoryCopies>,
@@ -142,6 +143,7 @@ pub async fn query_replicas(client: &Client, replicas: Vec<ReplicaInfo>) -> Netw
     NetworkStatus {
         network_id: client.network_id(),
         is_available,
+        rules_version: view.map(|view| view.rules_version),
         is_paused: view.map(|view| view.is_paused),
         history_epoch: view.and_then(|view| view.epochs.last().copied()),
         history_copies: HistoryCopies::from_statuses(&storage),
@@ -196,6 +198,16 @@ fn merge_problems(
     problems.dedup_by_key(|problem| problem.code.clone());
     if !others.is_empty() && problems.iter().all(|problem| problem.code != "replica_unreachable") {
         problems.push(Problem::new_warning("not_serving", format!("Not serving: replica {ids}.")));
+    }
+    if let Some(view) = view.filter(|it| it.is_paused && it.epochs.len() > 1)
+        && view.rules_version < RULES_5
+    {
+        let message = format!(
+            "The ledger has rules {}, under which a loss of data resets no member's permissions. If \
+             this pause follows one, see \"A ledger with earlier rules\" in docs/backup.md before you resume.",
+            view.rules_version
+        );
+        problems.push(Problem::new_warning("earlier_rules", message));
     }
     problems
 }

@@ -73,6 +73,7 @@ fn format_summary(network: &NetworkStatus) -> String {
             ("trades", format!("{accepted} accepted, {settled} settled or cancelled")),
         ]);
     }
+    fields.extend(network.rules_version.map(|version| ("rules", version.to_string())));
     fields.extend(network.history_copies.map(|it| ("history", format_copies(network, it))));
     fields.extend(network.history_epoch.map(|epoch| {
         ("history epoch", format!("{}, from log index {}", epoch.id, epoch.first_index))
