@@ -105,7 +105,10 @@ def submit_once(injector: Injector, bic: str, trade: Trade) -> TradeResult:
 
 
 def delay_reinstatement(injector: Injector) -> None:
-    """The operator's `reinstate` times out in transit, and arrives after the next `suspend`."""
+    """The operator's `reinstate` times out in transit, and arrives after the next `suspend`.
+
+    It needs the genesis replicas: the ledger has the address of any other, which bypasses the proxy.
+    """
     network, workload = injector.network, injector.create_workload("suspended")
     network_file = (network.directory / "network/network.toml").read_text()
     trial_count = 0

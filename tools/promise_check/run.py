@@ -68,7 +68,6 @@ from .workload import Workload, end_shortages, list_steps, open_account
 FAULT_SEQUENCES = ((REPLICA_FAULTS, 1.0), (MEMBER_FAULTS, 3.0), (GATEWAY_FAULTS, 8.0))
 # Each starts as soon as the runbook of the one before has ended.
 CONSECUTIVE_FAULTS: list[Fault] = [
-    delay_reinstatement,
     reach_pair_quota,
     replace_replicas_during_pause,
     replace_replica,
@@ -99,7 +98,7 @@ FAULTS_BY_NAME = {
     fault.__name__: fault
     for faults in (REPLICA_FAULTS, MEMBER_FAULTS, GATEWAY_FAULTS, CONSECUTIVE_FAULTS, DATA_LOSSES)
     for fault in faults
-}
+} | {delay_reinstatement.__name__: delay_reinstatement}
 
 
 class Run:
@@ -198,6 +197,10 @@ class Run:
         found_local_network(self.recorder.network)
 
     def _inject_faults_until(self, deadline: float) -> None:
+        # It must precede every replacement of a replica.
+        self._inject_faults(
+            Injector(self.recorder, self._fork_generator()), [delay_reinstatement], 0
+        )
         self._inject_every_fault()
         while time.monotonic() < deadline:
             self._inject_every_fault()
