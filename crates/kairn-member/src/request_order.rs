@@ -65,6 +65,8 @@ pub(crate) struct RequestStart {
     pub arrival: Position,
     /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
     token: Option<Option<OrderToken>>,
+    /// When the first attempt began, if this one repeats a submission with a new token.
+    first_attempt: Option<Position>,
 }
 
 /// The tokens from `first_position` on are valid in `epoch`, because no other node has claimed one since.
@@ -216,6 +218,8 @@ pub(crate) struct RequestOrder {
     last_rotation: Mutex<Position>,
     /// When each trade was last rejected or released. A submission from before then must not apply.
     submission_barriers: Mutex<ChangeTable<TradeSubject>>,
+    /// When each trade was last released.
+    releases: Mutex<ChangeTable<TradeSubject>>,
 }
 
 impl RequestOrder {
@@ -234,8 +238,21 @@ impl RequestOrder {
     /// `token` is the text that the request carries.
     pub fn start_request(&self, token: Option<&str>) -> RequestStart {
         let arrival = self.take_position();
+        let token = token.map(|text| self.parse_token(text, arrival));
+        RequestStart { arrival, token, first_attempt: None }
+    }
+
+    /// Returns the token in `text`, if this process issued it before `arrival`.
+    fn parse_token(&self, text: &str, arrival: Position) -> Option<OrderToken> {
         let is_issued = |it: &OrderToken| it.process_id == self.process_id && it.position < arrival;
-        RequestStart { arrival, token: token.map(|text| text.parse().ok().filter(is_issued)) }
+        text.parse().ok().filter(is_issued)
+    }
+
+    /// Marks `start` as a repeat of the submission that had `first_token`. A token of another process
+    /// precedes every release of this one.
+    pub fn set_first_token(&self, start: &mut RequestStart, first_token: &str) {
+        let token = self.parse_token(first_token, start.arrival);
+        start.first_attempt = Some(token.map_or(Position(0), |it| it.position));
     }
 
     /// Takes the node's new `epoch`. `is_renewal` says that no other node was active just before it.
@@ -318,6 +335,21 @@ impl RequestOrder {
     pub fn add_submission_barriers(&self, trades: impl IntoIterator<Item = TradeSubject>) {
         let (mut table, position) = (self.submission_barriers.lock(), self.take_position());
         trades.into_iter().for_each(|trade| table.record_change(trade, 1, position));
+    }
+
+    /// Like [`Self::add_submission_barriers`], and also makes [`Self::is_released_since`] true.
+    pub fn add_release_barriers(&self, trades: impl Iterator<Item = TradeSubject> + Clone) {
+        // A token that passes the barriers finds the releases, because it must wait for this lock.
+        let (mut table, position) = (self.releases.lock(), self.take_position());
+        trades.clone().for_each(|trade| table.record_change(trade, 1, position));
+        self.add_submission_barriers(trades);
+    }
+
+    /// Returns whether a release of `trade` began after the first attempt that `start` repeats.
+    pub fn is_released_since(&self, start: &RequestStart, trade: TradeSubject) -> bool {
+        start.first_attempt.is_some_and(|position| {
+            self.releases.lock().changes.get(&trade).is_some_and(|it| it.position > position)
+        })
     }
 
     pub fn check_submission(

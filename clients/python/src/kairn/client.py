@@ -137,8 +137,6 @@ class MemberClient:
             raise ValueError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._transport = Transport(url, token.strip(), ssl_context)
         self._timeout_seconds = timeout_seconds
-        # An order token of any age protects a submission, so submissions share one.
-        self._submission_order = OrderToken(is_renewable=True)
         self._combiners: dict[
             tuple[int, bool | None], RequestCombiner[_EncodedTrade, TradeResult]
         ] = {}
@@ -218,6 +216,7 @@ class MemberClient:
         query = {} if holds_conflicts is None else {"holds_conflicts": str(holds_conflicts).lower()}
         results: dict[int, TradeResult] = {}
         unanswered = list(range(len(trades)))
+        order = OrderToken(is_renewable=True)
         for remaining_seconds in iterate_attempts(self._timeout_seconds):
             body = {"trades": [trades[index] for index in unanswered]}
             try:
@@ -228,7 +227,7 @@ class MemberClient:
                     query=query,
                     body=body,
                     is_idempotent=True,
-                    order=self._submission_order,
+                    order=order,
                     has_rejection=_has_rejection,
                 )
             except (ApiError, UnavailableError):

@@ -60,9 +60,11 @@ class OrderToken:
     """Tells the node when a write began. The transport fetches a value that is absent.
 
     Only a submission sets `is_renewable`. With a new value, another write could undo a later one.
+    A renewed submission also sends `first_value`, so that it holds no trade that was since released.
     """
 
     value: str | None = None
+    first_value: str | None = None
     is_renewable: bool = False
     is_for_promotion: bool = False
 
@@ -169,6 +171,8 @@ class Transport:
                     break
                 order.value = order_token
                 headers = headers | {"Order-Token": order_token}
+                if order.first_value:
+                    headers["First-Order-Token"] = order.first_value
             try:
                 with self._pool.borrow_connection(remaining_seconds) as connection:
                     # The node may refuse a request, and close the connection, before it has the body.
@@ -197,7 +201,7 @@ class Transport:
             elif failure.code == "stale_order_token":
                 if not order.is_renewable:
                     break
-                order.value = None
+                order.value, order.first_value = None, order.first_value or order.value
             # The node gives this code to a write without a key only before it has changed anything.
             elif failure.code == "unavailable" and not is_repeatable:
                 continue

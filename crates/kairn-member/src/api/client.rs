@@ -4,14 +4,12 @@ use std::{
     collections::VecDeque,
     error::Error,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    sync::Arc,
     time::Duration,
 };
 
 use kairn_api::load_secret;
 use kairn_client::WriteObserver;
 use kairn_http::{CertificateTrust, create_client_tls_config};
-use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, Url, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +18,7 @@ use super::{
     commands::IDEMPOTENCY_KEY_HEADER,
     instructions::MAX_LISTED_TRADES,
     order_token::{ORDER_TOKEN_HEADER, OrderTokenResponse, STALE_TOKEN_CODE},
+    submission::FIRST_TOKEN_HEADER,
     types::*,
 };
 use crate::MemberConfig;
@@ -66,8 +65,6 @@ pub struct ApiClient {
     base_url: Url,
     token: String,
     write_observer: &'static dyn WriteObserver,
-    /// An order token of any age protects a submission, so submissions share one.
-    submission_token: Arc<Mutex<Option<String>>>,
 }
 
 impl ApiClient {
@@ -149,13 +146,7 @@ impl ApiClient {
             builder = builder.tls_certs_only([]);
         }
         let http = builder.build().map_err(create_configuration_error)?;
-        Ok(Self {
-            http,
-            base_url,
-            token: token.trim().to_owned(),
-            write_observer: &(),
-            submission_token: Arc::default(),
-        })
+        Ok(Self { http, base_url, token: token.trim().to_owned(), write_observer: &() })
     }
 
     fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
@@ -214,17 +205,22 @@ impl ApiClient {
     }
 
     /// Only a submission replaces a stale token. Another write would then override a later one.
-    async fn send_submission(self, request: RequestBuilder) -> Result<Response, ApiClientError> {
-        let mut order_token = self.submission_token.lock().clone();
+    async fn send_submission(
+        self,
+        mut request: RequestBuilder,
+    ) -> Result<Response, ApiClientError> {
+        let mut order_token = None;
         let (mut retry_count, mut token_retry_count) = (0, 0);
         loop {
-            let result = self.send_ordered_write(&request, &mut order_token).await;
-            self.submission_token.lock().clone_from(&order_token);
-            match result {
+            match self.send_ordered_write(&request, &mut order_token).await {
                 Err(ApiClientError::Response { code, .. })
                     if code == STALE_TOKEN_CODE && token_retry_count < MAX_TOKEN_RETRIES =>
                 {
-                    (order_token, token_retry_count) = (None, token_retry_count + 1);
+                    if let Some(first_token) = order_token.take().filter(|_| token_retry_count == 0)
+                    {
+                        request = request.header(FIRST_TOKEN_HEADER, first_token);
+                    }
+                    token_retry_count += 1;
                 }
                 Err(ApiClientError::Response { status: 429, .. })
                     if retry_count < MAX_OUTBOX_RETRIES =>

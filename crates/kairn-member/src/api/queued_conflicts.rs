@@ -24,7 +24,7 @@ pub(super) async fn wait_for_queued_conflicts(
     let (context, deadline) = (node.context(), Instant::now() + ANSWER_TIMEOUT);
     let subjects: FxHashSet<_> = trades.iter().map(|(_, subject)| *subject).collect();
     // A submission that is still in transit is refused from here on.
-    context.outbox.read(|_| context.order.add_submission_barriers(subjects.iter().copied()));
+    context.outbox.read(|_| context.order.add_release_barriers(subjects.iter().copied()));
     let mut blocked = context.outbox.list_possible_conflicts(&subjects, &FxHashSet::default());
     if blocked.is_empty() {
         return blocked;

@@ -36,6 +36,8 @@ use crate::{
     request_order::{RequestStart, TradeSubject},
 };
 
+/// Holds the token of the first attempt, in a submission that is repeated with a new one.
+pub(super) const FIRST_TOKEN_HEADER: &str = "First-Order-Token";
 /// The memory that each request may use outside the shared budget, so that large requests cannot
 /// keep a small one out. It holds 1,000 valid trades.
 const UNBUDGETED_BYTES: usize = 256 << 10;
@@ -63,13 +65,16 @@ pub(super) struct SubmitParameters {
 pub(super) async fn submit_trades(
     State(state): State<Arc<ApiState>>,
     Query(parameters): Query<SubmitParameters>,
-    Extension(start): Extension<RequestStart>,
+    Extension(mut start): Extension<RequestStart>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     // The layer that times out a request's body drops the body's size hint.
     let content_length = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     check_submission_size(content_length.unwrap_or(0), 0)?;
+    if let Some(first_token) = headers.get(FIRST_TOKEN_HEADER) {
+        state.order.set_first_token(&mut start, first_token.to_str().unwrap_or_default());
+    }
     let node = state.get_node()?;
     let environment = node.context().disk.environment.clone();
     let mut rows = read_submission(&state, &node, body).await?;

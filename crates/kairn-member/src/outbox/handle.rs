@@ -168,13 +168,22 @@ impl Outbox {
     ) -> Result<Submission, MemberError> {
         let (submission, caller) = Submission::new(trades.len(), start.arrival);
         // Rows are hashed, and full groups packed, before the lock is taken, which a funding answer needs too.
-        let ids: Vec<_> = trades.iter().map(|trade| RowId::new(trade, holds_conflicts)).collect();
-        let dates = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
-        let pieces = dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(|trades| {
-            (
-                trades,
-                (trades.len() == MAX_GROUP_TRADES).then(|| Chunk::new(trades, holds_conflicts)),
-            )
+        let order = self.read(|state| state.order.clone());
+        let create_id = |trade| match RowId::new(trade, holds_conflicts) {
+            id if order.is_released_since(&start, id.subject) => RowId::new(trade, false),
+            id => id,
+        };
+        let ids: Vec<_> = trades.iter().map(create_id).collect();
+        let mut remaining = trades;
+        let flags = ids.chunk_by(|left, right| left.holds_conflicts() == right.holds_conflicts());
+        let pieces = flags.flat_map(|ids| {
+            let trades = remaining.split_off(..ids.len()).expect("each trade has one id");
+            let holds_conflicts = ids[0].holds_conflicts();
+            let dates = trades.chunk_by(|left, right| left.trade_date == right.trade_date);
+            dates.flat_map(|trades| trades.chunks(MAX_GROUP_TRADES)).map(move |trades| {
+                let is_full = trades.len() == MAX_GROUP_TRADES;
+                (trades, holds_conflicts, is_full.then(|| Chunk::new(trades, holds_conflicts)))
+            })
         });
         let (pieces, now) = (pieces.collect::<Vec<_>>(), Instant::now());
         self.update(|state| {
@@ -187,7 +196,7 @@ impl Outbox {
             }
             let (next_sequence, mut rows) = (state.next_sequence(), ids.iter().enumerate());
             let mut new_trades = Vec::new();
-            for (trades, full_chunk) in pieces {
+            for (trades, holds_conflicts, full_chunk) in pieces {
                 new_trades.clear();
                 for (trade, (index, id)) in trades.iter().zip(&mut rows) {
                     let waiter = Waiter { caller: caller.clone(), index };
