@@ -19,6 +19,6 @@ only later in their log, are refused too: a call from another history epoch coun
 
 **Rejected.** Preferring the file's address after a restore. The copies would still change to the ledger's whenever one of them is down.
 
-**Limit.** A copy that can reach a running replica at the ledger's address takes that one for its peer, and waits. Clients of the copy use that address too, so the runbook asks for an isolated network.
+**Limit.** A copy that can reach a running replica at the ledger's address takes that one for its peer, and waits. Clients of the copy [can use such addresses too](bug-F148-stale-ledger-addresses.md), so the runbook asks for an isolated network.
 
 **Test.** `restore_on_other_machines_does_not_change_the_running_network`.

@@ -24,6 +24,7 @@
 //!
 //! The client verifies no certificate and keeps no outbox: those are the member node's jobs.
 
+mod addresses;
 mod checkpoints;
 mod client;
 mod directory;

@@ -212,12 +212,22 @@ pub(crate) async fn send_query(
     query: &Query,
     attempt_timeout: Duration,
 ) -> Result<Answer, Status> {
+    let answer = fetch_answer(servers, replica, query, attempt_timeout).await?;
+    servers.observe_answer(replica, &answer).await;
+    Ok(answer)
+}
+
+/// Like [`send_query`], but the client learns nothing from the answer.
+pub(crate) async fn fetch_answer(
+    servers: &ServerSet,
+    replica: &Server,
+    query: &Query,
+    attempt_timeout: Duration,
+) -> Result<Answer, Status> {
     let request = QueryRequest { query: encode(query).into() };
     let call = |mut client: SettlementClient| async move { client.query(request).await };
     let response = call_replica(servers, replica, attempt_timeout, call).await?;
-    let answer = decode(&response.get_ref().answer).map_err(convert_decode_error)?;
-    servers.observe_answer(&answer);
-    Ok(answer)
+    decode(&response.get_ref().answer).map_err(convert_decode_error)
 }
 
 async fn read_history_chunk(

@@ -33,11 +33,11 @@ pub(crate) struct ServerSet {
     pub topology: TopologyState,
     /// See [`crate::Client::require_history_epoch`].
     pub required_epoch: OnceLock<HistoryEpochId>,
-    client_key: PublicKey,
+    pub client_key: PublicKey,
     replicas: Mutex<Vec<Arc<Server>>>,
     gateways: Mutex<Vec<Arc<Server>>>,
     /// The replicas of the network file. One may be running before the ledger lists it.
-    configured: Vec<Arc<Server>>,
+    pub configured: Vec<Arc<Server>>,
 }
 
 impl ServerSet {

@@ -54,11 +54,11 @@ impl Client {
 }
 
 impl ServerSet {
-    /// Takes what any answer of a replica says about the network.
-    pub fn observe_answer(&self, answer: &Answer) {
+    /// Takes what any answer of the replica `source` says about the network.
+    pub async fn observe_answer(&self, source: &Server, answer: &Answer) {
         match answer {
             Answer::Directory(view) => {
-                self.update_replicas(&view.replicas);
+                self.adopt_replicas(source, &view.replicas).await;
                 self.topology.batch_interval_ms.store(view.parameters.batch_interval_ms, Relaxed);
             }
             Answer::Gateways(views) if self.topology.uses_gateways.load(Relaxed) => {

@@ -123,7 +123,7 @@ pub async fn collect_status(client: &Client) -> anyhow::Result<NetworkStatus> {
 pub async fn fetch_replicas(client: &Client) -> Result<Vec<ReplicaInfo>, ClientError> {
     let mut replicas = client.get_directory(u32::MAX, u32::MAX).await?.replicas;
     let located = client.list_replicas();
-    for replica in &mut replicas {
+    for replica in replicas.iter_mut().filter(|replica| replica.address.is_empty()) {
         if let Some(known) = located.iter().find(|it| (it.id, it.key) == (replica.id, replica.key))
         {
             replica.address.clone_from(&known.address);

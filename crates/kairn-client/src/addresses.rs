@@ -1,0 +1,74 @@
+//! Chooses between a replica's address in the network file and its address in the ledger.
+//!
+//! Either can be stale: the file's after a move, and the ledger's after a restore on other machines.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kairn_protocol::{Answer, HistoryEpochId, Query, ReplicaInfo};
+
+use crate::{
+    query::fetch_answer,
+    server::{Server, ServerId},
+    server_set::ServerSet,
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl ServerSet {
+    /// Adopts the replicas that `source` has `listed`. One that serves at the file's address keeps it.
+    pub async fn adopt_replicas(&self, source: &Server, listed: &[ReplicaInfo]) {
+        let replicas = join_all(listed.iter().map(|it| self.locate_replica(source, it))).await;
+        self.update_replicas(&replicas);
+    }
+
+    async fn locate_replica(&self, source: &Server, listed: &ReplicaInfo) -> ReplicaInfo {
+        let identity = (ServerId::Replica(listed.id), listed.key);
+        let configured = self.configured.iter().find(|it| {
+            (it.id, it.key) == identity && !["", &it.address].contains(&&*listed.address)
+        });
+        match configured {
+            Some(configured) if self.prefers_configured(source, configured, listed).await => {
+                ReplicaInfo { address: configured.address.clone(), ..listed.clone() }
+            }
+            _ => listed.clone(),
+        }
+    }
+
+    async fn prefers_configured(
+        &self,
+        source: &Server,
+        configured: &Server,
+        listed: &ReplicaInfo,
+    ) -> bool {
+        if (source.id, &source.address) == (configured.id, &configured.address) {
+            return true;
+        }
+        let Ok(current) = self.get_replica(listed.id) else { return false };
+        let is_in_use = current.address == configured.address;
+        // A probe can take its timeout, so the client goes back only from an address that fails.
+        let may_return =
+            current.get_preference().is_faulty() && !configured.get_preference().is_faulty();
+        if !is_in_use && !may_return {
+            return false;
+        }
+        if fetch_answer(self, configured, &Query::Identity, PROBE_TIMEOUT).await.is_ok() {
+            return true;
+        }
+        self.record_unavailable(configured);
+        // The ledger of a restored copy lists the addresses of the network that it was copied from.
+        let other = Server::new(configured.id, listed.key, &listed.address, self.client_key);
+        match self.fetch_history_epoch(&other).await {
+            Some(epoch) => self.fetch_history_epoch(source).await != Some(epoch),
+            None => false,
+        }
+    }
+
+    async fn fetch_history_epoch(&self, replica: &Server) -> Option<HistoryEpochId> {
+        let query = Query::Network { is_linearizable: false };
+        match fetch_answer(self, replica, &query, PROBE_TIMEOUT).await {
+            Ok(Answer::Network(view)) => view.epochs.last().map(|epoch| epoch.id),
+            _ => None,
+        }
+    }
+}

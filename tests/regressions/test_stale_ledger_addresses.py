@@ -1,0 +1,63 @@
+"""A backup is restored on other machines, and the ledger has the old machines' addresses."""
+
+import re
+import shutil
+
+import pytest
+from running_network import KAIRN, Network
+
+
+def shift_ports(text):
+    return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
+
+
+def register_addresses(network):
+    """Send the address in each replica's own file to the ledger."""
+    for replica_id, replica in enumerate(network.replicas, start=1):
+        path = network.get_config_path(replica)
+        address = re.search('listen_address = "(.*)"', path.read_text())[1]
+        key = network.run_command("key", "show", path.with_name("key.pem"))["public_key"]
+        options = [f"--id={replica_id}", f"--public-key={key}", f"--address={address}"]
+        network.run_command("operator", "add-replica", *options, "--force")
+
+
+def list_ledger_addresses(network):
+    report = network.run_command("operator", "export-network", "exported.toml")
+    return [replica["address"] for replica in report["replicas"]]
+
+
+@pytest.fixture
+def restored_copy(network, tmp_path_factory):
+    register_addresses(network)
+    network.run_command("backup", "backup")
+    copy = Network(tmp_path_factory.mktemp("copy"), KAIRN)
+    ignore = shutil.ignore_patterns("data", "*.log")
+    shutil.copytree(network.directory / "network", copy.directory / "network", ignore=ignore)
+    for path in (copy.directory / "network").rglob("*.toml"):
+        if path.name in ("network.toml", "replica.toml"):
+            path.write_text(shift_ports(path.read_text()))
+    for replica in copy.replicas:
+        options = ["--config", copy.get_config_path(replica), "--allow-lost-majority"]
+        copy.run_command("restore", network.directory / "backup", *options)
+    network.crash_nodes(*network.replicas)
+    try:
+        copy.start_nodes(*copy.replicas)
+        copy.wait_for_replicas(len(copy.replicas))
+        yield copy
+    finally:
+        copy.kill_nodes()
+
+
+def test_operator_corrects_the_addresses_after_a_restore_on_other_machines(restored_copy):
+    old_addresses = list_ledger_addresses(restored_copy)
+    restored_copy.run_command("backup", "backup")
+    register_addresses(restored_copy)
+    assert set(list_ledger_addresses(restored_copy)).isdisjoint(old_addresses)
+
+
+def test_client_of_a_restored_copy_does_not_use_the_running_network(network, restored_copy):
+    network.start_nodes(*network.replicas)
+    network.wait_for_replicas(len(network.replicas))
+    addresses = list_ledger_addresses(network)
+    register_addresses(restored_copy)
+    assert list_ledger_addresses(network) == addresses
