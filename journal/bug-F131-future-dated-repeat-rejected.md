@@ -1,6 +1,6 @@
 # F131: after a clock correction, the repeat of a future-dated trade is rejected
 
-Status: open
+Status: fixed
 
 A model testing the ledger noted it, and a test reproduced it.
 
@@ -9,6 +9,9 @@ A back office that missed the first answer may book it again under today's date.
 
 **Cause.** The date is the first rule of a row, before the search for its id.
 
-**Proposed fix.** For a date after the window, search the index first. That changes the documented order of the rules, and the auditor must then check a claim for each such rejection. It was not built.
+**Fix.** From rules 5, a row with a date after the window gets `Duplicate` if it repeats a trade. So the counterparty can also match such a trade. Every other row of that date is still rejected.
+The auditor checks a claim for each such rejection, but only on dates that have a trade, so that arbitrary dates cost it no memory.
 
-**Test.** `repeat_of_a_trade_that_a_wrong_clock_admitted_is_a_duplicate_after_the_rewind` (kairn-ledger) is expected to fail.
+**Limit.** The results of rules 4 cannot change, so the fix needs the activation of rules 5.
+
+**Tests.** `repeat_of_a_trade_that_a_wrong_clock_admitted_is_a_duplicate_after_the_rewind` (kairn-ledger), `repeat_of_a_future_dated_trade_is_a_duplicate_from_rules_5` (kairn-audit).

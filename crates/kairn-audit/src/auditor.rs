@@ -317,6 +317,7 @@ impl Auditor {
             key,
             rules_version,
             decoded,
+            has_future_date: false,
         });
         self.summary.command_count += 1;
         self.sequences.consume_sequence(decoded, rules_version)

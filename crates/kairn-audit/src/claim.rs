@@ -14,8 +14,9 @@ use crate::{Violation, ViolationKind, pending::get_parties};
 
 pub(crate) const CLAIM_BYTES: usize = 56;
 const CONFLICT: TradeAck = TradeAck::Rejected(TradeRejection::ConflictingTerms);
+pub(crate) const OUTSIDE_WINDOW: TradeAck = TradeAck::Rejected(TradeRejection::DateOutsideWindow);
 /// The rejections that the ledger gives only after it has looked the id up.
-const CLAIMING_REJECTIONS: [TradeRejection; 7] = [
+const CLAIMING_REJECTIONS: [TradeRejection; 8] = [
     TradeRejection::ConflictingTerms,
     TradeRejection::ConflictingTermsHeld,
     TradeRejection::PaddedTradeId,
@@ -23,6 +24,8 @@ const CLAIMING_REJECTIONS: [TradeRejection; 7] = [
     TradeRejection::NoAgreement,
     TradeRejection::AgreementLimitExceeded,
     TradeRejection::Withdrawn,
+    // Only for a date after the window.
+    TradeRejection::DateOutsideWindow,
 ];
 
 /// Whose trades with a row's id decide its answer.
@@ -171,7 +174,7 @@ impl AcceptedTrades {
             (None, TradeAck::Rejected(_)) if !is_conflict(actual) => return Ok(()),
             (None, _) => ViolationKind::FalseRepeat { submitter, row, actual },
             // The replay has checked whether the conflict holds the trade.
-            (Some(CONFLICT), _) if is_conflict(actual) => return Ok(()),
+            (Some(CONFLICT), _) if is_conflict(actual) || actual == OUTSIDE_WINDOW => return Ok(()),
             (Some(expected), _) if expected == actual => return Ok(()),
             (Some(expected), _) => ViolationKind::WrongAck { submitter, row, expected, actual },
         };

@@ -80,6 +80,13 @@ impl Clock {
         self.traded_dates.retain(|date| *date >= self.index_floor);
     }
 
+    /// Returns whether `date` is after the window, and has a trade from before a rewind.
+    pub(crate) fn is_traded_future_date(&self, date: TradeDate) -> bool {
+        date >= self.retention_floor
+            && !self.is_date_in_window(date)
+            && self.traded_dates.contains(&date)
+    }
+
     pub(crate) fn is_date_in_window(&self, date: TradeDate) -> bool {
         let tomorrow =
             TradeDate::from_time_ms(self.time_ms).max(self.reported_date).0.saturating_add(1);

@@ -14,7 +14,7 @@ use kairn_protocol::{
 use crate::{
     Violation, ViolationKind,
     chunk::DecodedCommand,
-    claim::{Claim, IdScope, RowOrigin, is_conflict},
+    claim::{Claim, IdScope, OUTSIDE_WINDOW, RowOrigin, is_conflict},
     trade_ids::TradeIds,
     workers::Workers,
 };
@@ -31,6 +31,8 @@ pub(crate) struct DeferredCommand<'a> {
     pub(crate) key: PublicKey,
     pub(crate) rules_version: u32,
     pub(crate) decoded: &'a DecodedCommand,
+    /// Whether a row's `DateOutsideWindow` claims that it repeats no trade.
+    pub(crate) has_future_date: bool,
 }
 
 /// Consecutive commands of the log.
@@ -84,6 +86,11 @@ impl<'a> DeferredChecks<'a> {
         self.job.received_events.push(event);
     }
 
+    /// Sets [`DeferredCommand::has_future_date`] of the last command.
+    pub(crate) fn mark_future_date(&mut self) {
+        self.job.commands.last_mut().expect("a command precedes its rows").has_future_date = true;
+    }
+
     /// Ends the checks before `row` of the last command, since the claims from there on are void.
     pub(crate) fn stop_at_row(&mut self, row: usize) {
         self.job.wrong_row = Some(row);
@@ -129,7 +136,8 @@ impl DeferredJob<'_> {
         let mut wrong_event = None;
         let mut acceptable_conflicts = self.acceptable_conflicts.iter();
         for (count, command) in (1..).zip(&self.commands) {
-            let DeferredCommand { log_index, rules_version, decoded, .. } = *command;
+            let DeferredCommand { log_index, rules_version, decoded, has_future_date, .. } =
+                *command;
             let Some((submitter, group, acks)) = decoded.get_applied_group() else { continue };
             let trade_date = group.trade_date;
             if result.claims.last().is_none_or(|(date, _)| *date != trade_date) {
@@ -146,6 +154,9 @@ impl DeferredJob<'_> {
                 let Some(trade_id) = TradeId::from_parts(&group.id_prefix, row.id_suffix) else {
                     continue;
                 };
+                if ack == OUTSIDE_WINDOW && !has_future_date {
+                    continue;
+                }
                 let trade = row.terms.to_trade(submitter, TradeNumber(0));
                 let is_acceptable = match ack {
                     _ if is_conflict(ack) => acceptable_conflicts.next() != Some(&false),

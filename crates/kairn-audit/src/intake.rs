@@ -1,7 +1,7 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
 use kairn_protocol::{
-    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, Trade, TradeAck,
+    AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_5, Trade, TradeAck,
     TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
@@ -75,6 +75,11 @@ impl Auditor {
             return Err(ViolationKind::InvalidCommand { signer, cause });
         };
         let trade_date = group.trade_date;
+        let may_repeat =
+            self.get_active_rules() >= RULES_5 && self.clock.is_traded_future_date(trade_date);
+        if may_repeat {
+            deferred.mark_future_date();
+        }
         let (first_index, mut effects) = (self.pending.collecting.len(), GroupEffects::default());
         for (row_index, (row, actual)) in group.iter_rows().zip(acks.iter()).enumerate() {
             let row = row?;
@@ -87,6 +92,12 @@ impl Auditor {
             let has_padded_id = decoded.holds_conflicts && trade_id.as_ref().is_some_and(is_padded);
             // Whether the id was free is verified later; see `trade_ids`.
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
+                _ if may_repeat
+                    && trade_id.is_some()
+                    && matches!(actual, TradeAck::Duplicate(_)) =>
+                {
+                    actual
+                }
                 Some(rejection) => TradeAck::Rejected(rejection),
                 None if matches!(actual, TradeAck::Duplicate(_)) => actual,
                 None if is_conflict(actual) => {

@@ -55,6 +55,23 @@ fn the_clock_goes_back_only_on_request_and_admits_no_duplicate() {
 }
 
 #[test]
+fn repeat_of_a_future_dated_trade_is_a_duplicate_from_rules_5() {
+    let duplicate = TradeAck::Duplicate(TradeNumber::new(BatchId(2), 0));
+    for (rules_version, expected, wrong_ack) in
+        [(RULES_4, OUTSIDE_WINDOW, duplicate), (RULES_5, duplicate, OUTSIDE_WINDOW)]
+    {
+        let parameters = Parameters { max_clock_step_ms: 9 * DAY_MS, ..Parameters::default() };
+        let mut network = Network::with_genesis(rules_version, 3, 2, 100, parameters);
+        run_batch_after_days(&mut network, 3);
+        submit_on_day(&mut network, 3);
+        network.execute(Principal::Operator, &Command::RewindClock);
+        run_batch_after_days(&mut network, -3);
+        submit_on_day(&mut network, 3);
+        assert_last_ack(network, expected, wrong_ack);
+    }
+}
+
+#[test]
 fn detects_a_close_that_is_dated_after_an_early_freeze() {
     let mut network = Network::default();
     network.freeze_batch_at_offset(-60_001);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kairn_protocol::{
-    AgreementMode, MemberId, Outcome, Principal, RULES_4, RULES_5, Receipt, Refusal, TradeAck,
-    TradeAcks, TradeDate, TradeNumber, TradeRejection,
+    AgreementMode, MemberId, Outcome, PERMANENT_DATE, Principal, RULES_4, RULES_5, Receipt,
+    Refusal, TradeAck, TradeAcks, TradeDate, TradeNumber, TradeRejection,
 };
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +148,9 @@ impl Admission {
         let first_number = TradeNumber::new(batch_id, self.pipeline.collecting_trade_count);
         let row_count = group.rows.len() as u32;
         let is_date_accepted = self.is_date_accepted(group.trade_date);
+        // A clock that was ahead may have admitted trades with a date after the window.
+        let may_repeat = self.get_active_rules() >= RULES_5
+            && (self.retention_floor()..PERMANENT_DATE).contains(&group.trade_date);
         let (mut exceptions, mut conflicts) = (Vec::new(), Vec::new());
         let mut submission = Submission {
             rules: self.build_row_rules(submitter, &group),
@@ -158,7 +161,9 @@ impl Admission {
         };
         for (row_index, row) in (0..).zip(&mut group.rows) {
             let ack = match row {
-                _ if !is_date_accepted => Err(TradeRejection::DateOutsideWindow),
+                _ if !is_date_accepted => (row.as_ref().filter(|_| may_repeat))
+                    .and_then(|row| submission.find_duplicate(row))
+                    .ok_or(TradeRejection::DateOutsideWindow),
                 None => Err(TradeRejection::InvalidTradeId),
                 Some(row) => submission.admit_row(row),
             };
@@ -265,6 +270,13 @@ impl Submission<'_> {
         row.is_unmatched = mode == AgreementMode::Matched;
         self.next_number.0 += 1;
         Ok(TradeAck::Accepted(number))
+    }
+
+    fn find_duplicate(&self, row: &PreparedRow) -> Option<TradeAck> {
+        match self.rules.check_row(self.directory, row, self.exposure, self.index) {
+            Ok(RowVerdict::Duplicate(number)) => Some(TradeAck::Duplicate(number)),
+            _ => None,
+        }
     }
 
     fn find_trade_of_same_parties(&self, row: &PreparedRow) -> Option<TradeNumber> {

@@ -165,12 +165,14 @@ fn repeated_match_is_never_rejected_for_its_date() {
 }
 
 #[test]
-#[should_panic(expected = "known issue F131")]
 fn repeat_of_a_trade_that_a_wrong_clock_admitted_is_a_duplicate_after_the_rewind() {
     let mut network = create_network_with_daily_step();
     (1..=3).for_each(|day| run_batch_at(&mut network, START_MS + day * DAY_MS));
     let TradeAck::Accepted(trade) = submit_on(&mut network, 3, "T1") else { panic!() };
     network.operate(Command::RewindClock);
     run_batch_at(&mut network, START_MS);
-    assert_eq!(submit_on(&mut network, 3, "T1"), TradeAck::Duplicate(trade), "known issue F131");
+    assert_eq!(submit_on(&mut network, 3, "T1"), TradeAck::Duplicate(trade));
+    assert_eq!(submit_on(&mut network, 3, "T2"), TOO_OLD);
+    let other_terms = build_purchase(BOB, BOND, 1, 2);
+    assert_eq!(network.submit_row(ALICE, TradeDate(TODAY.0 + 3), "T1", other_terms), TOO_OLD);
 }
