@@ -34,6 +34,7 @@ mod variants;
 mod window;
 
 pub(crate) use ahead::withdraw_rows;
+pub(crate) use answers::{Release, list_releases};
 pub(crate) use command::{CommandRequest, Precondition, Signer};
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};
