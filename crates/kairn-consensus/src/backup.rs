@@ -97,14 +97,21 @@ pub fn allow_lost_majority(file_system: &dyn FileSystem, directory: &Path) -> io
 }
 
 /// Returns whether the stopped replica's log is intact but starts after the genesis, so that a start
-/// without a snapshot would abandon it. A permission to lose a majority accepts that.
+/// without a snapshot would abandon it.
 pub fn is_snapshot_needed(
     environment: &Environment,
     config: &ConsensusConfig,
 ) -> Result<bool, StorageError> {
     let opened = Disk::inspect(environment, config)?;
-    Ok(opened
-        .is_some_and(|(disk, view)| view.get_purged().is_some() && !disk.is_lost_majority_allowed))
+    Ok(opened.is_some_and(|(_, view)| view.get_purged().is_some()))
+}
+
+/// Returns whether the stopped replica whose log is in `directory` has the permission to lose a majority.
+pub fn is_lost_majority_allowed(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> io::Result<bool> {
+    Ok(file_system.read_file(&directory.join(PERMISSION_FILE_NAME))?.is_some())
 }
 
 /// Returns whether the stopped replica can start with its log from a snapshot at `point`.

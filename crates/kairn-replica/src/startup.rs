@@ -122,6 +122,7 @@ pub(crate) async fn run_replica_with_console(
     let mut consensus_config =
         ConsensusConfig::new(id, genesis_voters, config.data_directory.join("consensus"));
     consensus_config.tuning = config.consensus.clone();
+    consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
 
     let mut quarantine = Quarantine::new(&environment, &config);
     let (store, mut state) =
@@ -165,7 +166,6 @@ pub(crate) async fn run_replica_with_console(
     relay.update_directory(state.admission.directory());
     let codec = ManifestCodec { peers: peers.clone(), store: broadcast.clone() };
     consensus_config.payload_codec = Some(Arc::new(codec));
-    consensus_config.lost_replicas = config.lost_replicas.iter().copied().map(ReplicaId).collect();
     consensus_config.bootstrap_deadline_ms =
         backup::read_bootstrap_deadline_ms(&environment, &config, &network.genesis);
     if config.has_obsolete_permission {

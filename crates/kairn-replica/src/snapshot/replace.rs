@@ -5,11 +5,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::future::join_all;
-use kairn_consensus::{ConsensusConfig, is_snapshot_needed, is_snapshot_of_log};
+use kairn_consensus::{
+    ConsensusConfig, is_lost_majority_allowed, is_snapshot_needed, is_snapshot_of_log,
+};
 use kairn_platform::Environment;
-use kairn_protocol::{Genesis, ReplicaId, ReplicaStatus};
+use kairn_protocol::{Genesis, ReplicaRole, ReplicaStatus};
 use kairn_storage::{Manifest, SnapshotStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,29 +40,45 @@ pub(crate) struct SnapshotReplacement<'a> {
 impl SnapshotReplacement<'_> {
     /// Publishes a peer's snapshot, and returns its state. Returns `None` if the log needs none, or
     /// if a majority runs without this replica, and so without its log. It blocks between its awaits.
+    ///
+    /// After a lost majority this log may be the newest, and the peers may be on backups. It is then given
+    /// up only for a majority that has rejoined, or once no peer has a snapshot from which it continues.
     pub async fn fetch_state(&self) -> Result<Option<LedgerState>, ReplicaError> {
         if !is_snapshot_needed(self.environment, self.consensus_config)? {
             return Ok(None);
         }
+        let (file_system, config) = (&*self.environment.file_system, self.consensus_config);
+        let is_loss_allowed = is_lost_majority_allowed(file_system, &config.directory)?;
         let mut next_warning = Instant::now();
         loop {
+            let mut awaited_peers = self.peers.list_peers();
+            awaited_peers.retain(|id| !config.lost_replicas.contains(id));
             let mut reports = self.poll_peers().await;
             // The leader's network is the scarcest.
             reports.sort_by_key(|it| it.status.leader == Some(it.status.replica));
-            for peer in reports.iter().map(|report| report.status.replica) {
-                match self.fetch_from_peer(peer).await {
-                    Ok(state) => return Ok(Some(state)),
+            for status in reports.iter().map(|report| &report.status) {
+                let peer = status.replica;
+                match self.fetch_from_peer(status).await {
+                    Ok(Some(state)) => return Ok(Some(state)),
+                    Ok(None) => awaited_peers.retain(|id| *id != peer),
                     Err(error) => tracing::info!(%peer, "cannot use the snapshot: {error:#}"),
                 }
             }
-            if has_majority(&reports) {
+            reports.retain(|it| !is_loss_allowed || it.status.role != ReplicaRole::Rejoining);
+            if has_majority(&reports) || (is_loss_allowed && awaited_peers.is_empty()) {
                 return Ok(None);
             }
             if Instant::now() >= next_warning {
                 next_warning = Instant::now() + WARNING_INTERVAL;
+                let remedy = if is_loss_allowed {
+                    "start the awaited replicas, or list those that cannot start in lost_replicas"
+                } else {
+                    "if a majority of disks is lost, run `kairn restore --allow-lost-majority`"
+                };
                 tracing::warn!(
+                    awaited_replicas = ?Vec::from_iter(awaited_peers.iter().map(|id| id.0)),
                     "the snapshot is lost and the log is intact; waiting for a replica with a \
-                     snapshot, or for `kairn restore --allow-lost-majority`"
+                     snapshot; {remedy}"
                 );
             }
             sleep(RETRY_INTERVAL).await;
@@ -73,24 +91,28 @@ impl SnapshotReplacement<'_> {
         results.into_iter().flatten().flatten().collect()
     }
 
-    async fn fetch_from_peer(&self, peer: ReplicaId) -> anyhow::Result<LedgerState> {
-        let Self { environment, tuning, genesis, store, .. } = *self;
+    /// Returns `None` if the peer has no snapshot from which the log continues.
+    async fn fetch_from_peer(&self, status: &ReplicaStatus) -> anyhow::Result<Option<LedgerState>> {
+        let (Self { environment, tuning, genesis, store, .. }, peer) = (self, status.replica);
+        // A peer on an empty disk gives no manifest to a replica that is not in the genesis.
+        if status.snapshot_index == 0 {
+            return Ok(None);
+        }
         let manifest: Option<Manifest> =
             self.peers.call(peer, &PeerRequest::SnapshotManifest).await?;
-        let manifest = manifest.context("the replica has none")?;
+        let Some(manifest) = manifest else { return Ok(None) };
         let point = decode_metadata(&manifest.metadata)?.point;
-        ensure!(
-            point.get_index() == manifest.index
-                && is_snapshot_of_log(environment, self.consensus_config, &point)?,
-            "this replica's log does not continue from index {}",
-            manifest.index
-        );
+        ensure!(point.get_index() == manifest.index, "the manifest contradicts its metadata");
+        if !is_snapshot_of_log(environment, self.consensus_config, &point)? {
+            tracing::info!(%peer, index = manifest.index, "the log does not continue from the snapshot");
+            return Ok(None);
+        }
         let snapshot = copy_peer_snapshot(store, self.peers, peer, manifest).await?;
         let state = load_state(environment, tuning, genesis, store, Some(&snapshot))?;
         verify_snapshot(&snapshot, &state, genesis.compute_network_id())?;
         store.publish(snapshot)?;
         tracing::info!(index = state.index, %peer, "replaced the snapshot, and kept the log");
-        Ok(state)
+        Ok(Some(state))
     }
 }
 
@@ -111,7 +133,7 @@ fn has_majority(reports: &[PeerHealth]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use kairn_protocol::{Digest, LogIndex, PublicKey, ReplicaInfo, ReplicaRole};
+    use kairn_protocol::{Digest, LogIndex, PublicKey, ReplicaId, ReplicaInfo};
 
     use super::*;
 

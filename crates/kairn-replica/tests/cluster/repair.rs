@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
-use kairn_replica::{Faults, ReplicaError};
+use kairn_replica::{Faults, ReplicaError, backup::allow_lost_majority};
 
 use crate::fixture::*;
 
@@ -211,4 +211,38 @@ async fn loss_of_every_disk_and_marker_starts_no_new_network() {
     fixture.cluster.start_all();
     let operator = create_client(&mut fixture.cluster, "operator");
     assert!(operator.get_identity().await.is_err(), "known issue K34: an empty network serves");
+}
+
+/// The survivor starts long before the second replica, and only the third has a usable snapshot.
+#[tokio::test(start_paused = true)]
+async fn survivor_with_a_damaged_snapshot_keeps_its_log_until_every_peer_has_answered() {
+    for has_usable_snapshot in [true, false] {
+        let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
+        let ids @ [survivor, erased, restored] = [1, 2, 3].map(ReplicaId);
+        fixture.wait_for_status(restored, |status| status.snapshot_index > 0).await;
+        let old_backup = fixture.cluster.get_machine(restored).disk.clone_image();
+        fixture.wait_for_batch(survivor, BatchId(12)).await;
+        fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        sleep_ms(5_000).await;
+        let backup = fixture.cluster.get_machine(restored).disk.clone_image();
+        fixture.purchase("after-the-backup").await;
+        sleep_ms(100).await;
+
+        fixture.cluster.kill_replica(survivor);
+        let disk = &fixture.cluster.get_machine(survivor).disk;
+        disk.flip_bit("/data/snapshots/manifest".as_ref(), 8 * 20).unwrap();
+        fixture.cluster.replace_disk(erased, None);
+        fixture
+            .cluster
+            .replace_disk(restored, Some(if has_usable_snapshot { backup } else { old_backup }));
+        for id in ids {
+            let machine = fixture.cluster.get_machine(id);
+            let (disk, config) = (machine.disk.clone(), machine.config.clone());
+            allow_lost_majority(&fixture.cluster.create_environment(&disk), &config).unwrap();
+            fixture.cluster.start_replica(id);
+            sleep_ms(60_000).await;
+        }
+        let status = fixture.wait_for_status(survivor, |status| status.is_serving).await;
+        assert_eq!(status.accepted_trade_count, u64::from(has_usable_snapshot));
+    }
 }
