@@ -1,22 +1,31 @@
 //! `kairn backup` and `kairn restore`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::bail;
 use kairn_api::{Connector, NetworkConfig, TlsConnector};
+use kairn_client::Client;
 use kairn_platform::Environment;
-use kairn_protocol::{BatchId, Genesis, ReplicaId};
+use kairn_protocol::{Answer, BatchId, Genesis, Query, ReplicaId};
 use kairn_replica::{
     ReplicaConfig,
     backup::{BackupSummary, allow_lost_majority, create_backup, restore_backup, verify_backup},
 };
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     output::{Output, format_fields, format_time},
     progress::Progress,
     session::SessionArgs,
 };
+
+/// The signers follow a change of the replicas two batches later.
+const SIGNER_CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct BackupArgs {
@@ -85,6 +94,7 @@ async fn copy_from_any_replica(
     let client = args.session.create_client("auditor")?;
     // This updates the replica set.
     client.get_directory(u32::MAX, u32::MAX).await?;
+    wait_for_current_signers(&client).await;
     let leader = client.get_status().await?.leader;
     let mut replicas = client.list_replicas();
     replicas.retain(|replica| args.replica.is_none_or(|id| id == replica.id.0));
@@ -105,6 +115,24 @@ async fn copy_from_any_replica(
     match args.replica.filter(|_| causes.is_empty()) {
         Some(id) => bail!("the network has no replica {id}"),
         None => bail!("the backup failed, and any earlier one is unchanged:{}", causes.concat()),
+    }
+}
+
+/// A backup keeps the signers of its time, and a restore needs a majority of their keys. It is taken
+/// with the former signers only if no batch settles in time.
+async fn wait_for_current_signers(client: &Client) {
+    let deadline = Instant::now() + SIGNER_CHANGE_TIMEOUT;
+    while let Ok(Answer::Problems(problems)) = client.query(&Query::Problems).await
+        && problems.iter().any(|problem| problem.code == "signers_changing")
+    {
+        if problems.iter().any(|problem| problem.is_outage) || Instant::now() >= deadline {
+            eprintln!(
+                "warning: the change of replicas is incomplete, so a restore of this backup needs the \
+                 keys of a majority of the former replicas; repeat it once two more batches have settled"
+            );
+            return;
+        }
+        sleep(SIGNER_POLL_INTERVAL).await;
     }
 }
 
