@@ -51,8 +51,11 @@ class Network(LocalNetwork):
     def wait_for_member(self, bic):
         self.wait_for_check(lambda: self.run_command("balances", "--as", bic))
 
+    def connect_member(self, bic):
+        return kairn.MemberClient.from_config(self.get_config_path(f"members/{bic}"))
+
     def connect_buyer(self):
-        return kairn.MemberClient.from_config(self.get_config_path(self.buyer_node))
+        return self.connect_member(self.buyer)
 
     def queue_trade(self, trade):
         """Return the trade's status at the buyer's node, without waiting for the network."""

@@ -8,16 +8,12 @@ import pytest
 import kairn
 
 
-def connect_member(network, bic):
-    return kairn.MemberClient.from_config(network.get_config_path(f"members/{bic}"))
-
-
 def recover_member(network, bic, counterparty, repeat_requests):
     """Follow steps 3 to 8."""
     shutil.rmtree(network.get_data_directory(f"members/{bic}"))
     network.start_nodes(f"members/{bic}")
     network.wait_for_member(bic)
-    with connect_member(network, bic) as member:
+    with network.connect_member(bic) as member:
         member.set_agreements({counterparty: "unlimited"}, mode="trusted")
         repeat_requests(member)
     network.run_command("funding", "resume", "--as", bic)
@@ -28,7 +24,7 @@ def test_disputed_trade_does_not_settle_if_its_submitter_recovers_late(network, 
     trade = network.create_trade("T1")
     network.run_command("backup", "backup", "--as", "auditor")
     # The seller never accepts the trade, which stays pending.
-    with network.connect_buyer() as buyer, connect_member(network, network.seller) as seller:
+    with network.connect_buyer() as buyer, network.connect_member(network.seller) as seller:
         if protection == "hold":
             network.run_command("operator", "pause")
             buyer.submit_trade(trade)

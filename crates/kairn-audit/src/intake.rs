@@ -1,8 +1,11 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
+use std::collections::BTreeMap;
+
 use kairn_protocol::{
     AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_5, Trade, TradeAck,
-    TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    TradeDate, TradeId, TradeKey, TradeNumber, TradeRejection, TradeTerms,
+    limits::{MAX_AMOUNT, MAX_MARKED_IDS},
 };
 
 use crate::{
@@ -22,11 +25,15 @@ pub(crate) struct AgreementState {
     pub(crate) used_value: u128,
 }
 
-/// The submission agreements.
+type DatedId = (TradeDate, TradeKey);
+
+/// The submission agreements, and the rejections that affect a later submission.
 #[derive(Default)]
 pub(crate) struct Intake {
     /// By submitter, then by counterparty.
     agreements: Vec<Vec<AgreementState>>,
+    /// By submitter: whether it withdrew the id, or else got it rejected during its recovery.
+    marked_ids: BTreeMap<MemberId, BTreeMap<DatedId, bool>>,
 }
 
 /// The changes of a trade group whose events follow its last `TradeReceived`, in row order.
@@ -41,6 +48,23 @@ impl Intake {
     /// Turns every trusted agreement into a matched one.
     pub(crate) fn end_trust(&mut self) {
         self.agreements.iter_mut().flatten().for_each(|it| it.limit = it.limit.to_matched());
+    }
+
+    pub(crate) fn forget_marked_ids(&mut self, floor: TradeDate) {
+        self.marked_ids.values_mut().for_each(|ids| *ids = ids.split_off(&(floor, TradeKey(0))));
+    }
+
+    /// Returns `None` if `member` has not marked the id, and else whether it withdrew it.
+    #[inline]
+    fn find_mark(&self, member: MemberId, (date, trade_id): (TradeDate, &TradeId)) -> Option<bool> {
+        self.marked_ids.get(&member)?.get(&(date, trade_id.compute_key())).copied()
+    }
+
+    fn mark_id(&mut self, member: MemberId, id: DatedId, is_withdrawn: bool) {
+        let ids = self.marked_ids.entry(member).or_default();
+        if ids.contains_key(&id) || ids.len() < MAX_MARKED_IDS {
+            ids.insert(id, is_withdrawn);
+        }
     }
 
     #[inline]
@@ -90,6 +114,9 @@ impl Auditor {
             let pending =
                 PendingTrade { trade: row.terms.to_trade(submitter, number), submitter, id_hash };
             let has_padded_id = decoded.holds_conflicts && trade_id.as_ref().is_some_and(is_padded);
+            let [own_mark, counterparty_mark] = [submitter, row.terms.counterparty]
+                .map(|party| self.intake.find_mark(party, (trade_date, trade_id.as_ref()?)));
+            let withdrawals = [own_mark == Some(true), counterparty_mark == Some(true)];
             // Whether the id was free is verified later; see `trade_ids`.
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
                 _ if may_repeat
@@ -102,11 +129,12 @@ impl Auditor {
                 None if matches!(actual, TradeAck::Duplicate(_)) => actual,
                 None if is_conflict(actual) => {
                     deferred.push_conflict(
-                        self.find_rejection(&pending, decoded, has_padded_id).is_none(),
+                        self.find_rejection(&pending, decoded, has_padded_id, withdrawals)
+                            .is_none(),
                     );
                     self.answer_conflict(&pending, decoded, &mut effects)
                 }
-                None => (self.find_rejection(&pending, decoded, has_padded_id))
+                None => (self.find_rejection(&pending, decoded, has_padded_id, withdrawals))
                     .map_or(TradeAck::Accepted(number), TradeAck::Rejected),
             };
             if actual != expected {
@@ -123,7 +151,7 @@ impl Auditor {
             }
             match actual {
                 TradeAck::Accepted(_) => {
-                    self.accept_trade(pending, &mut effects);
+                    self.accept_trade(pending, own_mark.is_some(), &mut effects);
                     let trade_id = trade_id.expect("the row has no defect");
                     for party in get_parties(&pending.trade) {
                         let hasher = &mut self.accounts[party.to_index()].trade_hasher;
@@ -142,6 +170,20 @@ impl Auditor {
                 {
                     self.pending.unmatched.remove(&number);
                     effects.matched.push(Trade { number, ..pending.trade });
+                }
+                TradeAck::Rejected(rejection) => {
+                    use TradeRejection::*;
+                    let is_marked = match rejection {
+                        Withdrawn => decoded.adds_no_trade,
+                        NoAgreement | AgreementLimitExceeded | MemberSuspended => {
+                            self.is_recovering(submitter)
+                        }
+                        _ => false,
+                    };
+                    if let Some(trade_id) = trade_id.filter(|_| is_marked) {
+                        let id = (trade_date, trade_id.compute_key());
+                        self.intake.mark_id(submitter, id, rejection == Withdrawn);
+                    }
                 }
                 _ => {}
             }
@@ -163,14 +205,16 @@ impl Auditor {
         Ok(())
     }
 
+    fn is_recovering(&self, member: MemberId) -> bool {
+        self.schedule.is_recovering || self.accounts[member.to_index()].is_recovering
+    }
+
     #[inline]
-    fn accept_trade(&mut self, pending: PendingTrade, effects: &mut GroupEffects) {
+    fn accept_trade(&mut self, pending: PendingTrade, is_marked: bool, effects: &mut GroupEffects) {
+        let needs_match = is_marked || self.is_recovering(pending.submitter);
         let agreement = self.intake.get_agreement_mut(pending.get_agreement());
         agreement.used_value += u128::from(pending.trade.amount);
-        if self.schedule.is_recovering
-            || self.accounts[pending.submitter.to_index()].is_recovering
-            || agreement.limit.get_mode() == Some(AgreementMode::Matched)
-        {
+        if needs_match || agreement.limit.get_mode() == Some(AgreementMode::Matched) {
             self.pending.unmatched.insert(pending.trade.number, pending.get_agreement().1);
             effects.unmatched.push(pending.trade);
         }
@@ -203,12 +247,13 @@ impl Auditor {
         row: &PendingTrade,
         decoded: &DecodedCommand,
         has_padded_id: bool,
+        [is_withdrawn, is_withdrawn_by_counterparty]: [bool; 2],
     ) -> Option<TradeRejection> {
         let AgreementState { limit, used_value } =
             *self.intake.get_agreement_mut(row.get_agreement());
         let used_value = used_value + u128::from(row.trade.amount);
         find_failed_condition([
-            (!decoded.adds_no_trade, TradeRejection::Withdrawn),
+            (!decoded.adds_no_trade && !is_withdrawn, TradeRejection::Withdrawn),
             (!has_padded_id, TradeRejection::PaddedTradeId),
             (
                 !self.directory.is_any_suspended(get_parties(&row.trade)),
@@ -219,6 +264,7 @@ impl Auditor {
                 limit.get_value().is_none_or(|limit| used_value <= limit.into()),
                 TradeRejection::AgreementLimitExceeded,
             ),
+            (!is_withdrawn_by_counterparty, TradeRejection::Withdrawn),
         ])
     }
 

@@ -31,3 +31,5 @@ pub const MAX_BATCH_TRADES: u32 = 1 << 27;
 pub const MAX_DEPOSIT_REFERENCE_BYTES: usize = 128;
 /// The most pairs of an id and a date in one `TradeDates` query. It exceeds two retention windows.
 pub const MAX_TRADE_LOOKUPS: usize = 8192;
+/// The most ids of one member's rejected rows that the ledger remembers in the retention window.
+pub const MAX_MARKED_IDS: usize = 1 << 21;

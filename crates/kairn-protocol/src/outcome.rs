@@ -125,7 +125,7 @@ pub enum TradeRejection {
     ConflictingTermsHeld,
     #[error("trade_id must not start or end with a space")]
     PaddedTradeId,
-    #[error("a hold or a cancellation withdrew the trade before it was accepted")]
+    #[error("a party cancelled the trade with this trade_id before it was accepted")]
     Withdrawn,
 }
 

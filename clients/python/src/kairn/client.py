@@ -395,10 +395,8 @@ class MemberClient:
 
     def hold_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None
-    ) -> bool:
-        """Hold a trade. Return True if it was queued during a pause, and is withdrawn instead."""
-        result = self._instruct_trade("hold", trade_id, trade_date, idempotency_key)
-        return bool(result.get("is_withdrawn"))
+    ) -> None:
+        self._instruct_trade("hold", trade_id, trade_date, idempotency_key)
 
     def release_trade(
         self, trade_id: str, trade_date: date, *, idempotency_key: str | None = None

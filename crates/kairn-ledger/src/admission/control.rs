@@ -160,6 +160,7 @@ impl Admission {
         }
         let index_floor = self.index_floor();
         self.index_checksums.retain(|date, _| *date >= index_floor);
+        self.marked_ids.remove_dates_before(index_floor);
         Some(AdmittedBody::Freeze(AdmittedFreeze {
             batch_id,
             time_ms,

@@ -4,6 +4,7 @@ mod commands;
 mod control;
 mod entry_index;
 mod exposure;
+mod marked_ids;
 mod nodes;
 mod order;
 mod row_rules;
@@ -26,6 +27,7 @@ use self::{
     control::{ClockState, History, IndexExpiry, Pipeline, RecoveryState},
     entry_index::EntryIndex,
     exposure::Exposure,
+    marked_ids::MarkedIds,
     nodes::MemberNode,
     order::CommandOrder,
     signers::{Signers, StoredResult},
@@ -60,6 +62,7 @@ pub struct Admission {
     /// Those that have not turned funding on since a loss of data. They may still resubmit lost trades,
     /// which their counterparties could not hold beforehand, so each of their new trades is unmatched.
     recovering_members: BTreeSet<MemberId>,
+    marked_ids: MarkedIds,
     /// The date of the last `ReportDate`.
     reported_date: TradeDate,
 }
@@ -94,6 +97,7 @@ impl Admission {
             index_expiry: None,
             recovery: RecoveryState::default(),
             recovering_members: BTreeSet::new(),
+            marked_ids: MarkedIds::default(),
             reported_date: TradeDate(0),
         })
     }
@@ -348,6 +352,7 @@ impl Admission {
         sections.insert("index_expiry", &self.index_expiry);
         sections.insert("recovery", &self.recovery);
         sections.insert("recovering_members", &self.recovering_members);
+        sections.insert("marked_ids", &self.marked_ids);
         sections.insert("reported_date", &self.reported_date);
         let exposures = self.exposures.iter().enumerate();
         let pair_counts = exposures.filter_map(|(index, it)| Some((index, it.get_pair_counts()?)));
@@ -388,6 +393,7 @@ impl Admission {
             index_expiry: sections.take("index_expiry")?,
             recovery: sections.take("recovery")?,
             recovering_members: sections.take("recovering_members")?,
+            marked_ids: sections.take("marked_ids")?,
             reported_date: sections.take("reported_date")?,
         };
         sections.finish().map(|()| admission)

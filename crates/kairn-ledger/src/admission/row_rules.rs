@@ -1,11 +1,15 @@
 //! The rules that decide one row of a trade group. They change nothing.
 
 use kairn_protocol::{
-    AgreementMode, AssetId, BatchId, FIRST_RULES_VERSION, MemberId, RULES_4, Trade, TradeNumber,
-    TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
+    AgreementMode, AssetId, BatchId, FIRST_RULES_VERSION, MemberId, RULES_4, Trade, TradeDate,
+    TradeNumber, TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
-use super::{entry_index::EntryIndex, exposure::Exposure};
+use super::{
+    entry_index::EntryIndex,
+    exposure::Exposure,
+    marked_ids::{IdMark, MarkedIds},
+};
 use crate::{Directory, prepare::PreparedRow};
 
 /// A row that is not rejected.
@@ -18,6 +22,7 @@ pub(super) enum RowVerdict {
 #[derive(Clone, Copy)]
 pub(super) struct RowRules {
     pub batch_id: BatchId,
+    pub trade_date: TradeDate,
     pub active_rules: u32,
     /// Follows the conflict flag, because in a scenario `T1` and `T1 ` are different ids.
     pub rejects_padded_ids: bool,
@@ -34,6 +39,7 @@ impl RowRules {
         directory: &Directory,
         row: &PreparedRow,
         exposure: &Exposure,
+        marked_ids: &MarkedIds,
         index: &EntryIndex,
     ) -> Result<RowVerdict, TradeRejection> {
         let terms = &row.terms;
@@ -52,7 +58,9 @@ impl RowRules {
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
         }
-        if self.adds_no_trade {
+        let get_mark = |member| marked_ids.get_mark(member, self.trade_date, &row.trade_id);
+        let mark = get_mark(self.submitter);
+        if self.adds_no_trade || mark == Some(IdMark::Withdrawn) {
             return Err(TradeRejection::Withdrawn);
         }
         if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
@@ -64,13 +72,17 @@ impl RowRules {
         let mode =
             exposure.get_limit(terms.counterparty).get_mode().ok_or(TradeRejection::NoAgreement)?;
         exposure.check_limit(terms.counterparty, terms.amount)?;
+        if get_mark(terms.counterparty) == Some(IdMark::Withdrawn) {
+            return Err(TradeRejection::Withdrawn);
+        }
         // This is the last rule, so a wrong guess of the counterparty's ids is a trade that it sees.
         if first.is_some()
             && index.find_member_trade(row.lookup_index, terms.counterparty).is_some()
         {
             return Err(TradeRejection::ConflictingTerms);
         }
-        Ok(RowVerdict::New(if self.requires_match { AgreementMode::Matched } else { mode }))
+        let requires_match = self.requires_match || mark == Some(IdMark::NeedsMatch);
+        Ok(RowVerdict::New(if requires_match { AgreementMode::Matched } else { mode }))
     }
 
     #[inline(always)]

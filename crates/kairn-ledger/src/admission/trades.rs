@@ -12,6 +12,7 @@ use super::{
     Admission,
     entry_index::EntryIndex,
     exposure::Exposure,
+    marked_ids::{IdMark, MarkedIds},
     row_rules::{RowRules, RowVerdict},
 };
 use crate::{
@@ -78,7 +79,7 @@ impl Admission {
             active_rules < RULES_5
                 || (self.is_date_accepted(group.trade_date)
                     && matches!(
-                        rules.check_row(&self.directory, row, exposure, index),
+                        rules.check_row(&self.directory, row, exposure, &self.marked_ids, index),
                         Ok(RowVerdict::New(_))
                     ))
         };
@@ -129,6 +130,7 @@ impl Admission {
     fn build_row_rules(&self, submitter: MemberId, group: &PreparedGroup) -> RowRules {
         RowRules {
             submitter,
+            trade_date: group.trade_date,
             batch_id: self.pipeline.state.collecting_batch(),
             active_rules: self.get_active_rules(),
             rejects_padded_ids: group.holds_conflicts,
@@ -156,6 +158,7 @@ impl Admission {
             rules: self.build_row_rules(submitter, &group),
             directory: &self.directory,
             exposure: Arc::make_mut(&mut self.exposures[submitter.to_index()]),
+            marked_ids: &mut self.marked_ids,
             index,
             next_number: first_number,
         };
@@ -247,6 +250,7 @@ struct Submission<'a> {
     rules: RowRules,
     directory: &'a Directory,
     exposure: &'a mut Exposure,
+    marked_ids: &'a mut MarkedIds,
     index: &'a mut EntryIndex,
     next_number: TradeNumber,
 }
@@ -255,7 +259,9 @@ impl Submission<'_> {
     #[inline]
     fn admit_row(&mut self, row: &mut PreparedRow) -> Result<TradeAck, TradeRejection> {
         let (terms, number, rules) = (row.terms, self.next_number, self.rules);
-        let mode = match rules.check_row(self.directory, row, self.exposure, self.index)? {
+        let verdict =
+            rules.check_row(self.directory, row, self.exposure, self.marked_ids, self.index);
+        let mode = match verdict.inspect_err(|rejection| self.mark_id(row, *rejection))? {
             RowVerdict::Duplicate(number) => return Ok(TradeAck::Duplicate(number)),
             RowVerdict::New(mode) => mode,
         };
@@ -273,10 +279,24 @@ impl Submission<'_> {
     }
 
     fn find_duplicate(&self, row: &PreparedRow) -> Option<TradeAck> {
-        match self.rules.check_row(self.directory, row, self.exposure, self.index) {
+        match self.rules.check_row(self.directory, row, self.exposure, self.marked_ids, self.index)
+        {
             Ok(RowVerdict::Duplicate(number)) => Some(TradeAck::Duplicate(number)),
             _ => None,
         }
+    }
+
+    fn mark_id(&mut self, row: &PreparedRow, rejection: TradeRejection) {
+        use TradeRejection::{AgreementLimitExceeded, MemberSuspended, NoAgreement, Withdrawn};
+        let RowRules { submitter, trade_date, adds_no_trade, requires_match, .. } = self.rules;
+        let mark = match rejection {
+            Withdrawn if adds_no_trade => IdMark::Withdrawn,
+            NoAgreement | AgreementLimitExceeded | MemberSuspended if requires_match => {
+                IdMark::NeedsMatch
+            }
+            _ => return,
+        };
+        self.marked_ids.insert_mark(submitter, trade_date, &row.trade_id, mark);
     }
 
     fn find_trade_of_same_parties(&self, row: &PreparedRow) -> Option<TradeNumber> {

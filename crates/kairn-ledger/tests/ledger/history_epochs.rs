@@ -130,6 +130,25 @@ fn trade_of_a_member_that_has_not_finished_its_recovery_is_unmatched() {
 }
 
 #[test]
+fn trade_that_was_rejected_during_the_recovery_is_unmatched_later() {
+    let mut network = Network::with_rules(RULES_5, 2, 1);
+    restore_network(&mut network);
+    fund_both_parties(&mut network);
+    let sale = build_sale(ALICE, BOND, 1, 2);
+    network.send(ALICE, build_agreement(BOB, AgreementLimit::Value(1)));
+    let ack = network.submit_row(BOB, TODAY, "lost", sale);
+    assert_eq!(ack, TradeAck::Rejected(TradeRejection::AgreementLimitExceeded));
+    network.send(BOB, Command::ReportFundingEnabled { is_enabled: true });
+    network.operate(RESUME);
+    network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+    let TradeAck::Accepted(lost) = network.submit_row(BOB, TODAY, "lost", sale) else { panic!() };
+    network.trade(BOB, sale);
+    assert_eq!(network.run_batch().settled_count, 1);
+    assert_eq!(network.find_roll_reason(ALICE, lost), Some(RollReason::OwnUnmatched));
+}
+
+#[test]
 fn no_authorisation_from_before_a_restore_is_drawn_unless_it_was_reserved() {
     for (rules_version, expected_count) in [(RULES_4, 1), (RULES_5, 0)] {
         let mut network = Network::with_rules(rules_version, 2, 1);

@@ -32,6 +32,8 @@ pub struct Model {
     is_recovering: bool,
     /// The members that have not turned funding on since a loss of data.
     recovering_members: BTreeSet<MemberId>,
+    /// The rows that a member submitted during its recovery, and that lacked an agreement or a reinstatement.
+    postponed_rows: BTreeSet<(TradeDate, String, MemberId)>,
     /// Members whose caps were all revoked while a batch was closed.
     recovered: BTreeSet<MemberId>,
     suspended: BTreeSet<MemberId>,
@@ -97,6 +99,7 @@ impl Model {
             matched_agreements: BTreeSet::new(),
             is_recovering: false,
             recovering_members: BTreeSet::new(),
+            postponed_rows: BTreeSet::new(),
             unmatched: BTreeMap::new(),
             announced_unmatched: BTreeSet::new(),
             receivers: BTreeMap::new(),
@@ -164,6 +167,11 @@ impl Model {
                 self.receivers.insert(number, member);
                 if self.is_recovering
                     || self.recovering_members.contains(&terms.counterparty)
+                    || self.postponed_rows.contains(&(
+                        trade_date,
+                        trade_id.to_string(),
+                        terms.counterparty,
+                    ))
                     || self.matched_agreements.contains(&(member, terms.counterparty))
                 {
                     self.unmatched.insert(number, member);
@@ -320,6 +328,19 @@ impl Model {
     }
 
     fn record_matching(&mut self, member: MemberId, command: &Command, receipt: &Receipt) {
+        if let (Command::SubmitTrades(group), Receipt::Trades(acks)) = (command, receipt)
+            && (self.is_recovering || self.recovering_members.contains(&member))
+        {
+            use TradeRejection::{AgreementLimitExceeded, MemberSuspended, NoAgreement};
+            for (row, ack) in group.iter_rows().flatten().zip(acks.iter()) {
+                if let TradeAck::Rejected(NoAgreement | AgreementLimitExceeded | MemberSuspended) =
+                    ack
+                {
+                    let trade_id = TradeId::from_parts(&group.id_prefix, row.id_suffix).unwrap();
+                    self.postponed_rows.insert((group.trade_date, trade_id.to_string(), member));
+                }
+            }
+        }
         match (command, receipt) {
             (Command::SetAgreements(agreements), _) => {
                 for Agreement { submitter, limit } in agreements {

@@ -71,3 +71,21 @@ fn group_without_new_trades_needs_no_room_and_withdraws_a_new_row() {
     }
     assert_invalid(send_without_new_trades(&mut Network::with_rules(RULES_4, 4, 1), &["new"]));
 }
+
+#[test]
+fn neither_party_can_submit_a_withdrawn_trade_again() {
+    let mut network = Network::with_rules(RULES_5, 4, 1);
+    send_without_new_trades(&mut network, &["T1"]);
+    network.run_batch();
+    network.restore_snapshot(&network.write_snapshot().unwrap()).unwrap();
+    for (member, terms) in
+        [(ALICE, build_purchase(BOB, BOND, 1, 1)), (BOB, build_sale(ALICE, BOND, 1, 1))]
+    {
+        let ack = network.submit_row(member, TODAY, "T1", terms);
+        assert_eq!(ack, TradeAck::Rejected(TradeRejection::Withdrawn));
+    }
+    for (member, date) in [(ALICE, TradeDate(TODAY.0 + 1)), (CAROL, TODAY)] {
+        let ack = network.submit_row(member, date, "T1", build_purchase(BOB, BOND, 1, 1));
+        assert!(matches!(ack, TradeAck::Accepted(_)), "{member}: {ack:?}");
+    }
+}

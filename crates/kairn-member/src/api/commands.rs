@@ -71,8 +71,7 @@ pub(super) async fn execute_command(
         // See `withdraw_queued_trade`.
         Receipt::Instructions(_) => CommandResult {
             is_withdrawn: true,
-            is_cancellation_complete: matches!(request, CommandRequest::Cancel { .. })
-                .then_some(true),
+            is_cancellation_complete: Some(true),
             ..Default::default()
         },
         _ => CommandResult::default(),

@@ -97,10 +97,9 @@ pub(super) async fn instruct_trades(
     for selected in selection {
         let reference = references.next();
         report.withdrawn_count += u64::from(matches!(selected, Ok(SelectedTrade::Queued(_))));
-        let result = selected.and_then(|selected| match (selected, instruction) {
-            (SelectedTrade::Pending(_), _) => results.next().unwrap_or(Err(SKIPPED)),
-            (SelectedTrade::Queued(_), Instruction::Cancel) => Ok(InstructionResult::Cancelled),
-            (SelectedTrade::Queued(_), _) => Ok(InstructionResult::Applied),
+        let result = selected.and_then(|selected| match selected {
+            SelectedTrade::Pending(_) => results.next().unwrap_or(Err(SKIPPED)),
+            SelectedTrade::Queued(_) => Ok(InstructionResult::Cancelled),
         });
         match result {
             Ok(result) => {

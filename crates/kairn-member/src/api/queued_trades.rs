@@ -1,7 +1,7 @@
-//! Withdraws the queued trades that a hold or a cancellation names during a pause. It needs rules 5.
+//! Withdraws the queued trades that a cancellation names during a pause. It needs rules 5.
 //!
 //! Such a trade has no number to instruct, and could be accepted and settle right after the pause. The
-//! ledger rejects its row instead. The stream records that, so a node on an old disk drops the row too.
+//! ledger rejects its row instead, and every later one with its id. That is final, so a hold fails.
 
 use kairn_protocol::{Instruction, RULES_5, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,6 +13,9 @@ use crate::{
     outbox::{RowId, withdraw_rows},
     request_order::{RequestStart, TradeSubject},
 };
+
+pub(super) const HOLD_OF_QUEUED: &str = "the trade is still queued, so it cannot be held; cancel it, \
+    or stop funding until it is accepted";
 
 /// What an instruction applies to.
 #[derive(Clone, Copy)]
@@ -28,7 +31,7 @@ pub(super) type Selection = Vec<Result<SelectedTrade, &'static str>>;
 pub(super) struct QueuedTrades(Vec<(NewTrade, bool)>);
 
 impl QueuedTrades {
-    /// Returns the rows that satisfy `is_selected`, if `instruction` can withdraw any now. The books
+    /// Returns the rows that satisfy `is_selected`, if `instruction` concerns queued trades now. The books
     /// then have each trade that left the outbox earlier.
     pub async fn find_rows(
         node: &MemberNode,
@@ -69,9 +72,15 @@ impl QueuedTrades {
     pub async fn withdraw_selected(
         self,
         node: &MemberNode,
-        start: RequestStart,
+        (instruction, start): (Instruction, RequestStart),
         selection: &mut Selection,
     ) -> Result<(), ApiError> {
+        if instruction == Instruction::Hold {
+            let queued =
+                selection.iter_mut().filter(|it| matches!(it, Ok(SelectedTrade::Queued(_))));
+            queued.for_each(|selected| *selected = Err(HOLD_OF_QUEUED));
+            return Ok(());
+        }
         let subjects =
             FxHashSet::from_iter(selection.iter().filter_map(|selected| match selected {
                 Ok(SelectedTrade::Queued(subject)) => Some(*subject),

@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     ApiState,
     error::ApiError,
-    queued_trades::{QueuedTrades, SelectedTrade, Selection, find_numbers},
+    queued_trades::{HOLD_OF_QUEUED, QueuedTrades, SelectedTrade, Selection, find_numbers},
     trades::list_retained_dates,
     types::TradeReference,
 };
@@ -71,7 +71,7 @@ pub(super) async fn select_listed_trades(
     let is_listed = move |trade: &NewTrade| trade_ids.contains(trade.trade_id.as_str());
     let queued = QueuedTrades::find_rows(node, request, is_listed).await?;
     let mut selection = resolve_references(state, node, references, &queued).await?;
-    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    queued.withdraw_selected(node, request, &mut selection).await?;
     Ok(selection)
 }
 
@@ -89,9 +89,9 @@ pub(super) async fn withdraw_listed_trade(
         return Ok(false);
     }
     let mut selection = resolve_references(state, node, &[reference], &queued).await?;
-    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    queued.withdraw_selected(node, request, &mut selection).await?;
     match selection[0] {
-        Err(AMBIGUOUS) => Err(ApiError::invalid(AMBIGUOUS)),
+        Err(cause @ (AMBIGUOUS | HOLD_OF_QUEUED)) => Err(ApiError::invalid(cause)),
         selected => Ok(matches!(selected, Ok(SelectedTrade::Queued(_)))),
     }
 }
@@ -117,7 +117,7 @@ pub(super) async fn select_counterparty_trades(
         pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
     };
     let mut selection = node.read_books(select).await;
-    queued.withdraw_selected(node, request.1, &mut selection).await?;
+    queued.withdraw_selected(node, request, &mut selection).await?;
     Ok(selection)
 }
 

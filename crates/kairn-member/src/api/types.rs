@@ -408,7 +408,7 @@ pub enum CommandRequest {
 pub struct CommandResult {
     pub revoked_amount: Option<U64>,
     pub is_cancellation_complete: Option<bool>,
-    /// Whether a hold or a cancellation withdrew a queued trade, which settles only if it is submitted again.
+    /// Whether a cancellation withdrew a queued trade, whose id can never be accepted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_withdrawn: bool,
     /// After a withdrawal, the projected shortfall of its asset, if there is one.

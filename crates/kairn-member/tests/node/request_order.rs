@@ -356,8 +356,10 @@ async fn bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades() 
     };
     let trades = ["T0", "T4999", "ACCEPTED", "UNKNOWN"].map(|id| json!({ "trade_id": id }));
     let listed = json!({ "instruction": "hold", "trades": trades });
-    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [3, 2, 1]);
+    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [1, 0, 3]);
     assert!(is_held(&buyer, "ACCEPTED").await);
+    let listed = json!({ "instruction": "cancel", "trades": trades });
+    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [3, 2, 1]);
     assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 4998);
     let all = json!({ "instruction": "cancel", "counterparty": get_bic(SELLER) });
     assert_eq!(get_counts(confirm_request(&buyer, "instructions", all).await), [4999, 4998, 0]);
@@ -365,21 +367,18 @@ async fn bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn repeated_or_delayed_hold_does_not_withdraw_a_later_submission() {
-    let (fixture, trade_ids) = (ProcessFixture::start_today().await, ["T".to_owned()]);
-    let buyer = queue_during_pause(&fixture, &trade_ids).await;
-    let body = json!({ "action": "hold", "trade_id": "T" });
-    let hold = begin_request(&buyer, "commands", body.clone()).await;
-    let delayed = begin_request(&buyer, "commands", body).await;
+async fn repeated_submission_of_a_withdrawn_trade_is_rejected() {
+    let fixture = ProcessFixture::start_today().await;
+    let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;
+    let cancellation =
+        begin_request(&buyer, "commands", json!({ "action": "cancel", "trade_id": "T" })).await;
     for _ in 0..2 {
-        let (_, result) = send_request(hold.try_clone().unwrap()).await;
+        let (_, result) = send_request(cancellation.try_clone().unwrap()).await;
         assert_eq!(result["is_withdrawn"], true, "{result}");
-        queue_trades(&fixture, &buyer, &trade_ids).await;
     }
-    assert_eq!(send_request(delayed).await.0, StatusCode::NOT_FOUND);
-    let (_, result) = send_request(hold).await;
-    assert_eq!(result["is_withdrawn"], true, "{result}");
-    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 1);
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: false }).await.unwrap();
+    let results = buyer.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+    assert!(results[0].reason.as_ref().is_some_and(|it| it.contains("cancelled")), "{results:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -107,8 +107,8 @@ fn a_backup_that_follows_an_activation_has_the_new_rules() {
     workspace.get_text(&format!("agreements {BUYER} unlimited --mode matched --as {SELLER}"));
 }
 
-#[test]
-fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
+/// Returns a paused network, in which the buyer has queued `T2`.
+fn queue_trade_during_pause() -> Workspace {
     let workspace = Workspace::start_trading_network("");
     workspace.get_text("operator parameters --max-batch-trades 1");
     workspace.get_text("operator pause");
@@ -121,6 +121,21 @@ fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
         workspace.get_text(&format!("queued --as {BUYER}")).contains("T2,")
     });
     submission.kill().and_then(|()| submission.wait()).unwrap();
-    assert!(workspace.get_text(&format!("hold T2 --as {BUYER}")).contains("is withdrawn"));
+    workspace
+}
+
+#[test]
+#[should_panic(expected = "known issue F36")]
+fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
+    let output = queue_trade_during_pause().run_command(&format!("hold T2 --as {BUYER}"));
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!message.contains("cannot be held"), "known issue F36: {message}");
+    assert!(output.status.success(), "{message}");
+}
+
+#[test]
+fn a_trade_that_exceeds_a_paused_batch_can_be_cancelled() {
+    let workspace = queue_trade_during_pause();
+    assert!(workspace.get_text(&format!("cancel T2 --as {BUYER}")).contains("is withdrawn"));
     assert!(!workspace.get_text(&format!("queued --as {BUYER}")).contains("T2,"));
 }

@@ -93,11 +93,7 @@ async fn instruct_trade(
     };
     let result = args.idempotency.execute_command(client, &request, output).await?;
     let text = if result.is_cancellation_complete == Some(true) { "is cancelled" } else { text };
-    let text = if result.is_withdrawn {
-        "was queued, and is withdrawn; to settle it, submit it again"
-    } else {
-        text
-    };
+    let text = if result.is_withdrawn { "was queued, and is withdrawn for good" } else { text };
     output.print(&result, || format!("trade {id} {text}"))
 }
 
@@ -118,12 +114,10 @@ fn format_report(report: &InstructionReport, instruction: InstructionKind) -> St
         ),
     };
     if *withdrawn_count > 0 {
-        applied += &format!(
-            " ({withdrawn_count} were queued, and are withdrawn; to settle one, submit it again)"
-        );
+        applied += &format!(" ({withdrawn_count} were queued, and are withdrawn for good)");
     }
     if failures.is_empty() {
-        return format!("{applied}, {failed_count} already settling");
+        return format!("{applied}, {failed_count} already settling or still queued");
     }
     let rows = failures.iter().take(MAX_LISTED_FAILURES).map(|it| {
         [
