@@ -10,12 +10,14 @@ from running_network import KAIRN, Network
 
 import kairn
 
+DEFAULTER = "KAACDEFF"
+
 
 @pytest.fixture(params=[1, 3, 4])
 def restored_network(tmp_path, request):
     """Restored from a backup in which T1 and T2 are in a batch that only the buyer has authorised."""
     network = Network(tmp_path, KAIRN)
-    options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
+    options = ["--replicas=3", "--members=3", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
     for path in tmp_path.rglob("network.toml"):
         setting = f"rules_version = {request.param}"
@@ -34,6 +36,7 @@ def restored_network(tmp_path, request):
                 check_equal("the answers", [it.authorised_cash is None for it in calls], [False])
 
             network.wait_for_check(check_authorisation)
+        network.run_command("operator", "suspend", DEFAULTER)
         network.run_command("backup", "backup")
         network.restore_replicas("backup")
         shutil.rmtree(network.get_data_directory(network.buyer_node))
@@ -48,9 +51,14 @@ def read_status(network):
     return json.loads(network.run_process("status", "--json").stdout)
 
 
+def list_active_members(network):
+    members = network.run_command("directory", "members")["members"]
+    return [member["bic"] for member in members if not member["is_suspended"]]
+
+
 def test_second_restore_gives_the_protections_of_rules_5(restored_network):
     network = restored_network
-    members = (network.buyer, network.seller)
+    members = list_active_members(network)
     assert "earlier_rules" in [it["code"] for it in read_status(network)["problems"]]
     for bic in members:
         network.run_command("operator", "suspend", bic)
@@ -63,6 +71,7 @@ def test_second_restore_gives_the_protections_of_rules_5(restored_network):
 
     for bic in members:
         network.run_command("operator", "reinstate", bic, "--force")
+    assert list_active_members(network) == [network.buyer, network.seller]
     network.run_command("operator", "allow-withdrawals")
     for bic in members:
         network.start_nodes(f"members/{bic}")

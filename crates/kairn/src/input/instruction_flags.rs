@@ -51,9 +51,14 @@ pub(super) fn parse_instruction_flag(
     let is_decision = |word: &str| is_own(word) || is_decision_word(word);
     let is_state_word = |word: &str| matches!(word, "status" | "state");
     let other_word_count = count_words(&is_filler_word) + count_words(&is_state_word);
-    // `approval` or `release_approval_status`, but not `approval_required`.
-    if count_words(&is_decision_word) > 0
-        && count_words(&is_decision) + other_word_count == words.len()
+    let is_subject_word = |word: &&String| !is_state_word(word) && word.parse::<u32>().is_err();
+    let ends_with_approval = (words.iter().rfind(is_subject_word))
+        .is_some_and(|word| word == "approval" || word == "approved");
+    let is_decision_name = count_words(&is_decision_word) > 0
+        && count_words(&is_decision) + other_word_count == words.len();
+    // `authorised` or `manager_approval_status`, but not `approval_required` or `needs_approval`.
+    let is_requirement = words.iter().any(|it| matches!(&**it, "needs" | "requires" | "auto"));
+    if (is_decision_name || ends_with_approval && !is_requirement && !is_negated)
         && (flag == Some(false) || is_denial(&keyword) || is_undecided(&keyword))
     {
         return Some(InstructionFlag::Declined);

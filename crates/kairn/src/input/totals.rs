@@ -108,11 +108,13 @@ impl ControlTotal {
             remaining = rest;
             let number = number.trim_end_matches(currency).trim_end_matches(is_suffix);
             let mut words = split_words(label);
-            // The zone of a preceding time belongs to no label.
-            words.retain(|word| {
-                !word.eq_ignore_ascii_case(currency) && !matches!(&**word, "in" | "z" | "utc")
-            });
-            if let Some(measure) = parse_measure(&words.concat()) {
+            words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
+            // Other words may precede a count, such as the zone of a time: `10:00 CET Records: 3`.
+            let is_count_label = label.trim_end().ends_with(':')
+                && words.last().is_some_and(|it| matches!(&**it, "records" | "rows"));
+            let measure =
+                parse_measure(&words.concat()).or(is_count_label.then_some(Measure::RowCount));
+            if let Some(measure) = measure {
                 let sign = if label.ends_with('-') { "-" } else { "" };
                 totals.push(Self {
                     measure,

@@ -134,6 +134,13 @@ fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
 }
 
 #[test]
+fn a_file_with_terms_cancels_a_queued_trade() {
+    let workspace = queue_trade_during_pause();
+    let report = workspace.get_json(&format!("cancel --file purchases.csv --as {BUYER}"));
+    assert_eq!(report["withdrawn_count"], 1, "{report}");
+}
+
+#[test]
 fn a_trade_that_exceeds_a_paused_batch_can_be_cancelled() {
     let workspace = queue_trade_during_pause();
     assert!(workspace.get_text(&format!("cancel T2 --as {BUYER}")).contains("is withdrawn"));

@@ -8,7 +8,7 @@ use std::{
 
 use kairn_member::api::{
     ApiClient, ApiClientError,
-    types::{InstructionFailure, InstructionKind, TradeReference, TradeView},
+    types::{InstructionFailure, InstructionKind, TradeReference, TradeRequest, TradeView},
 };
 use kairn_protocol::{TradeDate, TradeId, parse_trade_date};
 use kairn_table::{DataRowPredicate, InputError, Row};
@@ -29,8 +29,8 @@ struct ReferenceRow {
     instruction: InstructionKind,
     trade_id: TradeId,
     trade_date: Option<TradeDate>,
-    /// The pending trade and the member's side of it, if the file states any of its terms.
-    trade: Option<Box<(TradeView, Direction)>>,
+    /// The pending or queued trade and the member's side of it, if the file states any of its terms.
+    trade: Option<Box<(TradeRequest, Direction)>>,
 }
 
 impl Record for ReferenceRow {
@@ -75,8 +75,11 @@ pub async fn read_instruction_file(
     let (file, node) = (InputFile::load(path)?, client.get_status().await?);
     let trade_ids = check_skipped_rows(client, &file).await?;
     let has_terms = file.has_trade_terms::<ReferenceRow>(args, &node.currency)?;
-    let pending =
-        if has_terms { fetch_pending_trades(client, &trade_ids).await? } else { HashMap::new() };
+    let pending = if has_terms {
+        fetch_unsettled_trades(client, instruction, &trade_ids).await?
+    } else {
+        HashMap::new()
+    };
     let parse_row = move |row: Row| {
         let (trade_id, trade_date) = parse_reference(row, default_date)?;
         let mut trades = (pending.get(trade_id.as_str()).into_iter().flatten())
@@ -148,10 +151,31 @@ async fn check_skipped_rows(
     Ok(trade_ids)
 }
 
+/// Returns the pending trades with `trade_ids`, and the queued ones that `instruction` concerns.
+async fn fetch_unsettled_trades(
+    client: &ApiClient,
+    instruction: InstructionKind,
+    trade_ids: &HashSet<String>,
+) -> Result<HashMap<String, Vec<TradeRequest>>, ApiClientError> {
+    // In this order, a trade that is accepted meanwhile is in one of the lists.
+    let queued = match instruction {
+        InstructionKind::Release => Vec::new(),
+        _ => client.list_queued().await?.trades,
+    };
+    let mut trades = fetch_pending_trades(client, trade_ids).await?;
+    for trade in queued.into_iter().filter(|trade| trade_ids.contains(&trade.trade_id)) {
+        let same_id_trades = trades.entry(trade.trade_id.clone()).or_default();
+        if same_id_trades.iter().all(|it| it.trade_date != trade.trade_date) {
+            same_id_trades.push(trade);
+        }
+    }
+    Ok(trades)
+}
+
 async fn fetch_pending_trades(
     client: &ApiClient,
     trade_ids: &HashSet<String>,
-) -> Result<HashMap<String, Vec<TradeView>>, ApiClientError> {
+) -> Result<HashMap<String, Vec<TradeRequest>>, ApiClientError> {
     // Unlike the list, the projection waits until the books have every acknowledged trade.
     client.get_projection(Some(1)).await?;
     let (mut trades, mut after) = (HashMap::<_, Vec<_>>::new(), None);
@@ -159,7 +183,18 @@ async fn fetch_pending_trades(
         let page = client.list_pending(after, PAGE_TRADES).await?;
         let views = page.trades.into_iter().map(|pending| pending.trade);
         for trade in views.filter(|trade| trade_ids.contains(&trade.trade_id)) {
-            trades.entry(trade.trade_id.clone()).or_default().push(trade);
+            let TradeView { trade_id, trade_date, buyer, seller, isin, quantity, amount, .. } =
+                trade;
+            let same_id_trades = trades.entry(trade_id.clone()).or_default();
+            same_id_trades.push(TradeRequest {
+                trade_id,
+                trade_date,
+                buyer,
+                seller,
+                isin,
+                quantity,
+                amount,
+            });
         }
         match page.next {
             Some(next) => after = Some(next.0),
