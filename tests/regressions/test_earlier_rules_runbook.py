@@ -52,7 +52,7 @@ def read_status(network):
 
 
 def list_active_members(network):
-    members = network.run_command("directory", "members")["members"]
+    members = network.run_command("directory", "members")
     return [member["bic"] for member in members if not member["is_suspended"]]
 
 

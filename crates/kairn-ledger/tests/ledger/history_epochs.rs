@@ -100,7 +100,9 @@ fn trust_binds_again_only_when_it_is_granted_again_and_settlement_has_resumed() 
     fund_both_parties(&mut network);
     let (sale, purchase) = (build_sale(ALICE, BOND, 1, 1), build_purchase(BOB, BOND, 1, 1));
     network.send(ALICE, build_agreement(BOB, AgreementLimit::Unlimited));
-    network.send(BOB, Command::ReportFundingEnabled { is_enabled: true });
+    for member in [ALICE, BOB] {
+        network.send(member, Command::ReportFundingEnabled { is_enabled: true });
+    }
     let unmatched = network.trade(BOB, sale);
     network.submit_row(BOB, TODAY, "matched", sale);
     network.submit_row(ALICE, TODAY, "matched", purchase);
