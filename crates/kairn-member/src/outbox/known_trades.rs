@@ -115,7 +115,10 @@ async fn hold_conflicts(context: &Context, conflicts: &[(RowId, TradeNumber)]) {
         context.outbox.update(|state| {
             // Once a row has its answer, the back office may have released the trade.
             let unanswered = conflicts.iter().filter(|(row, _)| state.unanswered.has_row(row));
-            let trades = unanswered.map(|(_, number)| *number).collect();
+            let trades = Vec::from_iter(unanswered.map(|(_, number)| *number));
+            if trades.is_empty() {
+                return;
+            }
             let command = Command::Instruct { instruction: Instruction::Hold, trades };
             let request = CommandRequest::in_epoch(&command, None, Some(context.history_epoch));
             state.push_request(request.expect("trades has at most MAX_COMMAND_ITEMS"), reply);
