@@ -166,7 +166,9 @@ async fn trade_of_a_removed_date_that_settled_later_is_listed_with_its_terms() {
     assert_eq!(details.trade.map(|trade| trade.amount), Some(U64(20)));
     let request = create_request(&network.buyer, reqwest::Method::GET, "final-trades");
     let lines: Vec<FinalTradeLine> = request.send().await.unwrap().json().await.unwrap();
-    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line.trade.trade_id)), ["held"]);
+    let trade_ids = Vec::from_iter(lines.iter().map(|line| line.trade.trade_id.as_str()));
+    // The linked file also has `first`, which is listed if no removed batch lies in between.
+    assert!(matches!(trade_ids[..], ["held"] | ["held", "first"]), "{trade_ids:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
