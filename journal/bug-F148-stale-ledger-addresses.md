@@ -20,5 +20,6 @@ It does not leave the file's address for one that is in another history epoch, s
 **Cost.** A client whose file is stale probes the old address once, for up to 1 s.
 
 **Limit.** A copy's client still uses the ledger's address of a gateway, or of a replica that its file lacks, so the runbook still asks for an isolated network.
+A replica that serves uses the ledger's addresses too. In one of about twenty runs the leader therefore reached only one follower until the other's address was corrected.
 
 **Tests.** `tests/regressions/test_stale_ledger_addresses.py`.

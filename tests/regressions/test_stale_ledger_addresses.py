@@ -4,6 +4,7 @@ import re
 import shutil
 
 import pytest
+from local_network import check_equal
 from running_network import KAIRN, Network
 
 
@@ -11,14 +12,17 @@ def shift_ports(text):
     return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
 
 
-def register_addresses(network):
+def register_addresses(network, check=True):
     """Send the address in each replica's own file to the ledger."""
     for replica_id, replica in enumerate(network.replicas, start=1):
         path = network.get_config_path(replica)
         address = re.search('listen_address = "(.*)"', path.read_text())[1]
         key = network.run_command("key", "show", path.with_name("key.pem"))["public_key"]
         options = [f"--id={replica_id}", f"--public-key={key}", f"--address={address}"]
-        network.run_command("operator", "add-replica", *options, "--force")
+        result = network.run_process("operator", "add-replica", *options, "--force")
+        if result.returncode != 0:
+            assert not check, result.stderr
+            return
 
 
 def list_ledger_addresses(network):
@@ -42,7 +46,8 @@ def restored_copy(network, tmp_path_factory):
     network.crash_nodes(*network.replicas)
     try:
         copy.start_nodes(*copy.replicas)
-        copy.wait_for_replicas(len(copy.replicas))
+        # The leader may reach the third replica only once its address is corrected.
+        copy.wait_for_check(lambda: check_equal("majority", len(copy.list_statuses()) >= 2, True))
         yield copy
     finally:
         copy.kill_nodes()
@@ -53,11 +58,13 @@ def test_operator_corrects_the_addresses_after_a_restore_on_other_machines(resto
     restored_copy.run_command("backup", "backup")
     register_addresses(restored_copy)
     assert set(list_ledger_addresses(restored_copy)).isdisjoint(old_addresses)
+    restored_copy.wait_for_replicas(len(restored_copy.replicas))
 
 
 def test_client_of_a_restored_copy_does_not_use_the_running_network(network, restored_copy):
     network.start_nodes(*network.replicas)
     network.wait_for_replicas(len(network.replicas))
     addresses = list_ledger_addresses(network)
-    register_addresses(restored_copy)
+    # A copy that reaches the running network may stop, so the commands may fail.
+    register_addresses(restored_copy, check=False)
     assert list_ledger_addresses(network) == addresses

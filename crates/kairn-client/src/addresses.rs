@@ -18,17 +18,28 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 impl ServerSet {
     /// Adopts the replicas that `source` has `listed`. One that serves at the file's address keeps it.
     pub async fn adopt_replicas(&self, source: &Server, listed: &[ReplicaInfo]) {
-        let replicas = join_all(listed.iter().map(|it| self.locate_replica(source, it))).await;
-        self.update_replicas(&replicas);
+        let is_stale = listed.iter().any(|it| {
+            ServerId::Replica(it.id) == source.id && !["", &source.address].contains(&&*it.address)
+        });
+        let searches = listed.iter().map(|it| self.locate_replica(source, it, is_stale));
+        self.update_replicas(&join_all(searches).await);
     }
 
-    async fn locate_replica(&self, source: &Server, listed: &ReplicaInfo) -> ReplicaInfo {
+    /// `is_stale` says that the ledger has another address for `source` than the one that answered.
+    async fn locate_replica(
+        &self,
+        source: &Server,
+        listed: &ReplicaInfo,
+        is_stale: bool,
+    ) -> ReplicaInfo {
         let identity = (ServerId::Replica(listed.id), listed.key);
         let configured = self.configured.iter().find(|it| {
             (it.id, it.key) == identity && !["", &it.address].contains(&&*listed.address)
         });
         match configured {
-            Some(configured) if self.prefers_configured(source, configured, listed).await => {
+            Some(configured)
+                if self.prefers_configured(source, configured, listed, is_stale).await =>
+            {
                 ReplicaInfo { address: configured.address.clone(), ..listed.clone() }
             }
             _ => listed.clone(),
@@ -40,6 +51,7 @@ impl ServerSet {
         source: &Server,
         configured: &Server,
         listed: &ReplicaInfo,
+        is_stale: bool,
     ) -> bool {
         if (source.id, &source.address) == (configured.id, &configured.address) {
             return true;
@@ -60,7 +72,7 @@ impl ServerSet {
         let other = Server::new(configured.id, listed.key, &listed.address, self.client_key);
         match self.fetch_history_epoch(&other).await {
             Some(epoch) => self.fetch_history_epoch(source).await != Some(epoch),
-            None => false,
+            None => is_in_use && is_stale,
         }
     }
 
