@@ -1,6 +1,6 @@
 # F147: Python's retry of a conflicting submission undoes a confirmed release
 
-Status: fixed
+Status: open (fixed, except across a restart of the node)
 
 A model testing the Python client found it.
 
