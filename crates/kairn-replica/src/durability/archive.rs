@@ -51,7 +51,7 @@ pub(crate) async fn monitor_directories(node: Arc<Node>) -> Result<(), ReplicaEr
     }
 }
 
-/// Runs on a worker, which a hung archive blocks for as long as it hangs.
+/// Runs on a worker, which stays blocked if the archive begins to hang during a listing or a move.
 pub(crate) async fn maintain_archive(node: Arc<Node>) -> Result<(), ReplicaError> {
     let mut lister = Lister::new(Tier::Archive);
     loop {

@@ -2,7 +2,8 @@
 //!
 //! One thread calls the methods that list or change the archive. It holds no lock during its calls
 //! to the archive, so it is the only one that a hung mount blocks. All others use the
-//! [`super::call_pool`].
+//! [`super::call_pool`]. It begins each listing and each change with a read in that pool, so only a
+//! hang that starts during one blocks it.
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
@@ -32,8 +33,12 @@ struct Listing {
 }
 
 impl Archive {
-    fn list_chunks(&self, is_first_listing: bool) -> Result<Listing> {
-        let archive_id = self.read_owner_file()?.get_archive_id();
+    fn read_id_in_pool(self: &Arc<Self>) -> Result<Option<u64>> {
+        let archive = Arc::clone(self);
+        self.pool.run_for_worker(move || Ok(archive.read_owner_file()?.get_archive_id()))
+    }
+
+    fn list_chunks(&self, archive_id: Option<u64>, is_first_listing: bool) -> Result<Listing> {
         let list_chunks = |directory: &Path| list_directory(&self.environment, directory, "chunk");
         let (archived, mut unverified) = (list_chunks(&self.directory)?, None);
         if is_first_listing {
@@ -55,8 +60,9 @@ impl Catalog {
             return Err(error);
         }
         let pool = Arc::clone(&archive.pool);
-        let listing =
-            pool.run_with_timeout(FIRST_LISTING_TIMEOUT, move || archive.list_chunks(true));
+        let listing = pool.run_with_timeout(FIRST_LISTING_TIMEOUT, move || {
+            archive.list_chunks(archive.read_owner_file()?.get_archive_id(), true)
+        });
         // The next listing reports the error.
         self.contents.lock().is_archive_listing_due = self.apply_listing(listing).is_err();
         Ok(())
@@ -64,6 +70,8 @@ impl Catalog {
 
     pub(super) fn check_archive(&self) -> Result<()> {
         let Some(archive) = self.archive.clone() else { return Ok(()) };
+        let probed_archive = Arc::clone(&archive);
+        archive.pool.run_probe_if_due(move || drop(probed_archive.read_owner_file()));
         let result = Arc::clone(&archive.pool).run(move || archive.claim_directory());
         let mut contents = self.contents.lock();
         let archive_id = result.as_ref().ok().copied();
@@ -81,7 +89,11 @@ impl Catalog {
     pub(super) fn list_archive(&self) -> Result<()> {
         let Some(archive) = &self.archive else { return Ok(()) };
         let is_first_listing = std::mem::take(&mut self.contents.lock().is_archive_listing_due);
-        self.apply_listing(archive.list_chunks(is_first_listing))
+        let archive_id = archive.read_id_in_pool();
+        if archive_id.as_ref().is_err_and(|error| has_io_kind(error, io::ErrorKind::TimedOut)) {
+            self.contents.lock().is_archive_listing_due = true;
+        }
+        self.apply_listing(archive_id.and_then(|id| archive.list_chunks(id, is_first_listing)))
     }
 
     /// An archive that cannot be listed counts as empty.
@@ -122,9 +134,9 @@ impl Catalog {
     }
 
     /// Fails unless the directory is still the archive that was listed.
-    pub(super) fn check_archive_id(&self, archive: &Archive) -> Result<()> {
-        let archive_id = archive.read_owner_file()?.get_archive_id();
-        let archive_id = archive_id.ok_or_else(|| archive.build_unmarked_error())?;
+    pub(super) fn check_archive_id(&self, archive: &Arc<Archive>) -> Result<()> {
+        let archive_id =
+            archive.read_id_in_pool()?.ok_or_else(|| archive.build_unmarked_error())?;
         if self.contents.lock().listed_archive_id != Some(archive_id) {
             let reason = "it has changed since it was listed".to_owned();
             return Err(StorageError::UnknownArchive { path: archive.directory.clone(), reason });
@@ -148,7 +160,7 @@ impl Catalog {
         Ok(moved_count)
     }
 
-    fn move_chunk(&self, batch_id: BatchId, archive: &Archive) -> Result<()> {
+    fn move_chunk(&self, batch_id: BatchId, archive: &Arc<Archive>) -> Result<()> {
         let (environment, chunk) = (&self.environment, self.load_chunk(batch_id)?);
         let local_path = get_chunk_path(&self.directory, batch_id);
         if chunk.file.path != local_path {
@@ -199,7 +211,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) fn withdraw_chunk(&self, archive: &Archive, batch_id: BatchId) -> Result<()> {
+    pub(super) fn withdraw_chunk(&self, archive: &Arc<Archive>, batch_id: BatchId) -> Result<()> {
         self.check_archive_id(archive)?;
         self.rename_chunk(batch_id, &archive.directory, &archive.get_unverified_directory())?;
         self.contents.lock().get_listing(Location::Archive).remove(to_range(batch_id));

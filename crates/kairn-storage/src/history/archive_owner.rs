@@ -124,6 +124,10 @@ impl Archive {
         if let Some(archive_id) = owner_file.get_archive_id() {
             return Ok(archive_id);
         }
+        // The first read may have been blocked in a mount that another has replaced since.
+        if let Some(archive_id) = self.read_owner_file()?.get_archive_id() {
+            return Ok(archive_id);
+        }
         let (path, archive_id) = (self.get_owner_path(), self.environment.generate_u64() | 1);
         write_value(&self.environment, &path, OWNER_FORMAT, &(&self.owner, archive_id))?;
         Ok(archive_id)

@@ -1,6 +1,7 @@
 //! Runs calls to the archive on their own threads, because a network mount can block them for ever.
 //!
-//! A timeout frees the caller, but not the thread. So no call starts while another is overdue.
+//! A timeout frees the caller, but not the thread. So no call starts while another is overdue, except for
+//! a probe. If that is answered, the archive has been mounted again, and the overdue calls are abandoned.
 
 use std::{
     io,
@@ -14,15 +15,37 @@ use parking_lot::{Condvar, Mutex};
 use crate::{Result, StorageError};
 
 const MAX_RUNNING_CALLS: usize = 8;
+/// No probe starts once this many calls are running or abandoned.
+const MAX_BLOCKED_CALLS: usize = 64;
+/// Probes are at least the duration of the hang divided by this apart, so that they last for months.
+const PROBE_PAUSE_DIVISOR: u32 = 4;
 /// How long a call waits for one of the running calls to end.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct CallPool {
     threading: Threading,
     timeout: Duration,
-    /// The deadline of each running call.
-    deadlines: Mutex<Vec<Instant>>,
+    calls: Mutex<Calls>,
     has_free_thread: Condvar,
+}
+
+/// The deadline of each call that has not returned.
+#[derive(Default)]
+struct Calls {
+    running: Vec<Instant>,
+    abandoned: Vec<Instant>,
+}
+
+impl Calls {
+    fn is_probe_due(&self, now: Instant, timeout: Duration) -> bool {
+        // These include a probe in progress, but not a listing that has much time left.
+        let deadlines = self.running.iter().filter(|deadline| **deadline <= now + timeout);
+        let Some((first, last)) = deadlines.clone().min().zip(deadlines.max()) else {
+            return false;
+        };
+        self.running.len() + self.abandoned.len() < MAX_BLOCKED_CALLS
+            && now >= *last + timeout.max((*last - *first) / PROBE_PAUSE_DIVISOR)
+    }
 }
 
 /// Counts as a running call until it is dropped.
@@ -30,7 +53,8 @@ struct RunningCall(Arc<CallPool>, Instant);
 
 impl Drop for RunningCall {
     fn drop(&mut self) {
-        let mut deadlines = self.0.deadlines.lock();
+        let Calls { running, abandoned } = &mut *self.0.calls.lock();
+        let deadlines = if running.contains(&self.1) { running } else { abandoned };
         let index = deadlines.iter().position(|deadline| *deadline == self.1);
         deadlines.swap_remove(index.expect("a running call has a deadline"));
         self.0.has_free_thread.notify_one();
@@ -43,8 +67,8 @@ pub(super) fn has_io_kind(error: &StorageError, kind: io::ErrorKind) -> bool {
 
 impl CallPool {
     pub(super) fn new(threading: Threading, timeout: Duration) -> Arc<Self> {
-        let (deadlines, has_free_thread) = Default::default();
-        Arc::new(Self { threading, timeout, deadlines, has_free_thread })
+        let (calls, has_free_thread) = Default::default();
+        Arc::new(Self { threading, timeout, calls, has_free_thread })
     }
 
     /// Fails with `TimedOut` if a call is overdue, and with `ResourceBusy` if no thread is free.
@@ -60,10 +84,57 @@ impl CallPool {
         timeout: Duration,
         call: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if self.threading == Threading::Inline {
-            return call();
+        self.run_with_limit(timeout, MAX_RUNNING_CALLS, call)
+    }
+
+    /// Like [`Self::run`], but needs no free thread. It is for the one thread that changes the archive.
+    pub(super) fn run_for_worker<T: Send + 'static>(
+        self: &Arc<Self>,
+        call: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.run_with_limit(self.timeout, usize::MAX, call)
+    }
+
+    /// Runs `probe` if a call has long been overdue, and abandons the overdue calls if it returns in time.
+    pub(super) fn run_probe_if_due(self: &Arc<Self>, probe: impl FnOnce() + Send + 'static) {
+        let (mut calls, now) = (self.calls.lock(), Instant::now());
+        if !calls.is_probe_due(now, self.timeout) {
+            return;
         }
-        let (running_call, (sender, receiver)) = (self.admit_call(timeout)?, mpsc::channel());
+        calls.running.push(now + self.timeout);
+        drop(calls);
+        let call = move || {
+            probe();
+            Ok(())
+        };
+        let running_call = RunningCall(Arc::clone(self), now + self.timeout);
+        if self.run_on_thread(running_call, self.timeout, call).is_ok() {
+            let Calls { running, abandoned } = &mut *self.calls.lock();
+            abandoned.extend(running.extract_if(.., |deadline| *deadline <= now));
+        }
+    }
+
+    fn run_with_limit<T: Send + 'static>(
+        self: &Arc<Self>,
+        timeout: Duration,
+        max_call_count: usize,
+        call: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match self.threading {
+            Threading::Inline => call(),
+            Threading::Threads => {
+                self.run_on_thread(self.admit_call(timeout, max_call_count)?, timeout, call)
+            }
+        }
+    }
+
+    fn run_on_thread<T: Send + 'static>(
+        &self,
+        running_call: RunningCall,
+        timeout: Duration,
+        call: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = mpsc::channel();
         std::thread::Builder::new().name("archive-call".to_owned()).spawn(move || {
             let result = call();
             drop(running_call);
@@ -72,22 +143,22 @@ impl CallPool {
         receiver.recv_timeout(timeout).map_err(|_| self.build_timeout_error())?
     }
 
-    fn admit_call(self: &Arc<Self>, timeout: Duration) -> io::Result<RunningCall> {
-        let (mut deadlines, start) = (self.deadlines.lock(), Instant::now());
+    fn admit_call(
+        self: &Arc<Self>,
+        timeout: Duration,
+        max_call_count: usize,
+    ) -> io::Result<RunningCall> {
+        let (mut calls, start) = (self.calls.lock(), Instant::now());
         loop {
             let now = Instant::now();
-            if deadlines.iter().any(|deadline| *deadline <= now) {
+            if calls.running.iter().any(|deadline| *deadline <= now) {
                 return Err(self.build_timeout_error());
             }
-            if deadlines.len() < MAX_RUNNING_CALLS {
-                deadlines.push(now + timeout);
+            if calls.running.len() < max_call_count {
+                calls.running.push(now + timeout);
                 return Ok(RunningCall(Arc::clone(self), now + timeout));
             }
-            if self
-                .has_free_thread
-                .wait_until(&mut deadlines, start + ADMISSION_TIMEOUT)
-                .timed_out()
-            {
+            if self.has_free_thread.wait_until(&mut calls, start + ADMISSION_TIMEOUT).timed_out() {
                 let message =
                     format!("archive_directory has {MAX_RUNNING_CALLS} calls in progress");
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
@@ -162,5 +233,28 @@ impl Drop for PooledFile {
     fn drop(&mut self) {
         let file = self.file.take();
         let _ = std::thread::Builder::new().name("archive-close".to_owned()).spawn(|| drop(file));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_of_a_long_hang_use_a_bounded_number_of_threads() {
+        let (start, timeout) = (Instant::now(), Duration::from_secs(10));
+        let mut calls = Calls { running: vec![start], ..Calls::default() };
+        let mut last_probe_day = 0;
+        for elapsed_seconds in
+            std::iter::successors(Some(1u64), |it| Some(it + 1 + it / 100)).take(2000)
+        {
+            let now = start + Duration::from_secs(elapsed_seconds);
+            if calls.is_probe_due(now, timeout) {
+                calls.running.push(now + timeout);
+                last_probe_day = elapsed_seconds / 86_400;
+            }
+        }
+        assert_eq!(calls.running.len(), MAX_BLOCKED_CALLS);
+        assert!(last_probe_day > 90, "the last probe is on day {last_probe_day}");
     }
 }

@@ -2,9 +2,7 @@
 
 import json
 import os
-import time
 
-from known_issue import check_promise, mark_known_issue
 from local_network import check_equal
 
 
@@ -13,7 +11,6 @@ def get_archive_error(network):
     return status["replicas"][0]["storage"]["archive_error"]
 
 
-@mark_known_issue("F144")
 def test_replica_uses_an_archive_that_was_mounted_again(network):
     path = network.get_config_path("replicas/1")
     path.write_text('archive_directory = "archive"\n' + path.read_text())
@@ -35,7 +32,8 @@ def test_replica_uses_an_archive_that_was_mounted_again(network):
     # As `umount --lazy` and a new mount do, this leaves the earlier calls blocked.
     archive.rename(hung)
     intact.rename(archive)
-    deadline = time.monotonic() + 30
-    while (error := get_archive_error(network)) and time.monotonic() < deadline:
-        time.sleep(0.5)
-    check_promise(error is None, error)
+    chunk_count = len(list(archive.glob("*.chunk")))
+    network.wait_for_check(lambda: check_equal("archive_error", get_archive_error(network), None))
+    network.wait_for_check(
+        lambda: check_equal("moved", len(list(archive.glob("*.chunk"))) > chunk_count, True)
+    )
