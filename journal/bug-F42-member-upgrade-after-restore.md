@@ -25,6 +25,9 @@ files, the same cluster and the same request in both runs, and must refuse the f
 | Answer 200 with a page that begins at the fork | A back office that does not handle the `restored` event books those settlements twice. |
 | Let a restore skip many log indexes, so that the histories share no number | It would decide later restores, but none that 0.5.0 has made. Snapshots are certified with their index, and the log, the history and the audit assume consecutive ones. Not built. |
 
+**Second review.** Another model tried to refute that argument, and could not. The request has only the number, and in the first run the back office sends nothing to the rebuilt node, so no file or log differs.
+A cursor up to the fork is accepted already. One beyond the end of the lost history would be decidable, but only the lost replicas knew that end. The back office alone knows when it read, so only it can decide.
+
 A member avoids the case by upgrading its node before it rebuilds it.
 
 **Tests.** `directory_without_an_epoch_sends_its_queued_trades_if_it_has_read_the_restored_history`. `accepts_a_cursor_that_release_0_4_issued_after_a_restore` is expected to fail. Both are in kairn-member.
