@@ -1,21 +1,22 @@
 # A padded id of 0.4.0 settles again without its space
 
-Status: open
+Status: fixed
 
 **Found by** a model reviewing release 0.5.0; one following up leads reproduced it.
 
 **Symptom.** 0.4.0 accepted `"T1 "`. After the upgrade, `kairn submit` refused the unchanged file, the back office removed the space, and 700,000 was paid twice.
 
-**Fixed part.** Kairn no longer provokes the correction. `submit` looks up the file's first such id, and sends the file if the network has it. The node then answers `duplicate`. See also F89.
+**Cause.** The ledger's index has only a hash of each id, so nothing related the two spellings.
 
-**Open part.** A back office that removes the space by itself still gets a second trade, until that trade date leaves the retention window.
+**Fix.** `submit` sends a file whose padded id the network has (see also F89). The node's API rejects a row whose id the member has with padding on that date, unless the network has the id without padding too.
+It reads those ids from its stream (`api/padded_ids.rs`): it bisects the log for the start of the retention window, reads until a batch of rules 4, and stores the result. Ids in an inherited outbox count too.
 
-**Tried.** The index has only a hash of each id, so a prototype asked a replica for each padded form of each new id, in batched queries. It found the padded trade. For ids of 12 characters, trailing spaces take 40 look-ups a row,
-and gave 7,500 rows a second. Spaces at both ends take 860, and gave 500 rows a second. Both are one run of one client against one replica, in the test profile on a loaded machine.
-Every member of a network that began before rules 4 would pay that for each new trade, and could not queue a trade during an outage. It was dropped.
+**Rejected.** A prototype asked a replica for each padded form of each new id. For ids of 12 characters, trailing spaces take 40 look-ups a row, and gave 7,500 rows a second. Spaces at both ends take 860, and gave 500.
+Both are one run of one client against one replica, in the test profile on a loaded machine. It also could not queue a trade during an outage. The ledger cannot change its results for those dates, and the node's archive of 0.4.0 has no ids.
 
-**Considered.** The ledger cannot change its results for those dates. The node's archive of 0.4.0 has no ids. What could work is to read the member's stream once over the retention window, keep the lengths of the paddings
-that it has, and look up only those forms. To be sound, the node must take no trade until that read ends, so an unreadable day of history would stop every member of an upgraded network. The bug needs a trade of 0.4.0 within the
-retention window, and a back office that respells its own ids. It was not built.
+**Cost.** None if the genesis has rules 4. If the activation has left the window, four queries once per data directory, or one bisection while the replicas run 0.5.0. Otherwise one read of the window's stream, during which
+trades of the affected dates get 503, and a second subscription until the activation. Later starts read the file, and the check needs no network. Lost history in the window would refuse those dates, so `skips_padded_id_check` turns the check off.
 
-**Tests.** `a_padded_trade_id_that_the_network_has_is_a_duplicate` (kairn). `repeat_without_its_padding_is_not_a_second_trade` (kairn-member) is expected to fail.
+**Limits.** The check is in the API, so a program that signs its own groups has none. An id that a counterparty on 0.4.0 submits later is known only once the node has read it.
+
+**Tests.** `a_padded_trade_id_that_the_network_has_is_a_duplicate` (kairn). `repeat_without_its_padding_is_not_a_second_trade` and `padded_id_is_found_on_the_first_date_of_the_retention_window` (kairn-member).

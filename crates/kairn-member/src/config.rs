@@ -21,6 +21,10 @@ pub struct MemberConfig {
     /// See [`NodeOptions::holds_conflicts`].
     #[serde(default = "get_default_holds_conflicts")]
     pub holds_conflicts: bool,
+    /// Whether the API takes trades without the check for ids that release 0.4.0 accepted with spaces.
+    /// It is for a network that has lost history of the retention window, which that check needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skips_padded_id_check: bool,
     #[serde(default)]
     pub funding: FundingPolicy,
     /// The back-office API, which is off if absent.
@@ -42,6 +46,7 @@ impl MemberConfig {
             data_directory,
             standby: false,
             holds_conflicts: get_default_holds_conflicts(),
+            skips_padded_id_check: false,
             funding: FundingPolicy::default(),
             api: None,
         }

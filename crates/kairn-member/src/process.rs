@@ -5,11 +5,12 @@ use std::sync::Arc;
 use kairn_api::{Connector, NetworkConfig, RotationFiles, TlsConnector, Validate, load_key};
 use kairn_client::{Client, ClientError};
 use kairn_platform::Environment;
-use kairn_protocol::{Command, PublicKey, Rejection, SecretKey};
+use kairn_protocol::{Command, PublicKey, RULES_4, Rejection, SecretKey, TradeDate};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     MemberConfig, MemberError, MemberNode, NodeConfig, NodeOptions,
@@ -61,6 +62,7 @@ pub async fn run_member(
         environment: environment.clone(),
         state: &state,
         key_files,
+        padded_id_scan: None,
     };
     let result = tokio::select! {
         biased;
@@ -86,6 +88,7 @@ struct Process<'a> {
     environment: Environment,
     state: &'a ApiState,
     key_files: RotationFiles,
+    padded_id_scan: Option<AbortOnDropHandle<()>>,
 }
 
 impl Process<'_> {
@@ -182,7 +185,7 @@ impl Process<'_> {
         Ok(false)
     }
 
-    async fn start_node(&self) -> anyhow::Result<MemberNode> {
+    async fn start_node(&mut self) -> anyhow::Result<MemberNode> {
         let key = load_key(&self.config.key_file)?;
         let connector = self.create_connector(&key);
         let config = NodeConfig {
@@ -205,11 +208,20 @@ impl Process<'_> {
         )
         .await?;
         tracing::info!(member = %node.member_id(), role = ?node.role(), "the member node has started");
+        let (genesis, padded_ids) = (&self.network.genesis, &self.state.padded_ids);
+        let needs_scan = genesis.rules_version < RULES_4
+            && self.config.api.is_some()
+            && !self.config.skips_padded_id_check;
+        if needs_scan {
+            let genesis_date = TradeDate::from_time_ms(genesis.time_ms);
+            self.padded_id_scan = Some(padded_ids.start_scan(node.context().clone(), genesis_date));
+        }
         *self.state.node.lock() = Some(node.clone());
         Ok(node)
     }
 
-    async fn stop_node(&self) {
+    async fn stop_node(&mut self) {
+        self.padded_id_scan = None;
         let node = self.state.node.lock().take();
         if let Some(node) = node {
             node.shut_down().await;

@@ -15,6 +15,7 @@ mod instructions;
 mod monitoring;
 pub(crate) mod names;
 mod order_token;
+mod padded_ids;
 mod problems;
 mod projection;
 mod queued_conflicts;

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
-    error::ApiError, freshness::are_books_readable, names::Names, responses::ResponseLimit,
-    types::NetworkState,
+    error::ApiError, freshness::are_books_readable, names::Names, padded_ids::PaddedIds,
+    responses::ResponseLimit, types::NetworkState,
 };
 use crate::{
     FundingPolicy, MemberError, MemberNode,
@@ -54,6 +54,7 @@ pub(crate) struct ApiState {
     pub node: Mutex<Option<MemberNode>>,
     pub early_stop: Arc<EarlyStop>,
     pub order: Arc<RequestOrder>,
+    pub padded_ids: Arc<PaddedIds>,
     pub rotations: mpsc::Sender<(RequestStart, RotationReply)>,
     /// One permit per byte.
     pub(super) submission_budget: Arc<Semaphore>,
@@ -84,6 +85,7 @@ impl ApiState {
             node: Mutex::new(None),
             early_stop,
             order: RequestOrder::new(process_id),
+            padded_ids: Arc::default(),
             rotations,
             submission_budget: Arc::new(Semaphore::new(SUBMISSION_BUDGET_BYTES)),
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),

@@ -26,6 +26,7 @@ use super::{
     earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
     names::Names,
+    padded_ids::REJECTION_REASON,
     responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
     state::NETWORK_TIMEOUT,
     trade_decoder::{BodySplitter, BorrowedTrade, DecodeError, Fragment, check_submission_size},
@@ -131,9 +132,19 @@ async fn read_submission(
     let mut fragments = pin!(jobs.try_buffered(MAX_CONCURRENT_JOBS));
     let (mut rows, mut lookup) = (Rows::default(), SpellingLookup::new());
     while let Some(fragment) = fragments.try_next().await? {
-        let ResolvedFragment { mut trades, misspelled } =
+        let ResolvedFragment { mut trades, mut misspelled } =
             fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
         check_submission_size(0, rows.rows.len() + trades.len())?;
+        // The look-up lets such a row through if the network has the id without padding too.
+        for (index, trade) in state.padded_ids.find_trimmed_repeats(&trades).await? {
+            trades[index] = Err(Box::new(InvalidRow {
+                trade_id: trade.trade_id.to_string(),
+                subject: Some(TradeSubject::new(trade.trade_date, &trade.trade_id)),
+                reason: REJECTION_REASON.to_owned(),
+                is_unknown: false,
+            }));
+            misspelled.push((index, trade));
+        }
         // Release 0.4.0 could not run a network that began under rules 4.
         let may_be_accepted = state.genesis.rules_version < RULES_4;
         for (index, _) in &misspelled {
