@@ -46,7 +46,7 @@ pub enum FatalError {
     #[error("{}", Blocker::Forked(*witness))]
     Forked { witness: ReplicaId },
     #[error(
-        "this replica has signed a batch that made replica {replica} a signer, so its disk and its \
+        "this replica has signed that replica {replica} joined the network, so its disk and its \
          network.toml are out of date; install the newest network.toml, and start again"
     )]
     OutdatedImage { replica: ReplicaId },

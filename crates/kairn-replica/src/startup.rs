@@ -246,6 +246,7 @@ pub(crate) async fn run_replica_with_console(
     supervisor.spawn(maintenance::locate_silent_peers(node.clone()));
     if let [first] = network.genesis.replicas[..] {
         supervisor.spawn(peer::report_growth(node.clone(), first.id));
+        supervisor.spawn(peer::exchange_growth_statements(node.clone(), first.id));
     }
     supervisor.spawn(quarantine.remove_once_rebuilt(node.clone()));
     supervisor.spawn(durability::poll_peer_storage(node.clone()));

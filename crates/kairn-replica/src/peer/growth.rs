@@ -2,6 +2,7 @@
 //!
 //! Such an image has an old network file too, so the replica refuses its peers and would serve alone.
 //! The peers therefore send it what it can verify: its own signature of the batch that added a signer.
+//! That covers a peer that has no [`super::growth_statement`] yet.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,10 +12,18 @@ use tokio::time::{sleep, timeout};
 use super::proto::Encoded;
 use crate::{ReplicaError, node::Node, service::find_report};
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a starting replica that is the only voter waits for such a certificate before it leads.
 pub(crate) const SOLE_VOTER_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether `first` answers polls, and has other voters.
+pub(super) fn has_grown(node: &Node, first: ReplicaId) -> bool {
+    node.peers
+        .list_health()
+        .iter()
+        .any(|it| it.status.replica == first && it.status.voters != [first])
+}
 
 /// Sends the certificate to `first`, the only replica of the genesis, while that does not answer polls,
 /// or answers as the only voter. A signer can still be a learner, so a second voter must be committed.
@@ -22,9 +31,7 @@ pub(crate) async fn report_growth(node: Arc<Node>, first: ReplicaId) -> Result<(
     let mut certificate = None;
     loop {
         sleep(REPORT_INTERVAL).await;
-        let is_current = (node.peers.list_health().iter())
-            .any(|it| it.status.replica == first && it.status.voters != [first]);
-        if is_current || first == node.id || node.peers.get_voters().len() < 2 {
+        if has_grown(&node, first) || first == node.id || node.peers.get_voters().len() < 2 {
             continue;
         }
         let Ok(mut client) = node.peers.get_client(first, false) else { continue };

@@ -3,6 +3,7 @@
 mod attestation;
 mod fork;
 mod growth;
+mod growth_statement;
 mod server;
 mod table;
 
@@ -18,6 +19,7 @@ pub(crate) use self::{
     attestation::{Attestations, Subject, gather_attestations},
     fork::{check_settled_digest, compare_with_voters},
     growth::{SOLE_VOTER_DELAY, report_growth},
+    growth_statement::exchange_growth_statements,
     server::create_server,
     table::PeerTable,
 };

@@ -13,6 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::{
     FILE_READ_BYTES, MAX_MESSAGE_BYTES, PeerHealth, PeerRequest,
     growth::handle_growth_report,
+    growth_statement::{handle_growth_statement, sign_growth_statement},
     proto::{
         Encoded,
         peer_server::{Peer, PeerServer},
@@ -180,6 +181,18 @@ impl Peer for PeerService {
             handle_growth_report(&self.0, &certificate);
         }
         Ok(Response::new(Encoded::default()))
+    }
+
+    async fn report_growth_statement(
+        &self,
+        request: Request<Encoded>,
+    ) -> Result<Response<Encoded>, Status> {
+        if let Some(statement) = decode(&request.get_ref().postcard).map_err(to_invalid_argument)?
+            && !self.0.peers.is_lost(&Caller::from_request(&request)?.0)
+        {
+            handle_growth_statement(&self.0, &statement);
+        }
+        Ok(Response::new(Encoded { postcard: encode(&sign_growth_statement(&self.0)).into() }))
     }
 
     async fn call(&self, request: Request<Encoded>) -> Result<Response<Encoded>, Status> {

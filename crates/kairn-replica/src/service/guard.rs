@@ -24,6 +24,7 @@ const CLIENT_PATH_PREFIXES: [&str; 5] = [
     "/kairn.v1.Checkpoints/",
     RELAY_PATH_PREFIX,
     "/kairn.peer.v1.Backup/",
+    // Also `ReportGrowthStatement`.
     "/kairn.peer.v1.Peer/ReportGrowth",
 ];
 /// These calls read their streams of messages only after they have authenticated the caller.

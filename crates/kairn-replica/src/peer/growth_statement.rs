@@ -1,0 +1,88 @@
+//! The first replica's signed statement that it is no longer the only voter; see [`super::growth`].
+//!
+//! Unlike a certificate, it exists during a pause, and a peer has it before it has replayed its log.
+
+use std::sync::Arc;
+
+use kairn_protocol::{Digest, HistoryEpochId, ReplicaId, Signature, decode, encode};
+use kairn_storage::{Format, read_value, write_value};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    growth::{REPORT_INTERVAL, REPORT_TIMEOUT, has_grown},
+    proto::Encoded,
+};
+use crate::{ReplicaError, node::Node};
+
+const FILE_NAME: &str = "growth";
+const FORMAT: Format = Format { magic: *b"KAIRNGRW", version: 1 };
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct GrowthStatement {
+    epoch: HistoryEpochId,
+    other_voter: ReplicaId,
+    signature: Signature,
+}
+
+fn compute_digest(node: &Node, epoch: HistoryEpochId, other_voter: ReplicaId) -> Digest {
+    Digest::hash_value("kairn growth statement", &(node.network_id, epoch, other_voter))
+}
+
+/// Stores the statement of `first` for each history epoch, and returns it to `first` while that does
+/// not answer polls, or answers as the only voter.
+pub(crate) async fn exchange_growth_statements(
+    node: Arc<Node>,
+    first: ReplicaId,
+) -> Result<(), ReplicaError> {
+    let path = node.config.data_directory.join(FILE_NAME);
+    let read_path = path.clone();
+    // A damaged file is replaced.
+    let read_file =
+        move |node: &Node| read_value(&node.environment, &read_path, FORMAT).ok().flatten();
+    let mut stored: Option<GrowthStatement> = node.run_blocking(read_file).await;
+    loop {
+        sleep(REPORT_INTERVAL).await;
+        let is_current =
+            stored.as_ref().is_some_and(|it| it.epoch >= node.consensus.get_vote_epoch());
+        if first == node.id || is_current && has_grown(&node, first) {
+            continue;
+        }
+        let Ok(mut client) = node.peers.get_client(first, false) else { continue };
+        let call = client.report_growth_statement(Encoded { postcard: encode(&stored).into() });
+        let Ok(Ok(response)) = timeout(REPORT_TIMEOUT, call).await else { continue };
+        let Ok(Some(statement)) = decode::<Option<GrowthStatement>>(&response.get_ref().postcard)
+        else {
+            continue;
+        };
+        if stored.as_ref().is_none_or(|it| it.epoch < statement.epoch) {
+            let (path, value) = (path.clone(), statement.clone());
+            let write_file =
+                move |node: &Node| write_value(&node.environment, &path, FORMAT, &value);
+            // After an error, such as a full disk, the next round tries again.
+            stored = node.run_blocking(write_file).await.map(|()| statement).ok().or(stored);
+        }
+    }
+}
+
+/// Takes a statement from any caller. One that a restore has abandoned has an earlier epoch.
+pub(super) fn handle_growth_statement(node: &Node, statement: &GrowthStatement) {
+    let GrowthStatement { epoch, other_voter, signature } = statement;
+    if node.consensus.is_sole_voter()
+        && *epoch >= node.consensus.get_vote_epoch()
+        && node.key.public_key().verify(&compute_digest(node, *epoch, *other_voter), signature)
+    {
+        node.consensus.record_added_signer(*other_voter);
+    }
+}
+
+/// Returns `None` unless this replica serves, and has applied a membership with another voter.
+pub(super) fn sign_growth_statement(node: &Node) -> Option<GrowthStatement> {
+    let epoch = node.admission_progress.borrow().history_epoch;
+    let other_voter = node.peers.get_voters().into_iter().find(|voter| *voter != node.id)?;
+    let is_serving = *node.is_serving.borrow();
+    is_serving.then(|| {
+        let signature = node.key.sign(&compute_digest(node, epoch, other_voter));
+        GrowthStatement { epoch, other_voter, signature }
+    })
+}
