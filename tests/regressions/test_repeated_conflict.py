@@ -1,45 +1,12 @@
 """A client repeats a conflicting submission after its trade was released."""
 
-import threading
 import tomllib
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import httpx
 import pytest
 from msgspec.structs import replace
+from submission_proxy import start_proxy
 
 import kairn
-
-
-def start_proxy(address, handle_first_submission):
-    """`handle_first_submission` gets a function that forwards the request, and returns the response,
-    or None to drop it."""
-    callbacks = [handle_first_submission]
-
-    class Handler(BaseHTTPRequestHandler):
-        def handle_request(self):
-            content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            url, headers = f"http://{address}{self.path}", dict(self.headers)
-
-            def forward_request():
-                return httpx.request(
-                    self.command, url, content=content, headers=headers, trust_env=False
-                )
-
-            is_first = self.command == "POST" and callbacks
-            response = callbacks.pop()(forward_request) if is_first else forward_request()
-            if response is None:
-                return
-            self.send_response(response.status_code)
-            self.send_header("Content-Length", str(len(response.content)))
-            self.end_headers()
-            self.wfile.write(response.content)
-
-        do_GET = do_POST = handle_request
-
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return server
 
 
 def submit_with_python(network, url, token_path, trades):
