@@ -11,7 +11,7 @@ Likewise, a delayed `PUT /v1/funding` at a node that started on an empty directo
 **Cause.** `RequestOrder::record_epoch` sets `first_position` to 0 for the first role of a process. So every earlier token is valid in that epoch, whoever has claimed one or signed a command meanwhile.
 
 **Fix.** Those tokens stay valid only if the node becomes active, and either no epoch was ever claimed or `last-run` shows that the previous one was claimed on this directory, at this path and machine.
-That process has ended, because this one holds the directory's lock.
+That process has ended, because this one holds the directory's lock. A clone disproves that, so [F157](bug-F157-token-of-a-clone.md) requires an orderly stop.
 
 That made `promote` fail on a standby that had just been started, so the request for a promotion's token now waits up to 10 s for the start (`promotion_waits_for_a_standby_that_is_starting`).
 

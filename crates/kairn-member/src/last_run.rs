@@ -17,6 +17,8 @@ struct LastRun {
     location: Digest,
     /// Answers do not wait for the disk, so only an orderly stop leaves all of them in the outbox.
     has_stored_answers: bool,
+    /// Set only by the process that claimed `node_epoch`, when it stops.
+    has_ended: bool,
 }
 
 fn get_run_file() -> ValueFile {
@@ -41,25 +43,27 @@ pub(crate) async fn begin_run(context: &Context, node_epoch: NodeEpoch) -> Resul
     let history_epoch = context.history_epoch;
     let store = move |disk: &Disk| {
         let location = disk.compute_location_digest();
-        let run = LastRun { history_epoch, node_epoch, location, has_stored_answers: false };
+        let run = LastRun {
+            history_epoch,
+            node_epoch,
+            location,
+            has_stored_answers: false,
+            has_ended: false,
+        };
         disk.write(&get_run_file(), &run)
     };
     context.disk.run(store).await
 }
 
-/// Returns whether the process that claimed `node_epoch` ran on this directory, and not on another
-/// copy of it. That process has then ended.
-pub(crate) async fn has_run_in_epoch(
+/// Returns whether the process that claimed `node_epoch` stopped in an orderly way. Without that record
+/// it may still run, because this directory or its whole machine may be a copy.
+pub(crate) async fn has_run_ended(
     context: &Context,
     node_epoch: NodeEpoch,
 ) -> Result<bool, MemberError> {
-    let history_epoch = context.history_epoch;
-    let compare = move |disk: &Disk| {
-        let expected = (history_epoch, node_epoch, disk.compute_location_digest());
-        let run = disk.read::<LastRun>(&get_run_file())?;
-        Ok(run.is_some_and(|run| (run.history_epoch, run.node_epoch, run.location) == expected))
-    };
-    context.disk.run(compare).await
+    let run: Option<LastRun> = context.disk.run(|disk| disk.read(&get_run_file())).await?;
+    let expected = (context.history_epoch, node_epoch);
+    Ok(run.is_some_and(|it| it.has_ended && (it.history_epoch, it.node_epoch) == expected))
 }
 
 /// Returns whether the directory was last active at another path or on another machine.
@@ -74,9 +78,12 @@ pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, Memb
 /// Stores the outbox. The node's tasks must have ended.
 pub(crate) async fn end_run(context: &Context) -> Result<(), MemberError> {
     context.outbox.flush_queued_trades().await?;
-    let store = |disk: &Disk| match disk.read::<LastRun>(&get_run_file())? {
+    let role = context.role.get_state();
+    let own_epoch = role.check_active().is_ok().then_some(role.epoch);
+    let store = move |disk: &Disk| match disk.read::<LastRun>(&get_run_file())? {
         Some(run) if !run.has_stored_answers => {
-            disk.write(&get_run_file(), &LastRun { has_stored_answers: true, ..run })
+            let has_ended = own_epoch == Some(run.node_epoch);
+            disk.write(&get_run_file(), &LastRun { has_stored_answers: true, has_ended, ..run })
         }
         _ => Ok(()),
     };

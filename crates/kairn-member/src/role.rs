@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     continuity::{check_continuity, retry_query, wait_for_identity, wait_for_network},
     disk::{Disk, ValueFile},
-    last_run::{begin_run, has_location_changed, has_run_in_epoch},
+    last_run::{begin_run, has_location_changed, has_run_ended},
     liveness::probe_active_node,
     outbox::OutboxState,
     request_order::RequestStart,
@@ -284,7 +284,7 @@ impl RoleManager {
         let is_renewal = !is_promotion
             && (was_active
                 || previous_epoch == NodeEpoch(0)
-                || has_run_in_epoch(&context, previous_epoch).await?);
+                || has_run_ended(&context, previous_epoch).await?);
         begin_run(&context, state.epoch).await?;
         state.claim_index = wait_for_identity(&context.client).await?.log_index;
         if was_active {

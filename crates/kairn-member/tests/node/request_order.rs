@@ -313,6 +313,32 @@ async fn token_of_a_starting_node_is_valid_only_if_its_directory_was_the_last_ac
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_of_a_starting_node_is_stale_on_a_clone_with_the_same_path() {
+    for has_run_as_standby in [false, true] {
+        let fixture = ProcessFixture::start_today().await;
+        let config = fixture.create_config(BUYER);
+        let original = MemberProcess::start(config.clone()).await;
+        let paths = ["role", "last-run"].map(|name| config.data_directory.join(name));
+        let snapshot = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        // The clone has no evidence of this stop, or of the end of the original.
+        original.api.set_funding_enabled(false).await.unwrap();
+        original.stop().await;
+        paths.iter().zip(snapshot).for_each(|(path, data)| std::fs::write(path, data).unwrap());
+        if has_run_as_standby {
+            MemberProcess::start(MemberConfig { standby: true, ..config.clone() })
+                .await
+                .stop()
+                .await;
+        }
+        let (clone, reconnection) = fixture.spawn_disconnected(&config).await;
+        let delayed = begin_request(&clone, "funding", json!({ "is_enabled": true })).await;
+        reconnection.cancel();
+        clone.wait_until_ready().await;
+        assert_refused(delayed, "stale_order_token").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn delayed_key_rotation_does_not_replace_a_later_key() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
