@@ -27,7 +27,7 @@ use crate::{
     disk::{Disk, ValueFile},
     early_rules::release_matched_holds,
     event_consumer::consume_events,
-    funding::{EarlyStop, Funder, FundingSwitch, send_early_stops},
+    funding::{EarlyStop, Funder, FundingSwitch, invalidate_discarded_stops, send_early_stops},
     last_run::{check_last_run, end_run},
     liveness::answer_probes,
     metrics::Metrics,
@@ -304,7 +304,8 @@ impl MemberNode {
             .send(PromotionRequest { start, reply })
             .await
             .map_err(|_| MemberError::Stopped)?;
-        receiver.await.map_err(|_| MemberError::Stopped)?
+        let epoch = receiver.await.map_err(|_| MemberError::Stopped)??;
+        invalidate_discarded_stops(&self.0.context).await.map(|()| epoch)
     }
 
     /// Asks the cluster for its history epochs, oldest first; see [`kairn_protocol::is_in_history`].
@@ -439,8 +440,14 @@ async fn send_policy_commands(
         send_early_stops(&context, early_stop_keys).await?;
         context.funding_switch.send_settings(&context).await
     };
+    // The caller of a promotion may stop waiting before its request has done this.
+    let discarded_stops = async {
+        context.wait_until(|| context.is_acting() && context.role.get_state().has_rules_4()).await;
+        invalidate_discarded_stops(&context).await
+    };
     tokio::try_join!(
         settings,
+        discarded_stops,
         answer_probes(&context),
         report_rules(&context, genesis_rules),
         release_matched_holds(&context),

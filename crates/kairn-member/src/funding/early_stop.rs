@@ -2,22 +2,41 @@
 //!
 //! A local stop is a sequence, which the node does not know yet. So the request is kept here and in a
 //! file, and becomes a local stop before the node can answer a call. The file may be an old copy, so each
-//! stop has an id, which the ledger records as a request key before any later setting.
+//! stop has an id, which the ledger records as a request key before any later setting. A node that is not
+//! active discards its stops, and has the ledger record their keys once it is active again.
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use kairn_platform::Environment;
-use kairn_protocol::{Command, RequestKey};
+use kairn_protocol::{Command, Instruction, RequestKey};
 use kairn_storage::{read_value, write_value};
 use tokio::sync::Mutex;
 
-use crate::{MemberError, context::Context, continuity::retry_query, disk::ValueFile};
+use crate::{
+    MemberError,
+    context::Context,
+    continuity::retry_query,
+    disk::{Disk, ValueFile},
+};
 
 const STOP_COMMAND: Command = Command::ReportFundingEnabled { is_enabled: false };
 
 /// It holds one stop id for each process that took a stop.
 fn get_early_stop_file() -> ValueFile {
     ValueFile::new("funding-stop-early", b"KAIRNMFE")
+}
+
+/// It holds the ids of the discarded stops whose keys the ledger may lack.
+fn get_discarded_stop_file() -> ValueFile {
+    ValueFile::new("funding-stop-discarded", b"KAIRNMFD")
+}
+
+fn read_stop_ids(disk: &Disk, file: &ValueFile) -> Result<BTreeSet<u64>, MemberError> {
+    Ok(disk.read(file)?.unwrap_or_default())
+}
+
+fn create_stop_key(stop_id: u64, command: &Command) -> RequestKey {
+    RequestKey::new(format!("\0early stop {stop_id}").as_bytes(), command)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,14 +87,14 @@ impl EarlyStop {
     /// Returns the keys for [`send_early_stops`].
     pub async fn transfer_stop(&self, context: &Context) -> Result<Vec<RequestKey>, MemberError> {
         let mut phase = self.phase.lock().await;
-        let stored = context.disk.run(|disk| disk.read(&get_early_stop_file())).await?;
-        let mut stop_ids: BTreeSet<u64> = stored.unwrap_or_default();
+        let mut stop_ids =
+            context.disk.run(|disk| read_stop_ids(disk, &get_early_stop_file())).await?;
         if let Phase::StopRequested { stop_id } = *phase {
             stop_ids.insert(stop_id);
         }
         let (role, mut keys) = (context.role.get_state(), Vec::new());
         for stop_id in stop_ids.iter().filter(|_| role.check_active().is_ok()) {
-            let key = RequestKey::new(format!("\0early stop {stop_id}").as_bytes(), &STOP_COMMAND);
+            let key = create_stop_key(*stop_id, &STOP_COMMAND);
             // Earlier rules record no request key.
             if !role.has_rules_4() {
                 context.funding_switch.add_local_stop(context).await?;
@@ -85,6 +104,9 @@ impl EarlyStop {
             }
         }
         if keys.is_empty() && !stop_ids.is_empty() {
+            if role.check_active().is_err() {
+                store_discarded_stops(context, stop_ids).await?;
+            }
             remove_stop_file(context).await?;
         }
         *phase = Phase::Closed;
@@ -112,6 +134,35 @@ pub(crate) async fn send_early_stops(
         context.send_policy_command(STOP_COMMAND, Some(key)).await?;
     }
     remove_stop_file(context).await
+}
+
+async fn store_discarded_stops(
+    context: &Context,
+    mut stop_ids: BTreeSet<u64>,
+) -> Result<(), MemberError> {
+    let store = move |disk: &Disk| {
+        stop_ids.extend(read_stop_ids(disk, &get_discarded_stop_file())?);
+        disk.write(&get_discarded_stop_file(), &stop_ids)
+    };
+    context.disk.run(store).await
+}
+
+/// Has the ledger record the key of each discarded stop, so that an old copy of its file has no effect.
+/// It needs rules 4, and keeps the ids if the node is not active.
+pub(crate) async fn invalidate_discarded_stops(context: &Context) -> Result<(), MemberError> {
+    let stop_ids = context.disk.run(|disk| read_stop_ids(disk, &get_discarded_stop_file())).await?;
+    if stop_ids.is_empty() {
+        return Ok(());
+    }
+    let no_op = Command::Instruct { instruction: Instruction::Hold, trades: Vec::new() };
+    for stop_id in stop_ids {
+        // A rejection leaves the key recorded too.
+        context.send_policy_command(no_op.clone(), Some(create_stop_key(stop_id, &no_op))).await?;
+        if context.role.check_active().is_err() {
+            return Ok(());
+        }
+    }
+    context.disk.run(|disk| disk.remove(&get_discarded_stop_file())).await
 }
 
 async fn remove_stop_file(context: &Context) -> Result<(), MemberError> {

@@ -6,7 +6,7 @@ mod own_record;
 mod policy;
 mod switch;
 
-pub(crate) use early_stop::{EarlyStop, send_early_stops};
+pub(crate) use early_stop::{EarlyStop, invalidate_discarded_stops, send_early_stops};
 pub(crate) use funder::Funder;
 pub(crate) use own_record::block_trusted_trades;
 pub use policy::{FundingDecision, FundingPolicy, FundingRule};
