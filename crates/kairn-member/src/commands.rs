@@ -21,7 +21,7 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 impl Context {
     /// The command may be sent again after a loss of data, when its ids and trade numbers mean others, or
     /// a rejection for a lost deposit would use up its key.
-    fn create_request(
+    pub fn create_request(
         &self,
         command: &Command,
         key: Option<RequestKey>,
@@ -133,7 +133,15 @@ impl Context {
         command: Command,
         marker: Option<RequestKey>,
     ) -> Result<bool, MemberError> {
-        let request = CommandRequest { key: None, ..self.create_request(&command, marker)? };
+        self.send_policy_request(CommandRequest {
+            key: None,
+            ..self.create_request(&command, marker)?
+        })
+        .await
+    }
+
+    /// Like [`Self::send_policy_command`], for a request that may have a precondition.
+    pub async fn send_policy_request(&self, request: CommandRequest) -> Result<bool, MemberError> {
         match self.send_request(request).await {
             Ok(_) => return Ok(true),
             Err(MemberError::Rejected(

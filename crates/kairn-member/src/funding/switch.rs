@@ -14,7 +14,7 @@ use crate::{
     MemberError,
     context::{Context, Progress},
     disk::{Disk, ValueFile},
-    request_order::{Change, RequestStart},
+    request_order::{Change, Position, RequestStart},
 };
 
 pub(crate) fn get_stop_file() -> ValueFile {
@@ -24,6 +24,7 @@ pub(crate) fn get_stop_file() -> ValueFile {
 #[derive(Clone, Copy, Default)]
 struct Request {
     is_enabled: bool,
+    position: Position,
     /// The number of requests since the start.
     revision: u64,
     /// The sequence of the last local stop, or 0.
@@ -110,7 +111,7 @@ impl FundingSwitch {
             self.request.send_modify(|request| {
                 let limit = if is_enabled { request.stop_sequence } else { u64::MAX };
                 let (revision, stop_sequence) = (request.revision + 1, next_sequence.min(limit));
-                *request = Request { is_enabled, revision, stop_sequence };
+                *request = Request { is_enabled, position, revision, stop_sequence };
             });
             Ok::<_, MemberError>(())
         })?;
@@ -126,6 +127,33 @@ impl FundingSwitch {
             context.wait_for_progress(|progress| progress.settled_batch >= batch_id).await;
         }
         Ok(())
+    }
+
+    /// Returns false if a later stop has superseded `request`. A resumption that the outbox signed after
+    /// that stop, or signed again, would lift the local stop.
+    async fn send_setting(&self, context: &Context, request: Request) -> Result<bool, MemberError> {
+        let command = Command::ReportFundingEnabled { is_enabled: request.is_enabled };
+        let mut start = context.order.start_request(None);
+        start.arrival = request.position;
+        loop {
+            let mut setting = context.create_request(&command, None)?;
+            setting.precondition.request =
+                request.is_enabled.then(|| (start, vec![Change::from_funding_setting(true)]));
+            match context.send_policy_request(setting).await {
+                Err(MemberError::RequestSuperseded) => {
+                    // Without a later request, the table of changes has only evicted the position.
+                    start = context.order.start_request(None);
+                    if context.outbox.read(|_| self.request.borrow().revision) > request.revision {
+                        return Ok(false);
+                    }
+                }
+                // The ledger rejects it only if another program has set the switch with a later sequence.
+                Ok(false) if context.role.check_active().is_ok() => {
+                    context.wait_for_books().await?
+                }
+                result => return result.map(|_| true),
+            }
+        }
     }
 
     /// Sends each request, one at a time. It also sends a stop that the ledger lacks: a local stop from
@@ -151,12 +179,8 @@ impl FundingSwitch {
             let request = *requests.borrow();
             let is_enabled = request.is_enabled && request.revision > recorded_revision;
             let epoch = context.role.get_state().epoch;
-            let command = Command::ReportFundingEnabled { is_enabled };
-            // The ledger rejects it only if another program has set the switch with a later sequence.
-            while !context.send_policy_command(command.clone(), None).await?
-                && context.role.check_active().is_ok()
-            {
-                context.wait_for_books().await?;
+            if !self.send_setting(context, Request { is_enabled, ..request }).await? {
+                continue;
             }
             sent_epoch = Some(epoch);
             self.recorded_revision.send_replace(request.revision);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use kairn_client::Client;
 use kairn_protocol::*;
+use kairn_replica::testing::derive_key;
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -64,4 +66,38 @@ async fn old_disk_does_not_restore_a_stop_that_was_lifted() {
             assert!(buyer.is_funding_enabled());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumption_is_not_signed_again_above_a_later_stop() {
+    let mut fixture = Fixture::start(4, create_parameters()).await;
+    let (buyer, _seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    buyer.set_funding_enabled(false).await.unwrap();
+    fixture.set_isolated(BUYER, true);
+    for is_enabled in [true, false] {
+        let setting = buyer.set_funding_enabled(is_enabled);
+        assert!(tokio::time::timeout(Duration::from_millis(10), setting).await.is_err());
+    }
+    // This takes the sequence of the resumption. A new node epoch invalidates it likewise.
+    let (cluster, key) = (&mut fixture.cluster, derive_key(&get_bic(BUYER)));
+    let connector = cluster.create_connector("other", &key);
+    let environment = cluster.create_environment(&fixture.disks[0]);
+    let other_program = Client::new(&cluster.config, key, environment, connector);
+    let sequence = other_program.get_identity().await.unwrap().next_sequence;
+    other_program.execute_with_sequence(&create_withdrawal(1), sequence).await.unwrap();
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(100)));
+    fixture.set_isolated(BUYER, false);
+    let check_switch = async {
+        loop {
+            assert!(!buyer.is_funding_enabled(), "the resumption lifted the later stop");
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        () = check_switch => {}
+        () = sleep(20 * BATCH_INTERVAL) => {}
+    }
+    await_bounded(buyer.set_funding_enabled(true)).await.unwrap();
+    assert!(buyer.is_funding_enabled());
 }
