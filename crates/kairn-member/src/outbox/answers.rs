@@ -4,8 +4,8 @@
 //! accepted after the back office was told of its rejection.
 
 use kairn_protocol::{
-    Command, Instruction, MemberId, NodeEpoch, Outcome, RecordedCommand, Side, SignedCommand,
-    TradeDate, TradeGroup,
+    Command, Instruction, MemberId, NodeEpoch, Outcome, Receipt, RecordedCommand, Side,
+    SignedCommand, TradeAck, TradeDate, TradeGroup, TradeRejection,
 };
 use rustc_hash::FxHashMap;
 
@@ -37,10 +37,17 @@ pub(crate) fn list_releases(books: &Books, recorded: &[RecordedCommand]) -> Vec<
     releases
 }
 
+/// The highest sequences under which the stream records a tracked trade, or 0.
+#[derive(Default)]
+struct AnswerSequences {
+    unflagged: u64,
+    /// It omits a conflict that held nothing, to which the row with the conflict flag has another answer.
+    flagged: u64,
+}
+
 #[derive(Default)]
 pub(super) struct AnswerTracker {
-    /// For each tracked trade, the highest sequence under which the stream records it, or 0.
-    sequences: FxHashMap<RowKey, u64>,
+    sequences: FxHashMap<RowKey, AnswerSequences>,
     pub has_new_answers: bool,
     /// The node epoch of the last release of each trade, until the rows of that trade have lost their flag.
     pub releases: FxHashMap<TradeSubject, NodeEpoch>,
@@ -57,14 +64,28 @@ impl AnswerTracker {
         }
     }
 
-    pub fn note_recorded(&mut self, command: &SignedCommand) {
-        if !self.sequences.is_empty()
-            && let Ok(Command::SubmitTrades(group)) = command.decode_command()
-        {
-            for trade in unpack_trades(&group) {
-                if let Some(sequence) = self.sequences.get_mut(&compute_row_key(&trade)) {
-                    (*sequence, self.has_new_answers) = (command.sequence.max(*sequence), true);
+    pub fn note_recorded(&mut self, command: &SignedCommand, outcome: &Outcome) {
+        if self.sequences.is_empty() {
+            return;
+        }
+        let Ok(parts) = command.decode_parts() else { return };
+        let Command::SubmitTrades(group) = &parts.command else { return };
+        let mut acks = match outcome {
+            Outcome::Applied(Receipt::Trades(acks)) => Some(acks.iter()),
+            _ => None,
+        };
+        // Before rules 4, a flagged row is signed without its flag.
+        let is_unflagged =
+            !parts.holds_conflicts && NodeEpoch::from_sequence(command.sequence) > NodeEpoch(0);
+        for trade in unpack_trades(group) {
+            let is_conflict = acks.as_mut().and_then(Iterator::next)
+                == Some(TradeAck::Rejected(TradeRejection::ConflictingTerms));
+            if let Some(sequences) = self.sequences.get_mut(&compute_row_key(&trade)) {
+                sequences.unflagged = sequences.unflagged.max(command.sequence);
+                if !(is_unflagged && is_conflict) {
+                    sequences.flagged = sequences.flagged.max(command.sequence);
                 }
+                self.has_new_answers = true;
             }
         }
     }
@@ -79,11 +100,16 @@ impl AnswerTracker {
     pub fn filter_answered(
         &self,
         group: &TradeGroup,
+        holds_conflicts: bool,
         first_sequence: u64,
     ) -> Option<Vec<NewTrade>> {
         let mut trades = unpack_trades(group);
         let row_count = trades.len();
-        trades.retain(|trade| self.sequences.get(&compute_row_key(trade)) < Some(&first_sequence));
+        trades.retain(|trade| {
+            let sequences = self.sequences.get(&compute_row_key(trade));
+            sequences.map(|it| if holds_conflicts { it.flagged } else { it.unflagged })
+                < Some(first_sequence)
+        });
         (trades.len() < row_count).then_some(trades)
     }
 }

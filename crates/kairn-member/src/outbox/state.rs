@@ -364,7 +364,7 @@ impl OutboxState {
             self.track_trades();
         }
         self.streamed_epoch = self.streamed_epoch.max(NodeEpoch::from_sequence(sequence));
-        self.answers.note_recorded(command);
+        self.answers.note_recorded(command, outcome);
         booked_count
     }
 

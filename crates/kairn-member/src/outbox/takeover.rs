@@ -181,8 +181,9 @@ impl OutboxState {
         if std::mem::take(&mut self.answers.has_new_answers) {
             let answers = std::mem::take(&mut self.answers);
             self.filter_groups(|rows| {
-                rows.is_inherited
-                    .then(|| answers.filter_answered(rows.group, rows.first_sequence))?
+                rows.is_inherited.then(|| {
+                    answers.filter_answered(rows.group, rows.holds_conflicts, rows.first_sequence)
+                })?
             });
             self.answers = answers;
         }

@@ -113,3 +113,39 @@ async fn old_outbox_sends_only_the_trades_that_no_process_got_an_answer_for() {
         assert_buyer_books(&buyer, 20, 0).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_keeps_a_flagged_conflict_whose_unflagged_copy_was_answered() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    wait_for_batches(&buyer, 1).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+    fixture.set_isolated(BUYER, true);
+    // The first row is signed, and the other two wait for its answer.
+    let mut submissions = Vec::new();
+    for (amount, holds_conflicts) in [(11, false), (12, false), (12, true)] {
+        let mut rows = create_trades(BUYER, 0..1);
+        rows[0].terms.amount = amount;
+        let submission = buyer.submit_trades_with_flag(&rows, Some(holds_conflicts));
+        submissions.push(submission.await.unwrap());
+        sleep(BATCH_INTERVAL).await;
+    }
+    assert_eq!(buyer.list_queued_trades().await.unwrap().len(), 3);
+    fixture.set_link_delays(BUYER, Some(Duration::from_millis(50)));
+    fixture.set_isolated(BUYER, false);
+    await_bounded(submissions.remove(1).wait_for_acks()).await.unwrap();
+    let disk = fixture.disks[0].clone_image();
+    fixture.set_isolated(BUYER, true);
+    fixture.cut_power(buyer);
+    drop(submissions);
+    sleep(BATCH_INTERVAL).await;
+    let get_instructions = move |books: &kairn_member::Books| books.get_instructions(trade);
+    assert!(!seller.read_books(get_instructions).await.counterparty.is_held);
+
+    fixture.disks[0] = disk;
+    fixture.set_isolated(BUYER, false);
+    let buyer = fixture.start_node(BUYER).await;
+    sleep(5 * BATCH_INTERVAL).await;
+    assert!(buyer.read_books(get_instructions).await.own.is_held, "the flagged row was dropped");
+}
