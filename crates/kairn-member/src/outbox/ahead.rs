@@ -16,6 +16,7 @@ use super::{
     lanes::MAX_UNORDERED_GROUPS,
     queue::{Chunk, unpack_trades},
     submission::Waiter,
+    variants::{VariantKey, get_variant_key},
 };
 use crate::{
     MemberError,
@@ -49,7 +50,9 @@ pub(super) async fn send_ahead(
     subjects: Arc<FxHashSet<TradeSubject>>,
     scope: RowScope,
 ) {
-    let mut chunks = context.outbox.update(|state| state.list_chunks(scope));
+    // A fence can return an open row to its queue, where this search would not see it.
+    let (mut chunks, mut skipped) =
+        context.outbox.update(|state| (state.list_chunks(scope), state.list_open_variant_keys()));
     let shared_subjects = subjects.clone();
     let select_chunks = move || {
         chunks.retain(|(_, group)| has_subject(group, &shared_subjects));
@@ -57,10 +60,13 @@ pub(super) async fn send_ahead(
     };
     let chunks = context.disk.environment.run_blocking(select_chunks).await;
     let deadline = Instant::now() + WINDOW_TIMEOUT;
-    for (key, _) in chunks {
-        while !context.outbox.update(|state| state.send_rows_ahead(key, &subjects))
-            && Instant::now() < deadline
+    'chunks: for chunk in chunks {
+        while !context.outbox.update(|state| state.send_rows_ahead(&chunk, &subjects, &mut skipped))
         {
+            // The rows of a later chunk must not pass those of this one.
+            if Instant::now() >= deadline {
+                break 'chunks;
+            }
             sleep(WINDOW_POLL_INTERVAL).await;
         }
     }
@@ -106,7 +112,7 @@ pub(crate) async fn withdraw_rows(
 }
 
 impl OutboxState {
-    fn list_chunks(&mut self, scope: RowScope) -> Vec<(ChunkKey, TradeGroup)> {
+    pub(super) fn list_chunks(&mut self, scope: RowScope) -> Vec<(ChunkKey, TradeGroup)> {
         if scope == RowScope::All {
             // Only a stored chunk has an id.
             self.store_queue();
@@ -124,10 +130,12 @@ impl OutboxState {
     }
 
     /// Sends those rows of one chunk that have `subjects`. Returns false if it must wait to do so.
+    /// `skipped` has the keys of the rows that the search left behind, which no later variant may pass.
     pub(super) fn send_rows_ahead(
         &mut self,
-        (counterparty, chunk_id): ChunkKey,
+        &((counterparty, chunk_id), ref listed_group): &(ChunkKey, TradeGroup),
         subjects: &FxHashSet<TradeSubject>,
+        skipped: &mut FxHashSet<VariantKey>,
     ) -> bool {
         let ahead_count = self.open.values().filter(|open| open.route == Route::Ahead).count();
         if !self.can_sign_groups() || ahead_count >= MAX_UNORDERED_GROUPS {
@@ -135,15 +143,22 @@ impl OutboxState {
         }
         let has_id = |chunk: &Chunk| chunk.record_index.is_some() && chunk.stored.id == chunk_id;
         let chunks = self.get_queue(counterparty).map(|queue| queue.chunks());
-        let Some(chunk) = chunks.and_then(|it| it.iter().find(|chunk| has_id(chunk))) else {
-            return true;
-        };
+        let chunk = chunks.and_then(|it| it.iter().find(|chunk| has_id(chunk)));
+        if chunk.is_none_or(|it| it.stored.group != *listed_group) {
+            // A row that has left the chunk may wait in another.
+            let keys = unpack_trades(listed_group).into_iter().map(|it| get_variant_key(&it));
+            skipped.extend(keys.filter(|key| self.unanswered.has_variant(key.0)));
+        }
+        let Some(chunk) = chunk else { return true };
         let (trades, holds_conflicts) =
             (unpack_trades(&chunk.stored.group), chunk.stored.holds_conflicts);
         let variants = self.index_open_variants(&trades);
         let (selected, others): (Vec<_>, Vec<_>) = trades.into_iter().partition(|trade| {
-            subjects.contains(&trade.to_subject())
-                && variants.as_ref().is_none_or(|it| it.find_sequence(trade).is_none())
+            let key = get_variant_key(trade);
+            if variants.as_ref().is_some_and(|it| it.find_sequence(trade).is_some()) {
+                skipped.insert(key);
+            }
+            subjects.contains(&key.0) && !skipped.contains(&key)
         });
         if !selected.is_empty() {
             self.send_group(Chunk::new(&selected, holds_conflicts), Route::Ahead, false);

@@ -5,7 +5,7 @@
 //! row is accepted, so no row is signed while an open group has a variant of it.
 
 use kairn_protocol::MemberId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     NewTrade, OutboxState,
@@ -13,10 +13,12 @@ use super::{
 };
 use crate::request_order::TradeSubject;
 
-/// The sequence of the open group that has each subject and counterparty.
-pub(super) struct OpenVariants(FxHashMap<(TradeSubject, MemberId), u64>);
+pub(super) type VariantKey = (TradeSubject, MemberId);
 
-fn get_variant_key(trade: &NewTrade) -> (TradeSubject, MemberId) {
+/// The sequence of the open group that has each subject and counterparty.
+pub(super) struct OpenVariants(FxHashMap<VariantKey, u64>);
+
+pub(super) fn get_variant_key(trade: &NewTrade) -> VariantKey {
     (trade.to_subject(), trade.terms.counterparty)
 }
 
@@ -31,11 +33,22 @@ impl OutboxState {
     /// Returns `None`, without decoding a group, if none of `trades` has a variant.
     pub(super) fn index_open_variants(&self, trades: &[NewTrade]) -> Option<OpenVariants> {
         trades.iter().find(|trade| self.unanswered.has_variant(get_variant_key(trade).0))?;
+        Some(self.collect_open_variants())
+    }
+
+    pub(super) fn list_open_variant_keys(&self) -> FxHashSet<VariantKey> {
+        match self.unanswered.has_any_variant() {
+            true => self.collect_open_variants().0.into_keys().collect(),
+            false => FxHashSet::default(),
+        }
+    }
+
+    fn collect_open_variants(&self) -> OpenVariants {
         let rows = self.open.iter().flat_map(|(&sequence, open)| {
             let trades = open.decode_group().map(|group| unpack_trades(&group));
             trades.into_iter().flatten().map(move |trade| (get_variant_key(&trade), sequence))
         });
-        Some(OpenVariants(rows.filter(|(key, _)| self.unanswered.has_variant(key.0)).collect()))
+        OpenVariants(rows.filter(|(key, _)| self.unanswered.has_variant(key.0)).collect())
     }
 
     /// Returns the sequence of an open group that has a variant of a row in the next group of `queue`.
@@ -62,11 +75,12 @@ impl OutboxState {
 #[cfg(test)]
 mod tests {
     use kairn_protocol::*;
-    use rustc_hash::FxHashSet;
     use tokio::time::Instant;
 
     use super::{
-        super::{RowId, Signer, command::Route, queue::Chunk, record::RecordBuffer},
+        super::{
+            RowId, Signer, ahead::RowScope, command::Route, queue::Chunk, record::RecordBuffer,
+        },
         *,
     };
     use crate::{NodeRole, request_order::RequestOrder, role::RoleState};
@@ -119,11 +133,30 @@ mod tests {
     #[test]
     fn row_is_not_sent_ahead_while_its_variant_is_open() {
         let (mut state, subject) = create_outbox(Route::Lane(COUNTERPARTY));
-        let (chunk_key, subjects) = ((Some(COUNTERPARTY), 0), FxHashSet::from_iter([subject]));
-        state.send_rows_ahead(chunk_key, &subjects);
-        assert_eq!(state.count_unsigned_trades(), 1);
-        state.open.clear();
-        state.send_rows_ahead(chunk_key, &subjects);
-        assert_eq!(state.count_unsigned_trades(), 0);
+        let subjects = FxHashSet::from_iter([subject]);
+        for expected_count in [1, 0] {
+            let chunks = state.list_chunks(RowScope::Lanes);
+            state.send_rows_ahead(&chunks[0], &subjects, &mut FxHashSet::default());
+            assert_eq!(state.count_unsigned_trades(), expected_count);
+            state.open.clear();
+        }
+    }
+
+    #[test]
+    fn row_is_not_sent_ahead_of_a_variant_that_the_search_has_skipped() {
+        let (mut state, subject) = create_outbox(Route::Lane(COUNTERPARTY));
+        let mut third = unpack_trades(&state.list_chunks(RowScope::Lanes)[0].1);
+        third[0].terms.amount += 1;
+        state.unanswered.insert_inherited_row(RowId::new(&third[0], true));
+        let mut third = Chunk::new(&third, true);
+        third.store(&mut state.records);
+        state.lanes.entry(COUNTERPARTY).or_default().queue.push_chunk(third, Instant::now());
+        let (subjects, mut skipped) = (FxHashSet::from_iter([subject]), FxHashSet::default());
+        for chunk in state.list_chunks(RowScope::Lanes) {
+            state.send_rows_ahead(&chunk, &subjects, &mut skipped);
+            // The first row gets its answer between the two chunks.
+            state.open.clear();
+        }
+        assert_eq!(state.count_unsigned_trades(), 2);
     }
 }
