@@ -19,3 +19,4 @@ The same kind, without a restart: once 128 commands had passed a refused group, 
 **Cost.** A new kind of outbox record, which 0.5.0 cannot read. One fence for every 64 to 128 commands while a group is refused.
 
 **Tests.** `restart_keeps_the_order_of_rows_that_moved_between_queues` and `refused_groups_keep_their_order_while_commands_pass_the_sequence_window`.
+`tests/regressions/test_lane_order.py` checks the settled amount on real processes.
