@@ -110,6 +110,13 @@ impl Day {
                 &bic,
             ))
         })?;
+        if replay.has_unlisted_trades {
+            write_row(Row {
+                record: "missing_trades".into(),
+                batch_id: *self.batches.end(),
+                ..Row::default()
+            })?;
+        }
         for line in replay.iter_pending(&self.header).take_while(|_| self.is_series_end) {
             let PendingLine { trade, roll_reason } = &line?;
             write_row(Row {
