@@ -134,12 +134,15 @@ impl Exposures {
             exposures.trade_count += u64::from(withholding.is_none() && call_index.is_none());
             let is_uncovered =
                 pending.roll_reason.is_some_and(RollReason::is_counterparty_shortage);
+            // See `list_shortfalls`.
+            let may_lack_receipt = books.shortfalls().is_empty()
+                && pending.roll_reason.is_some_and(RollReason::is_own_shortage);
             let sign = if terms.side == Side::Buy { 1 } else { -1 };
             for (asset, net) in [
                 (AssetId::CASH, -sign * i128::from(terms.amount)),
                 (terms.instrument, sign * i128::from(terms.quantity)),
             ] {
-                if withholding.is_none() && !is_uncovered {
+                if withholding.is_none() && !is_uncovered && !(may_lack_receipt && net > 0) {
                     *legs.entry((Stage::Batch(index), terms.counterparty, asset)).or_default() +=
                         net;
                     continue;
