@@ -3,6 +3,8 @@
 //! Such a row has the date and id of a pending trade. If it conflicts, that trade must not settle
 //! meanwhile. If it matches, the trade's settlement may be what frees the quota.
 
+mod matches;
+
 use std::{sync::Arc, time::Duration};
 
 use kairn_client::SubmitDelay;
@@ -20,7 +22,7 @@ use super::{
     ahead::{RowScope, send_ahead},
 };
 use crate::{
-    BookedTrade, Books, MemberError, context::Context, continuity::wait_for_network,
+    BookedTrade, Books, MemberError, PendingTrade, context::Context, continuity::wait_for_network,
     request_order::TradeSubject,
 };
 
@@ -34,6 +36,14 @@ const TRADES_PER_READ: usize = 1 << 16;
 type KnownTrades = FxHashMap<TradeSubject, Option<(TradeNumber, RowId)>>;
 
 pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberError> {
+    tokio::select! {
+        biased;
+        result = handle_refused_rows(context) => result,
+        never = matches::prioritise_matches(context) => match never {},
+    }
+}
+
+async fn handle_refused_rows(context: &Context) -> Result<(), MemberError> {
     let mut interval = MIN_SEARCH_INTERVAL;
     loop {
         sleep(interval).await;
@@ -74,30 +84,41 @@ pub(crate) async fn handle_known_trades(context: &Context) -> Result<(), MemberE
 async fn find_known_trades(context: &Context, rows: Arc<Vec<RowId>>) -> KnownTrades {
     let list_subjects = move || Arc::new(FxHashSet::from_iter(rows.iter().map(|id| id.subject)));
     let subjects = context.disk.environment.run_blocking(list_subjects).await;
-    let (mut trades, mut cursor) = (KnownTrades::default(), Some(TradeNumber(0)));
+    let select_trade = move |books: &Books, pending: PendingTrade| {
+        let BookedTrade { number, trade_date, trade_id, terms, is_own_submission } = pending.trade;
+        let subject = TradeSubject::new(trade_date, &trade_id);
+        subjects.contains(&subject).then(|| {
+            let can_hold = !is_own_submission && !books.get_instructions(number).own.is_held;
+            let row = RowId::new(&NewTrade { trade_date, trade_id, terms }, true);
+            (subject, can_hold.then_some((number, row)))
+        })
+    };
+    let mut trades = KnownTrades::default();
+    search_pending_trades(context, select_trade, |found| trades.extend(found)).await;
+    trades
+}
+
+/// Applies `select` to each pending trade, and passes the results of each read of the books to `consume`.
+async fn search_pending_trades<T: Send + 'static>(
+    context: &Context,
+    select: impl Fn(&Books, PendingTrade) -> Option<T> + Clone + Send + 'static,
+    mut consume: impl FnMut(Vec<T>),
+) {
+    let mut cursor = Some(TradeNumber(0));
     while let Some(after) = cursor {
-        let subjects = subjects.clone();
+        let select = select.clone();
         let search = move |books: &Books| {
             let (mut found, mut last_number) = (Vec::new(), None);
             for pending in books.iter_pending(after).take(TRADES_PER_READ) {
-                let BookedTrade { number, trade_date, trade_id, terms, is_own_submission } =
-                    pending.trade;
-                let subject = TradeSubject::new(trade_date, &trade_id);
-                if subjects.contains(&subject) {
-                    let can_hold =
-                        !is_own_submission && !books.get_instructions(number).own.is_held;
-                    let row = RowId::new(&NewTrade { trade_date, trade_id, terms }, true);
-                    found.push((subject, can_hold.then_some((number, row))));
-                }
-                last_number = Some(number);
+                last_number = Some(pending.trade.number);
+                found.extend(select(books, pending));
             }
             (found, last_number)
         };
         let (found, last_number) = context.read_books(search).await;
-        trades.extend(found);
+        consume(found);
         cursor = last_number;
     }
-    trades
 }
 
 /// Returns each row that the ledger will answer with a hold, and the trade that it holds.

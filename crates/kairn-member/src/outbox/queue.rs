@@ -12,6 +12,8 @@ use super::{
 
 /// The most unsigned trades in the outbox, beyond which [`crate::MemberNode::submit_trades`] waits.
 pub const MAX_QUEUED_TRADES: usize = 5_000_000;
+/// The lowest priority above that of new rows.
+const MATCH_PRIORITY: u64 = 1;
 
 /// Consecutive trades that go into one group.
 #[derive(Clone)]
@@ -161,6 +163,34 @@ impl TradeQueue {
     pub fn store_chunks(&mut self, records: &mut RecordBuffer) {
         let stored_count = self.chunks.partition_point(|chunk| chunk.record_index.is_some());
         self.chunks.range_mut(stored_count..).for_each(|chunk| chunk.store(records));
+    }
+
+    /// Returns the index of the last stored chunk of priority 0 whose id is below `end_id`.
+    pub fn find_new_chunk(&self, end_id: u64) -> Option<usize> {
+        let is_before_end = |Chunk { stored, record_index, .. }: &Chunk| {
+            stored.priority > 0 || (record_index.is_some() && stored.id < end_id)
+        };
+        let index = self.chunks.partition_point(is_before_end).checked_sub(1)?;
+        (self.chunks[index].stored.priority == 0).then_some(index)
+    }
+
+    /// Splits the chunk at `index`, a result of [`Self::find_new_chunk`]. `others` keep their position,
+    /// and `matches` move ahead of all chunks of priority 0.
+    pub fn split_chunk(
+        &mut self,
+        index: usize,
+        mut matches: Chunk,
+        others: &[NewTrade],
+        records: &mut RecordBuffer,
+    ) {
+        // After a torn write a row has two copies, of which a start keeps the first.
+        matches.stored.priority = MATCH_PRIORITY;
+        matches.store(records);
+        self.chunks[index].replace_trades(others, records);
+        if others.is_empty() {
+            self.chunks.remove(index);
+        }
+        self.chunks.insert(self.chunks.partition_point(|it| it.stored.priority > 0), matches);
     }
 
     /// Calls `update` on each sealed chunk, and drops those that it leaves without trades.

@@ -122,6 +122,11 @@ impl UnansweredRows {
         self.rows.get(&id.subject).is_some_and(|row| row.0 == id.terms) || self.has_variant_row(id)
     }
 
+    /// Returns true only if `id` is unanswered, and no other row has its subject.
+    pub fn is_sole_row(&self, id: &RowId) -> bool {
+        self.has_row(id) && !self.has_variant(id.subject)
+    }
+
     /// Returns false only if no two rows have the same subject.
     pub fn has_any_variant(&self) -> bool {
         !self.variants.is_empty()

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kairn_member::{MemberNode, NodeConfig};
+use kairn_member::{MemberNode, NewTrade, NodeConfig};
 use kairn_platform::ThreadDelay;
 use kairn_protocol::*;
 use kairn_replica::testing::derive_key;
@@ -111,18 +111,49 @@ async fn wait_after_a_power_loss_does_not_grow_with_the_log() {
     assert!(waits[1] < waits[0] + Duration::from_secs(5), "known issue K14: {waits:?}");
 }
 
-/// The outbox sends rows in their order, unless a quota refuses them.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K4")]
-async fn match_does_not_wait_for_the_new_trades_in_its_outbox() {
+/// Starts a network whose batches take one full group, and in which the buyer must match each trade.
+async fn start_with_small_batches() -> (Fixture, MemberNode, MemberNode) {
     let parameters = Parameters { max_batch_trades: 4_000, ..create_parameters() };
     let mut fixture = Fixture::start(1, parameters).await;
     let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
     let agreement = Agreement { submitter: SELLER, limit: AgreementLimit::MatchedUnlimited };
     buyer.execute_command(Command::SetAgreements(vec![agreement]), None).await.unwrap();
+    (fixture, buyer, seller)
+}
+
+#[tokio::test(start_paused = true)]
+async fn match_does_not_wait_for_the_new_trades_in_its_outbox() {
+    let (_fixture, buyer, seller) = start_with_small_batches().await;
     submit_trades(&seller, 0..1).await;
     buyer.submit_trades(create_trades(BUYER, 1..60_000)).await.unwrap();
     let start = Instant::now();
     submit_trades(&buyer, 0..1).await;
-    assert!(start.elapsed() < 4 * BATCH_INTERVAL, "known issue K4: {:?}", start.elapsed());
+    assert!(start.elapsed() < 4 * BATCH_INTERVAL, "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_matches_without_a_variant_move_ahead_and_a_restart_keeps_that_order() {
+    let (mut fixture, buyer, seller) = start_with_small_batches().await;
+    submit_trades(&seller, 0..4).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let [first, second, third, fourth] = create_trades(BUYER, 0..4)[..] else { panic!() };
+    let amend = |it: NewTrade| NewTrade { terms: TradeTerms { amount: 11, ..it.terms }, ..it };
+    let new_trades = create_trades(BUYER, 4..30_000);
+    let last_rows = [amend(first), first, second, amend(third), fourth, amend(fourth)];
+    for rows in [new_trades.clone(), last_rows.to_vec(), vec![amend(second)]] {
+        buyer.submit_trades_with_flag(&rows, Some(false)).await.unwrap();
+        sleep(3 * BATCH_INTERVAL).await;
+    }
+
+    let queued = buyer.list_queued_trades().await.unwrap();
+    let match_index = queued.iter().position(|it| *it == second).unwrap();
+    assert!(match_index <= 2 * limits::MAX_GROUP_TRADES, "the match is row {match_index}");
+    let mut expected = new_trades;
+    expected.extend([amend(first), first, amend(third), fourth, amend(fourth), amend(second)]);
+    expected.drain(..expected.len() + 1 - queued.len());
+    expected.insert(match_index, second);
+    assert!(queued == expected, "another row has moved");
+    fixture.cut_power(buyer);
+    let buyer = fixture.start_node(BUYER).await;
+    assert!(buyer.list_queued_trades().await.unwrap() == expected, "the restart moved a row");
 }
