@@ -18,6 +18,17 @@ It repeats on six cores of a busy host, with `kairn load` at 600,000/s, three 1-
 to the rate at which the member books them. A member that is further behind than the timeout misses its call. In the second run, three members also found their call overdue only 1.4 s after the close.
 That the first run of all had this cause was not shown. F86, which is fixed, was another.
 
+**A failed attempt.** Waiting longer was tried in the test's scenario, by raising the funding timeout. These are the trades that rolled, of 200,000:
+
+| The books' time for a page | Timeout of 2 s | 4 s | 8 s | 16 s |
+|--:|--:|--:|--:|--:|
+| 250 ms | none | none | none | none |
+| 1 s | all | all | none | none |
+| 2 s | all | all | all | none |
+
+The wait that is needed grows with the member's lag, and soon exceeds the batch interval of 10 s. A member that does not answer would cost everybody that wait. Pacing the counterparties was not built: only the member knows
+its booking rate, so it needs a new message, and a queue for each counterparty in the submitters' outboxes.
+
 **Why it is open.** The leader cannot tell a slow member from one that stalls on purpose, so waiting for it would let any member delay every batch. Slowing its counterparties would let it throttle them.
 No trade is lost or settled wrongly.
 

@@ -19,7 +19,17 @@ These are single runs of `kairn load` for 55 s, at 600,000/s on three 1-core rep
 
 So starved gateways alone did not cause it, and a rolled trade costs about 240 bytes. Only `max_pending_trades` bounds those, at 12 million for each submitter.
 
-**Why it is open.** Taking the rolled trades out of the limit would let one member's unpayable trades stop everybody's new ones, including those that would pay for them. With a floor under the limit, memory
-would only grow more slowly. A bound needs the backlog on disk. No trade is lost or settled wrongly.
+**A failed attempt.** The leader lowered its limit so that all unsettled trades fit three batches, with and without a floor. In virtual time, with batches of 10,000, one member stopped funding and submitted 200,000 trades.
+After 40 s a funded member submitted one.
+
+| The limit's floor | Unsettled after 20 s | After 40 s | The funded member's trade |
+|---|--:|--:|---|
+| the whole limit, as today | 200,000 | 200,000 | answered in 36 ms |
+| a 16th | 81,000 | 141,000 | answered in 1 s |
+| none | 30,000 | 30,000 | timed out after 20 s |
+
+**Why it is open.** Without a floor the test passes, but one member's unpayable trades stop everybody's new ones, including those that would pay for them. With a floor, the backlog only grows more slowly, and that member
+throttles the others. A limit for each submitter exists already, as `max_pending_trades`. A bound on the sum needs the backlog on disk. No trade is lost or settled wrongly.
+The fix of [K4](bug-K4-matched-overload-collapses.md) removed one source of rolled trades.
 
 **Test.** `rolled_trades_count_against_the_limit_of_a_batch` is expected to fail. It counts unsettled trades, and not bytes.
