@@ -74,12 +74,10 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
     }
 }
 
-/// Looks for each peer that did not answer the last poll at its other known addresses.
+/// Looks for each peer that did not answer the last poll, or is rejoining, at its other known addresses.
 pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
-        let (mut peers, reports) = (node.peers.list_peers(), node.peers.list_health());
-        peers.retain(|id| reports.iter().all(|report| report.status.replica != *id));
-        join_all(peers.into_iter().map(|id| node.peers.locate_replica(id, |_| true))).await;
+        node.peers.locate_missing_peers().await;
     }
 }

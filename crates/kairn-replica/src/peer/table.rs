@@ -33,6 +33,10 @@ fn create_client(channel: Channel) -> PeerClient<Channel> {
     PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
 }
 
+fn has_rejoined(health: &PeerHealth) -> bool {
+    health.status.role != ReplicaRole::Rejoining
+}
+
 pub(crate) struct PeerTable {
     own_id: ReplicaId,
     connector: Arc<dyn Connector>,
@@ -134,13 +138,18 @@ impl PeerTable {
 
     pub fn update_directory(&self, directory: &Arc<Directory>) {
         let mut state = self.state.write();
+        // A replayed address may be that of a moved replica's old machine, so `locate_replica` decides.
+        let is_replay = state.directory.is_some() && !state.is_directory_current;
         for replica in directory.list_replicas() {
-            let is_unchanged = |entry: &&mut Entry| {
-                entry.key == replica.key
-                    && ["", &entry.registered_address].contains(&&*replica.address)
-            };
-            if let Some(entry) = state.replicas.get_mut(&replica.id).filter(is_unchanged) {
+            let has_same_key = |entry: &&mut Entry| entry.key == replica.key;
+            if let Some(entry) = state.replicas.get_mut(&replica.id).filter(has_same_key) {
                 entry.source = KeySource::Ledger;
+                if !["", &entry.registered_address].contains(&&*replica.address) {
+                    entry.registered_address.clone_from(&replica.address);
+                    if !is_replay {
+                        entry.address = replica.address;
+                    }
+                }
             } else if !replica.address.is_empty() {
                 state.replicas.insert(replica.id, Entry::new(&replica, KeySource::Ledger));
             }
@@ -211,15 +220,28 @@ impl PeerTable {
     /// Changes to another address of each peer if a process that has rejoined answers there. The old
     /// machine of a moved replica may answer too, and consensus would take it for the replica.
     pub async fn locate_rejoined_peers(&self) {
-        let has_rejoined = |health: &PeerHealth| health.status.role != ReplicaRole::Rejoining;
         let searches =
             self.list_peers().into_iter().map(|id| self.locate_replica(id, has_rejoined));
         tokio::time::timeout(SEARCH_TIMEOUT, future::join_all(searches)).await.ok();
     }
 
+    /// Looks at the other addresses of each peer that did not answer the last poll as one that has rejoined.
+    /// A rejoining process is left only for one that has rejoined, or for the current directory's address.
+    pub async fn locate_missing_peers(&self) {
+        let (reports, is_current) = (self.list_health(), self.state.read().is_directory_current);
+        let searches = self.list_peers().into_iter().filter_map(|id| {
+            match reports.iter().find(|report| report.status.replica == id) {
+                Some(report) if has_rejoined(report) => None,
+                Some(_) if !is_current => Some(self.locate_replica(id, has_rejoined)),
+                _ => Some(self.locate_replica(id, |_| true)),
+            }
+        });
+        future::join_all(searches).await;
+    }
+
     /// Changes to another address of replica `id` if the replica answers there, with a health that
     /// `is_acceptable`. TLS pins its key.
-    pub async fn locate_replica(&self, id: ReplicaId, is_acceptable: fn(&PeerHealth) -> bool) {
+    async fn locate_replica(&self, id: ReplicaId, is_acceptable: fn(&PeerHealth) -> bool) {
         let probe = async |PeerEndpoint { address, key }| {
             let channel = self.connector.create_channel(&address, key);
             let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;

@@ -80,6 +80,26 @@ async fn peer_whose_snapshot_has_the_old_address_does_not_stop_the_moved_replica
     check_all_serve_in_first_epoch(&mut fixture).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn peer_that_replays_the_old_address_does_not_stop_the_moved_replica() {
+    let (mut fixture, [peer, _, moved]) =
+        (Fixture::start_network(RULES_VERSION, 3).await, REPLICAS);
+    fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    move_replica(&mut fixture, moved, 7401).await;
+    for group in 0..40 {
+        let ids = Vec::from_iter((0..2_000).map(|index| format!("{index:04}{group:046}")));
+        fixture.members[0].execute(&build_purchases(&ids)).await.unwrap();
+    }
+    let mut old_machines = copy_machines(&fixture.cluster);
+    move_replica(&mut fixture, moved, 7402).await;
+    old_machines.start_replica(moved);
+    fixture.cluster.replace_disk(peer, None);
+    // The entries between the two addresses then take several polls.
+    fixture.cluster.network.set_bandwidth(Some(1 << 20));
+    fixture.cluster.start_replica(peer);
+    check_all_serve_in_first_epoch(&mut fixture).await;
+}
+
 /// The copies find the ledger's address of replica 3 in their snapshot, or only once they have a leader.
 #[tokio::test(start_paused = true)]
 async fn restore_on_other_machines_does_not_change_the_running_network() {
