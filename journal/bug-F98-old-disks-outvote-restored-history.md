@@ -6,7 +6,7 @@ A model testing the first fix of F83 found it. Replica 3 had missed a restore, a
 
 **Cause.** That fix took a majority in an earlier epoch as proof of a later restore. Old disks give the same reports.
 
-**Fix.** Epoch 0 precedes every restore, so it is no evidence, and the best log is copied. Between two restores no report shows which came last, so the replicas wait for the operator, and choose neither.
+**Fix.** At first, epoch 0 counted as no evidence, which let in [the disk of a rehearsal](bug-F160-rehearsal-disk-replaces-history.md). No report shows which history is the real one, so the replicas wait for the operator, and choose neither.
 
 **Rejected.** Sending each log's list of epochs. It would spare that wait only if the old disks' epoch is an ancestor, and two restores of one backup stay ambiguous.
 

@@ -111,11 +111,15 @@ impl Report {
         self.last_log_id.map_or(0, |log_id| compute_epoch(log_id.ballot.term))
     }
 
-    /// Returns whether a voter of this log is in an epoch that another restore began, and a majority
-    /// may have been: those that are not in `epoch`, have lost their disks, or are `lost_replicas`.
+    fn is_intact_before(&self, epoch: u64) -> bool {
+        !self.has_lost_disk && compute_epoch(self.vote.term) < epoch
+    }
+
+    /// Returns whether a voter of this log is intact and in an epoch before `epoch`, and a majority may
+    /// have been: such voters, those that have lost their disks, and `lost_replicas`.
     ///
-    /// Either they are on old disks, or that restore came later, with an earlier clock. No report tells
-    /// which. `reports` must have been read after the log had reached `epoch`.
+    /// Either they are on old disks, or `epoch` is of a rehearsal or of an abandoned restore. No report
+    /// tells which. `reports` must have been read after some log had reached `epoch`.
     fn has_rival_epoch(
         &self,
         epoch: u64,
@@ -123,15 +127,11 @@ impl Report {
         lost_replicas: &BTreeSet<ReplicaId>,
     ) -> bool {
         let Some(voters) = self.voter_sets.first() else { return false };
-        // A lost disk counts as one from before every restore.
-        let get_epoch = |id| match reports.get(id) {
-            Some(report) if !report.has_lost_disk => Some(compute_epoch(report.vote.term)),
-            Some(_) => Some(0),
-            None => lost_replicas.contains(id).then_some(0),
-        };
-        let earlier_epochs: Vec<_> =
-            voters.iter().filter_map(get_epoch).filter(|it| *it < epoch).collect();
-        earlier_epochs.len() > voters.len() / 2 && earlier_epochs.iter().any(|it| *it > 0)
+        let is_earlier = |id| reports.get(id).is_some_and(|it| it.is_intact_before(epoch));
+        let is_lost =
+            |id| reports.get(id).map_or(lost_replicas.contains(id), |it| it.has_lost_disk);
+        voters.iter().any(is_earlier)
+            && voters.iter().filter(|id| is_earlier(id) || is_lost(id)).count() > voters.len() / 2
     }
 }
 
@@ -171,9 +171,9 @@ pub enum Blocker {
     )]
     Forked(ReplicaId),
     #[error(
-        "the log of replica {0} is from another restore than another voter's, so one of them missed a \
-         restore; move away the data directory of each replica that the last restore left out, or \
-         that is on an image from before it"
+        "the log of replica {0} is from a restore that other voters lack; if that was a rehearsal, or a \
+         later restore left that replica out, move its data directory away; otherwise the others have \
+         missed a restore, so move away each data directory from before it"
     )]
     RivalEpochs(ReplicaId),
 }
@@ -280,7 +280,13 @@ impl Rejoin {
                 None if id == own_id && self.floors.is_none() => report.get_log_epoch(),
                 None => continue,
             };
-            if report.has_rival_epoch(epoch, &reports, &self.config.lost_replicas) {
+            // The two histories may have other voters.
+            let earlier_reports = reports.values().filter(|it| it.is_intact_before(epoch));
+            let lost_replicas = &self.config.lost_replicas;
+            if earlier_reports
+                .chain([report])
+                .any(|it| it.has_rival_epoch(epoch, &reports, lost_replicas))
+            {
                 return Err(Blocker::RivalEpochs(id));
             }
         }

@@ -450,12 +450,45 @@ async fn abandoned_epoch_does_not_replace_the_only_remaining_copy_of_the_restore
         cluster.check_no_commit().await;
         assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("missed a restore"));
 
+        cluster.erase_disk(2).await;
         cluster.erase_disk(3).await;
         cluster.allow_lost_majority(3);
         cluster.start(3).await;
         restart_with_permission(&mut cluster, [1].into_iter().chain(damage.map(|_| 2))).await;
         cluster.write(1).await;
         cluster.check_convergence().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_of_a_rehearsed_restore_does_not_replace_the_history_of_an_intact_majority() {
+    for is_majority_running in [true, false] {
+        let mut cluster = Cluster::launch(3).await;
+        cluster.take_snapshot(1);
+        let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+        let mut rehearsal = Cluster::launch(3).await;
+        restore_replicas(&mut rehearsal, &backup, 3, 2_000_000_000_000).await;
+        cluster.write(3).await;
+        cluster.replace_disk(3, rehearsal.copy_disk(3)).await;
+        if is_majority_running {
+            // Without a commit, the polls precede the leader's floors.
+            cluster.wait_for_leader().await;
+            (1..=2).for_each(|id| cluster.get_consensus(id).set_sync_delay(Duration::from_secs(2)));
+        } else {
+            for id in 1..=2 {
+                cluster.cut_power(id).await;
+            }
+            cluster.start_all(1..=2).await;
+        }
+        cluster.start(3).await;
+        sleep_ms(10_000).await;
+        assert_eq!(cluster.get_consensus(3).node.rejoin.lock().get_floors(), None);
+        (1..=2).for_each(|id| cluster.get_consensus(id).set_sync_delay(Duration::ZERO));
+        cluster.erase_disk(3).await;
+        cluster.start(3).await;
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        assert_eq!(compute_epoch(cluster.get_status(1).term), 0);
     }
 }
 
@@ -474,7 +507,7 @@ async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
         cluster.replace_disk(2, image).await;
         cluster.start_all(1..=3).await;
         // Either old disk could be the only copy of the last restore's history.
-        for id in [3, 2].into_iter().filter(|_| has_earlier_restore) {
+        for id in [3, 2] {
             cluster.check_no_commit().await;
             cluster.erase_disk(id).await;
             cluster.allow_lost_majority(id);
