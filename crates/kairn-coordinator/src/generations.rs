@@ -29,6 +29,16 @@ pub fn get_epoch(vector: &GenerationVector) -> u64 {
     vector.get(&EPOCH_KEY).map_or(0, |entry| entry.number)
 }
 
+fn raise_generations<'a>(
+    vector: &mut GenerationVector,
+    entries: impl IntoIterator<Item = (&'a ReplicaId, &'a Generation)>,
+) {
+    for (&id, &generation) in entries {
+        let known = vector.entry(id).or_insert(generation);
+        *known = generation.max(*known);
+    }
+}
+
 /// A newer process of this replica has started, and this one must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superseded;
@@ -40,6 +50,11 @@ pub struct Generations {
     vector: GenerationVector,
     /// Floors hold only for the generation under which they were requested.
     has_floors: bool,
+    /// What the messages of later epochs said before the floors. Such an epoch may be a rehearsal's or an
+    /// abandoned one, so its vector is neither stored nor passed on until the own vote is in it.
+    later_vectors: BTreeMap<u64, GenerationVector>,
+    /// What each sender said of itself before the floors. It holds in any epoch.
+    sender_generations: GenerationVector,
 }
 
 impl Generations {
@@ -53,7 +68,13 @@ impl Generations {
     ) -> Self {
         let number = stored.get(&own_id).map_or(0, |it| it.number.saturating_add(1)).max(time_ms);
         stored.insert(own_id, Generation { number, incarnation });
-        Self { own_id, vector: stored, has_floors: false }
+        Self {
+            own_id,
+            vector: stored,
+            has_floors: false,
+            later_vectors: BTreeMap::new(),
+            sender_generations: GenerationVector::new(),
+        }
     }
 
     pub fn get_vector(&self) -> &GenerationVector {
@@ -75,11 +96,14 @@ impl Generations {
         is_current
     }
 
-    /// Forgets the other replicas' generations if `epoch` is later than the vector's. A restore erases
-    /// the record of them on most replicas, so their successors may have lower ones.
+    /// Takes the epoch of the own vote. If it is later than the vector's, only the generations that hold in
+    /// it remain. A restore erases the record of the others on most replicas, so successors may have lower ones.
     pub fn enter_epoch(&mut self, epoch: u64) {
         if epoch > get_epoch(&self.vector) {
-            self.vector.retain(|id, _| *id == self.own_id);
+            let own = self.get_own();
+            self.vector = self.later_vectors.remove(&epoch).unwrap_or_default();
+            raise_generations(&mut self.vector, &std::mem::take(&mut self.sender_generations));
+            self.vector.insert(self.own_id, own);
             self.vector.insert(EPOCH_KEY, Generation { number: epoch, incarnation: 0 });
         }
     }
@@ -88,7 +112,10 @@ impl Generations {
     /// generation counts. A process without floors moves above any rival.
     pub fn merge(&mut self, sender: ReplicaId, other: &GenerationVector) -> Result<(), Superseded> {
         if !self.has_floors {
-            self.enter_epoch(get_epoch(other));
+            raise_generations(&mut self.sender_generations, other.get_key_value(&sender));
+            if get_epoch(other) > self.get_epoch() {
+                raise_generations(self.later_vectors.entry(get_epoch(other)).or_default(), other);
+            }
         }
         let (own, is_same_epoch) = (self.get_own(), get_epoch(other) == get_epoch(&self.vector));
         let rival = other.get(&self.own_id).filter(|generation| **generation > own);
@@ -96,10 +123,8 @@ impl Generations {
         if rival.is_some() && self.has_floors {
             return Err(Superseded);
         }
-        for (&id, &generation) in other.iter().filter(|(id, _)| is_same_epoch || **id == sender) {
-            let known = self.vector.entry(id).or_insert(generation);
-            *known = generation.max(*known);
-        }
+        let entries = other.iter().filter(|(id, _)| is_same_epoch || **id == sender);
+        raise_generations(&mut self.vector, entries);
         if let Some(rival) = rival {
             let number = rival.number.saturating_add(1);
             self.vector.insert(self.own_id, Generation { number, ..own });
@@ -110,6 +135,32 @@ impl Generations {
     /// Returns whether the message with `vector` is from the newest known process of `sender`.
     /// Release 0.5.0 sends no vector.
     pub fn is_current(&self, sender: ReplicaId, vector: &GenerationVector) -> bool {
-        vector.get(&sender).is_none_or(|generation| Some(generation) >= self.vector.get(&sender))
+        let later_vector = self.later_vectors.get(&get_epoch(vector)).filter(|_| !self.has_floors);
+        let known = later_vector.unwrap_or(&self.vector).get(&sender);
+        vector.get(&sender).is_none_or(|generation| Some(generation) >= known)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_epoch_is_passed_on_only_after_the_own_vote_and_fences_from_then_on() {
+        let [own_id, sender, third] = [1, 2, 3].map(ReplicaId);
+        let start_process = |id, time_ms| {
+            let mut generations = Generations::new(id, [].into(), time_ms, 0);
+            generations.enter_epoch(7);
+            generations
+        };
+        let (mut peer, older_process) = (start_process(sender, 1), start_process(third, 1));
+        peer.merge(third, start_process(third, 2).get_vector()).unwrap();
+        let mut own = Generations::new(own_id, [].into(), 1, 0);
+        own.merge(sender, peer.get_vector()).unwrap();
+        assert_eq!(Vec::from_iter(own.get_vector().keys().copied()), [own_id, sender]);
+        assert!(!own.is_current(third, older_process.get_vector()));
+        own.accept_floors(own.get_own());
+        own.enter_epoch(7);
+        assert!(!own.is_current(third, older_process.get_vector()));
     }
 }

@@ -492,6 +492,26 @@ async fn disk_of_a_rehearsed_restore_does_not_replace_the_history_of_an_intact_m
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn generations_on_the_disk_of_a_rehearsal_keep_no_replica_from_rejoining() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.take_snapshot(1);
+    let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+    let mut rehearsal = Cluster::launch(3).await;
+    restore_replicas(&mut rehearsal, &backup, 3, 2_000_000_000_000).await;
+    cluster.replace_disk(3, rehearsal.copy_disk(3)).await;
+    for id in [3, 1] {
+        cluster.kill(id).await;
+        cluster.start(id).await;
+        sleep_ms(3_000).await;
+    }
+    cluster.kill(1).await;
+    cluster.erase_disk(3).await;
+    cluster.start_all([1, 3]).await;
+    cluster.write(1).await;
+    cluster.check_convergence().await;
+}
+
 /// Replica 3 has missed the last restore, and replica 2 returns on an image from before it.
 #[tokio::test(start_paused = true)]
 async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
