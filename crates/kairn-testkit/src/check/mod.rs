@@ -88,6 +88,8 @@ impl<'a> Checker<'a> {
         let (histories, verdicts): (Vec<MemberHistory>, Vec<_>) = replays.into_values().unzip();
         verdict.merge_all(verdicts.into_par_iter());
         let batch_count = histories.iter().map(|history| history.batches.len()).min();
+        let last_batch = BatchId(batch_count.unwrap_or(0) as u64);
+        replay::check_recovery_submissions(&histories, last_batch, verdict);
         let reports = network_events.iter().filter_map(|(_, event)| match event {
             Event::BatchSettled(report) => Some(BatchReport::clone(report)),
             _ => None,

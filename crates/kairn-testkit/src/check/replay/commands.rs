@@ -184,8 +184,12 @@ impl Replay {
                     .or_default()
                     .push((self.last_position, rejection));
             }
+            let is_recovering = self.is_recovering || self.awaits_resumption;
             match ack {
                 TradeAck::Accepted(number) => {
+                    if is_recovering || self.postponed_ids.contains(&id_hash) {
+                        self.history.recovery_submissions.insert(number);
+                    }
                     let trade = row.terms.to_trade(self.member, number);
                     self.add_trade(
                         id_hash,
@@ -216,6 +220,13 @@ impl Replay {
                         !must_hold,
                         "a conflict did not hold {trade_id}"
                     );
+                }
+                TradeAck::Rejected(
+                    TradeRejection::NoAgreement
+                    | TradeRejection::AgreementLimitExceeded
+                    | TradeRejection::MemberSuspended,
+                ) if is_recovering => {
+                    self.postponed_ids.insert(id_hash);
                 }
                 TradeAck::Rejected(_) => {}
             }
@@ -250,6 +261,7 @@ impl Replay {
             // Every batch authorisation of a workload is automatic.
             Command::ReportFundingEnabled { is_enabled } if self.has_rules_4() => {
                 self.is_funding_stopped = !is_enabled;
+                self.awaits_resumption &= !is_enabled;
                 for batch in self.open_batches.values_mut().filter(|_| !is_enabled) {
                     batch.authorisation = None;
                 }

@@ -67,6 +67,10 @@ pub struct MemberHistory {
     pub rejections: FxHashMap<u64, Vec<(LogPosition, TradeRejection)>>,
     /// The last batch in which each of the member's trades rolled, if it did.
     pub last_rolls: FxHashMap<TradeNumber, BatchId>,
+    /// The member's submissions that need a match because of its own recovery from a loss of data.
+    pub recovery_submissions: FxHashSet<TradeNumber>,
+    /// The trades that it received under trust after such a loss, and whether each was unmatched anyway.
+    pub trusted_receipts: FxHashMap<TradeNumber, bool>,
 
     /// The batch whose `Freeze` made rules 4 active, or batch 0 if the genesis has them.
     pub first_rules_4_batch: Option<BatchId>,
@@ -128,6 +132,10 @@ struct Replay {
     is_funding_stopped: bool,
     /// Set from a `PermissionsReset` until settlement resumes.
     is_recovering: bool,
+    /// Set from a `PermissionsReset` until the member turns funding on.
+    awaits_resumption: bool,
+    /// The hashes of the ids that got a temporary rejection while either flag was set.
+    postponed_ids: FxHashSet<u64>,
     /// The log index of the last `PermissionsReset`.
     reset_index: LogIndex,
     suspended_members: FxHashSet<MemberId>,
@@ -186,6 +194,25 @@ pub fn replay_stream(
     Ok((replay.history, replay.verdict))
 }
 
+/// Checks that, in the batches through `last_batch`, a trade under trust is unmatched exactly if its
+/// submitter's recovery requires that.
+pub fn check_recovery_submissions(
+    histories: &[MemberHistory],
+    last_batch: BatchId,
+    verdict: &mut Verdict,
+) {
+    let required = FxHashSet::from_iter(histories.iter().flat_map(|it| &it.recovery_submissions));
+    for (number, is_unmatched) in histories.iter().flat_map(|it| &it.trusted_receipts) {
+        let is_valid = number.batch_id() > last_batch || *is_unmatched == required.contains(number);
+        check!(
+            verdict,
+            Authorisation,
+            is_valid,
+            "trade {number} has is_unmatched {is_unmatched} after a restore"
+        );
+    }
+}
+
 impl Replay {
     fn apply_event(
         &mut self,
@@ -198,6 +225,9 @@ impl Replay {
                 check!(self.verdict, Authorisation, mode.is_some(), "{trade_id} has no agreement");
                 let trade = terms.to_trade(self.member, number);
                 let is_unmatched = self.is_recovering || mode == Some(AgreementMode::Matched);
+                if !is_unmatched && self.reset_index > 0 {
+                    self.history.trusted_receipts.insert(number, false);
+                }
                 self.add_trade(hash_trade_id(trade_date, &trade_id), trade, None, is_unmatched);
             }
             Event::CommandRecorded(recorded) => self.apply_command(*recorded)?,
@@ -220,8 +250,14 @@ impl Replay {
                     if let Some(pending) = self.pending.get_mut(&number) {
                         let is_own = pending.accepted_index.is_some();
                         pending.is_unmatched[COUNTERPARTY] = is_own && !is_matched;
-                        pending.is_unmatched[OWN] |=
-                            !is_matched && self.required_matches.contains(&number);
+                        let is_required = self.required_matches.contains(&number);
+                        pending.is_unmatched[OWN] |= !is_matched && is_required;
+                        // Only the submitter's stream has the cause; see `check_recovery_submissions`.
+                        if let Some(is_unmatched) = self.history.trusted_receipts.get_mut(&number)
+                            && !(is_matched || is_required)
+                        {
+                            (*is_unmatched, pending.is_unmatched[OWN]) = (true, true);
+                        }
                     }
                 }
             }
@@ -230,7 +266,7 @@ impl Replay {
             }
             Event::PermissionsReset => {
                 (self.is_recovering, self.is_funding_stopped) = (true, true);
-                self.reset_index = self.last_position.0;
+                (self.awaits_resumption, self.reset_index) = (true, self.last_position.0);
                 self.agreements.values_mut().flatten().for_each(|it| *it = AgreementMode::Matched);
                 self.account.revoke_standing_caps();
                 self.open_batches.values_mut().for_each(|batch| batch.authorisation = None);
