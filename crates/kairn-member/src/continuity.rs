@@ -5,13 +5,14 @@ use std::time::Duration;
 use kairn_client::{Client, ClientError};
 use kairn_protocol::{
     BatchId, Certificate, HistoryEpoch, HistoryEpochId, Identity, LogIndex, NetworkView, NodeEpoch,
-    RULES_4, is_in_history,
+    RULES_4, RecordedCommand, is_in_history,
 };
 
 use crate::{
     MemberError, Rollback,
     context::{Context, Progress},
     disk::ValueFile,
+    early_rules::has_confirmed_command,
     signers::SignerHistory,
 };
 
@@ -76,23 +77,48 @@ pub(crate) fn check_epoch(
     is_in_history(epochs, epoch, held).then_some(()).ok_or(Rollback::Restored { epoch, held })
 }
 
-/// Records that the trades which the outbox takes from now on have the ids of `epoch`. It fails if
-/// it has unanswered trades of another one.
+/// Records that the trades which the outbox takes from now on have the ids of the last of `epochs`. It
+/// fails if it has unanswered trades of another one, or results that the restore may have lost.
 pub(crate) async fn store_outbox_epoch(
     context: &Context,
-    epoch: HistoryEpoch,
+    epochs: &[HistoryEpoch],
     has_unanswered_trades: bool,
 ) -> Result<(), MemberError> {
+    let epoch = epochs[epochs.len() - 1];
     let get_file = || ValueFile::new("history-epoch", b"KAIRNMHE");
     let stored = context.disk.run(move |disk| disk.read::<HistoryEpochId>(&get_file())).await?;
     if stored.unwrap_or_default() == epoch.id {
         return Ok(());
     }
     // Release 0.4.0 wrote no such file, in any epoch.
-    if has_unanswered_trades && (stored.is_some() || !has_read_epoch(context, epoch).await?) {
-        return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
+    if stored.is_some() || !has_read_epoch(context, epoch).await? {
+        if has_unanswered_trades {
+            return Err(Rollback::StaleDirectory(stored.unwrap_or_default()).into());
+        }
+        check_results_survived(context, epochs, stored.unwrap_or_default()).await?;
     }
     context.disk.run(move |disk| disk.write(&get_file(), &epoch.id)).await
+}
+
+/// [`check_identity`] finds a lost result of `previous_epoch` by the ledger's next sequence. This fails if
+/// a command since the restore has raised that above the result's.
+async fn check_results_survived(
+    context: &Context,
+    epochs: &[HistoryEpoch],
+    previous_epoch: HistoryEpochId,
+) -> Result<(), MemberError> {
+    let sequence = context.outbox.read(|outbox| outbox.applied_sequence());
+    if sequence == 0 {
+        return Ok(());
+    }
+    let later_epochs = epochs.iter().rev().take_while(|epoch| epoch.id != previous_epoch);
+    let fork_index = later_epochs.map(|epoch| epoch.first_index).min().unwrap_or_default();
+    let cursors = fork_index.saturating_sub(1)..context.identity.lock().log_index;
+    let is_later = |recorded: RecordedCommand| recorded.command.sequence >= sequence;
+    match has_confirmed_command(&context.client, context.member, cursors, is_later).await? {
+        true => Err(Rollback::UnverifiableResults(previous_epoch).into()),
+        false => Ok(()),
+    }
 }
 
 /// Returns whether the member holds the certificate of a batch that settled in `epoch`, the current one.

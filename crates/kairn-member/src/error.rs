@@ -69,6 +69,10 @@ pub enum Rollback {
         "a restore ended history epoch {0}, in which the node crashed before it had stored every answer"
     )]
     UnstoredAnswers(HistoryEpochId),
+    #[error(
+        "a restore ended history epoch {0}, and later commands hide whether the node's results of it survived"
+    )]
+    UnverifiableResults(HistoryEpochId),
     #[error("the member holds the certificate of batch {held}, but the last settled is {settled}")]
     SettledBatch { held: BatchId, settled: BatchId },
     #[error("the member holds a certificate that contradicts that of batch {0}")]

@@ -193,7 +193,7 @@ impl MemberNode {
             check_epoch(&epochs, epoch, progress.checkpoint_cursor)?;
         }
         check_last_run(&context).await?;
-        store_outbox_epoch(&context, epochs[epochs.len() - 1], has_unanswered_trades).await?;
+        store_outbox_epoch(&context, &epochs, has_unanswered_trades).await?;
         let backfill = Backfill::load(&context).await?;
         if early_stop.is_some() {
             // The API needs the names to queue a trade during an outage.

@@ -1,7 +1,7 @@
 //! What a node does by itself until rules 4 are active, and what it remembers of that time.
 //!
 //! Earlier rules have no idempotency keys and no matching. On a network that was created with rules 4,
-//! none of this module runs.
+//! only its reader of confirmed commands runs.
 
 mod holds;
 mod requests;
@@ -22,9 +22,25 @@ const REREAD_DELAY: Duration = Duration::from_millis(200);
 pub(crate) async fn read_confirmed_commands(
     client: &Client,
     member: MemberId,
-    mut cursors: Range<LogIndex>,
+    cursors: Range<LogIndex>,
 ) -> Result<Vec<RecordedCommand>, MemberError> {
     let mut commands = Vec::new();
+    let collect = |recorded: RecordedCommand| {
+        commands.extend((!recorded.command.is_trade_group()).then_some(recorded));
+        false
+    };
+    has_confirmed_command(client, member, cursors, collect).await?;
+    Ok(commands)
+}
+
+/// Returns whether `is_match` holds for any of the member's commands, including its trade groups, in
+/// `cursors` as in [`read_confirmed_commands`].
+pub(crate) async fn has_confirmed_command(
+    client: &Client,
+    member: MemberId,
+    mut cursors: Range<LogIndex>,
+    mut is_match: impl FnMut(RecordedCommand) -> bool,
+) -> Result<bool, MemberError> {
     while !cursors.is_empty() {
         let page = match read_confirmed_page(client, member, cursors.start, cursors.end).await {
             Err(error @ ClientError::Unavailable { .. }) => {
@@ -39,11 +55,11 @@ pub(crate) async fn read_confirmed_commands(
             let (_, event) = event.map_err(|error| MemberError::Unverifiable(error.into()))?;
             if let Event::CommandRecorded(recorded) = event
                 && recorded.command.signer == Principal::Member(member)
-                && !recorded.command.is_trade_group()
+                && is_match(*recorded)
             {
-                commands.push(*recorded);
+                return Ok(true);
             }
         }
     }
-    Ok(commands)
+    Ok(false)
 }

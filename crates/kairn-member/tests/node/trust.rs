@@ -361,6 +361,34 @@ async fn node_that_was_down_during_a_restore_stops_for_a_lost_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn later_sequence_does_not_hide_that_a_restore_lost_a_withdrawal() {
+    for is_replaced in [true, false] {
+        let mut fixture = start_with_one_batch().await;
+        let buyer = fixture.start_node(BUYER).await;
+        let backup = back_up_after_batch(&mut fixture, &buyer).await;
+        buyer.execute_command(create_withdrawal(1), Some("key")).await.unwrap();
+        let client = fixture.connect(&get_bic(BUYER));
+        let sequence = client.get_identity().await.unwrap().next_sequence;
+        buyer.shut_down().await;
+        restore_cluster(&mut fixture, backup);
+        if is_replaced {
+            fixture.start_buyer_on("new", &MemoryFileSystem::new(9)).await;
+        } else {
+            // This command was in flight during the restore.
+            let (command, epoch) = (create_withdrawal(2), Some(HistoryEpochId::default()));
+            let payload = SignedCommand::encode_payload_in_epoch(&command, None, epoch);
+            let (network_id, signer) = (client.network_id(), Principal::Member(BUYER));
+            let signed =
+                SignedCommand::sign_payload(network_id, signer, sequence, payload, client.key());
+            let outcome = await_bounded(client.submit_without_timeout(signed)).await.unwrap();
+            assert_eq!(outcome, Outcome::Rejected(Rejection::WrongHistoryEpoch));
+        }
+        let result = fixture.try_start_node(BUYER, UNLIMITED_FUNDING, None).await;
+        assert!(matches!(result, Err(MemberError::RolledBack(_))), "{is_replaced}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_notices_that_a_restore_lost_a_promotion_a_rejection_or_the_result_of_a_repeat() {
     let mut unnoticed = Vec::new();
     for case in ["promotion", "rejection", "repeat"] {
