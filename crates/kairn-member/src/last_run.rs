@@ -66,11 +66,12 @@ pub(crate) async fn has_run_ended(
     Ok(run.is_some_and(|it| it.has_ended && (it.history_epoch, it.node_epoch) == expected))
 }
 
-/// Returns whether the directory was last active at another path or on another machine.
+/// Returns whether the directory was last active at another path or on another machine. That counts
+/// as true if release 0.5.0, which recorded no location, was the last to use it.
 pub(crate) async fn has_location_changed(context: &Context) -> Result<bool, MemberError> {
     let compare = |disk: &Disk| {
         let run = disk.read::<LastRun>(&get_run_file())?;
-        Ok(run.is_some_and(|run| run.location != disk.compute_location_digest()))
+        Ok(run.is_none_or(|run| run.location != disk.compute_location_digest()))
     };
     context.disk.run(compare).await
 }

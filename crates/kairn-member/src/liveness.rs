@@ -51,17 +51,19 @@ pub(crate) fn record_probes(context: &Context, recorded: &[RecordedCommand]) {
     for RecordedCommand { command, .. } in recorded.iter().filter(|it| !it.command.is_trade_group())
     {
         if matches!(command.decode_payload(), Ok((it, None)) if it == EMPTY_COMMAND) {
-            context.role.probe_sequence.send_replace(command.sequence);
+            context.role.probe_sequences.send_modify(|sequences| sequences.push(command.sequence));
         }
     }
 }
 
 pub(crate) async fn answer_probes(context: &Context) -> Result<(), MemberError> {
-    let mut probes = context.role.probe_sequence.subscribe();
-    while probes.changed().await.is_ok() {
-        let (sequence, role) = (*probes.borrow_and_update(), context.role.get_state());
-        if role.has_rules_4() && NodeEpoch::from_sequence(sequence) == role.epoch {
-            context.send_policy_command(EMPTY_COMMAND, Some(get_reply_key(sequence))).await?;
+    let mut probes = context.role.probe_sequences.subscribe();
+    while probes.wait_for(|sequences| !sequences.is_empty()).await.is_ok() {
+        for sequence in context.role.probe_sequences.send_replace(Vec::new()) {
+            let role = context.role.get_state();
+            if role.has_rules_4() && NodeEpoch::from_sequence(sequence) == role.epoch {
+                context.send_policy_command(EMPTY_COMMAND, Some(get_reply_key(sequence))).await?;
+            }
         }
     }
     Ok(())

@@ -68,8 +68,8 @@ pub(crate) struct SharedRole {
     pub state: watch::Sender<RoleState>,
     /// Notified at each sign that the rules or the active epoch have changed.
     pub check_requested: Notify,
-    /// The sequence of the last probe in the stream; see [`crate::liveness`].
-    pub probe_sequence: watch::Sender<u64>,
+    /// The sequences of the probes in the stream that have no reply yet; see [`crate::liveness`].
+    pub probe_sequences: watch::Sender<Vec<u64>>,
 }
 
 impl SharedRole {

@@ -386,6 +386,41 @@ async fn standby_on_a_copy_of_a_promoted_directory_takes_over_only_if_the_origin
 }
 
 #[tokio::test(start_paused = true)]
+async fn active_node_answers_each_probe_of_one_page() {
+    let mut fixture = Fixture::start(10, create_parameters()).await;
+    let disk = MemoryFileSystem::new(9);
+    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
+    promoted.promote().await.unwrap();
+    wait_for_batches(&promoted, 1).await;
+    let (client, probe) = (fixture.connect(&get_bic(BUYER)), Command::Authorise(Vec::new()));
+    let next_sequence = client.get_identity().await.unwrap().next_sequence;
+    let sequences = [next_sequence + 32, next_sequence + 64];
+    fixture.cluster.network.set_host_isolated("standby", true);
+    for sequence in sequences {
+        client.execute_with_sequence(&probe, sequence).await.unwrap();
+    }
+    sleep(30 * BATCH_INTERVAL).await;
+    fixture.cluster.network.set_host_isolated("standby", false);
+    sleep(30 * BATCH_INTERVAL).await;
+    for sequence in sequences {
+        let key = RequestKey::new(format!("\0probe {sequence}").as_bytes(), &probe).key;
+        assert!(client.get_request(key).await.unwrap().is_some(), "no reply to {sequence}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_on_a_copy_from_release_0_5_0_does_not_take_over() {
+    let mut fixture = Fixture::start(10, create_parameters()).await;
+    let disk = MemoryFileSystem::new(9);
+    let promoted = start_standby(&mut fixture, &disk, UNLIMITED_FUNDING).await;
+    promoted.promote().await.unwrap();
+    let copy_disk = copy_to_other_machine(&disk);
+    copy_disk.remove_file("/member/last-run".as_ref()).unwrap();
+    let copy = start_standby(&mut fixture, &copy_disk, UNLIMITED_FUNDING).await;
+    assert_eq!(copy.role(), NodeRole::Standby);
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue K23")]
 async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over() {
     let mut fixture = Fixture::start(10, create_parameters()).await;
