@@ -61,6 +61,7 @@ pub(crate) struct Preference {
     pub is_banned: bool,
     /// The oldest recent failure goes first, so that every server is tried in turn.
     failure_time: Option<Instant>,
+    is_leader_unreachable: bool,
     /// Members on the leader would slow every other member.
     pub is_busy: bool,
     pub is_lagging: bool,
@@ -104,6 +105,7 @@ struct ServerState {
     channel: Option<(Channel, Instant)>,
     /// Expires, because only an open `Submit` stream reports a change of role.
     busy_until: Option<Instant>,
+    leader_unreachable_until: Option<Instant>,
     banned_until: Option<Instant>,
     overloaded_until: Option<Instant>,
     /// Until when [`Preference::distance`] has this value.
@@ -170,6 +172,11 @@ impl Server {
         self.state.lock().busy_until = is_busy.then(|| Instant::now() + OBSERVATION_LIFETIME);
     }
 
+    pub fn set_leader_unreachable(&self, is_unreachable: bool) {
+        self.state.lock().leader_unreachable_until =
+            is_unreachable.then(|| Instant::now() + OBSERVATION_LIFETIME);
+    }
+
     pub fn record_overload(&self) {
         self.state.lock().overloaded_until = Some(Instant::now() + PLACEMENT_LIFETIME);
     }
@@ -217,6 +224,7 @@ impl Server {
                 .as_ref()
                 .map(|it| it.time)
                 .filter(|it| now < *it + lifetime),
+            is_leader_unreachable: is_current(state.leader_unreachable_until),
             is_busy: is_current(state.busy_until),
             is_lagging: is_current(state.lag.map(|(end, _)| end)),
             is_replica,

@@ -131,6 +131,7 @@ impl SubmitStream {
         }
         self.is_busy = response.is_busy;
         self.server.set_busy(response.is_busy);
+        self.server.set_leader_unreachable(response.is_leader_unreachable);
         (self.silent_ticks, self.waiting_ticks) = (0, 0);
         self.is_reply_late = false;
         Poll::Ready(Ok(response))

@@ -137,3 +137,20 @@ async fn leaves_a_busy_follower_for_one_that_failed_lately() {
     time_submission(&client, 2).await;
     assert!(others.contains(&fixture.get_last_receiver()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn prefers_the_leader_to_a_follower_that_cannot_reach_it() {
+    let (leader, mut fixture) = (find_standby().await, Fixture::start().await);
+    fixture.state.lock().leader = Some(leader);
+    fixture.state.lock().reports_unreachable_leader = true;
+    let (client, active) = connect_client(&fixture).await;
+    let others = list_replica_ids().filter(|id| ![leader, active].contains(id));
+    others.for_each(|id| fixture.kill_replica(id));
+    fixture.state.lock().busy_replicas = [active].into();
+    sleep_ms(5_000).await;
+    for sequence in 2..40 {
+        time_submission(&client, sequence).await;
+        assert_eq!(fixture.get_last_receiver(), leader);
+        sleep_ms(1_000).await;
+    }
+}

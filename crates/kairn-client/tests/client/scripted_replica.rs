@@ -18,6 +18,8 @@ pub struct SharedState {
     pub leader: Option<ReplicaId>,
     /// Followers that report themselves as busy.
     pub busy_replicas: BTreeSet<ReplicaId>,
+    /// Whether `busy_replicas` say why they are busy.
+    pub reports_unreachable_leader: bool,
     /// Replicas that fail every call with this code.
     pub failures: BTreeMap<ReplicaId, Code>,
     /// These replicas cannot decode any query.
@@ -143,6 +145,8 @@ impl Settlement for ScriptedReplica {
                     topology_hash: 0,
                     tick_delay_us: 0,
                     tick_period_us: 0,
+                    is_leader_unreachable: state.reports_unreachable_leader
+                        && state.busy_replicas.contains(&replica.id),
                     is_busy: state.leader == Some(replica.id)
                         || state.busy_replicas.contains(&replica.id),
                 }

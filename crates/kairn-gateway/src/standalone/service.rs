@@ -124,6 +124,7 @@ impl Submitter for MemberCall {
             topology_hash: directory.topology_hash,
             tick_delay_us: tick.delay_us,
             tick_period_us: tick.period_us,
+            is_leader_unreachable: false,
         }
     }
 }

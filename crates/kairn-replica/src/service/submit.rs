@@ -38,9 +38,12 @@ impl Submitter for Access {
     }
 
     fn create_heartbeat(&self) -> SubmitResponse {
+        let is_leader = self.node.consensus.watch_status().borrow().role == Role::Leader;
+        let is_leader_unreachable =
+            !is_leader && self.node.relay.is_leader_unreachable.load(Ordering::Relaxed);
         SubmitResponse {
-            is_busy: self.node.consensus.watch_status().borrow().role == Role::Leader
-                || self.node.relay.is_leader_unreachable.load(Ordering::Relaxed),
+            is_busy: is_leader || is_leader_unreachable,
+            is_leader_unreachable,
             topology_hash: self.node.relay.topology_hash.load(Ordering::Relaxed),
             ..SubmitResponse::default()
         }
