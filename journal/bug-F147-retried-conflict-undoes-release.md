@@ -18,7 +18,7 @@ so the retry gets its answer and holds nothing. A first token of another process
 
 **Cost.** One more request to the node for each submission request.
 
-**Limit.** The releases are in the node's memory. If a node restarts after the release, and before the retry of a call that began earlier, the row holds the trade again.
+**Limit.** The releases are in the node's memory. If a node restarts after the release, and before the retry of a call that began earlier, the row holds the trade again. See [F130](bug-F130-failback-holds-released-trade.md).
 
 **Test.** `test_retry_of_a_conflicting_submission_undoes_no_release`, for Python and the command line.
 `tests/known_issues/test_retry_across_restart.py` shows the limit, and is expected to fail.

@@ -14,7 +14,6 @@ use crate::{
     context::{Context, Progress},
     continuity::{find_current_index, find_signer_change},
     liveness::record_probes,
-    outbox::{Release, list_releases},
     rebuild::Rebuilder,
 };
 
@@ -65,7 +64,7 @@ pub(crate) async fn consume_events(
         };
         let (replica, page_bytes, start_time) = (page.replica, page.frames.len(), Instant::now());
         stream_bytes += page_bytes as u64;
-        let AppliedPage { result, update, releases, progress, checkpoint, last_call } =
+        let AppliedPage { result, update, progress, checkpoint, last_call } =
             apply_page(context, page).await;
         let BooksUpdate { recorded, statements, days, has_funding_changed, has_epoch_changed } =
             update;
@@ -74,9 +73,7 @@ pub(crate) async fn consume_events(
         let is_timed =
             page_bytes >= TIMED_PAGE_BYTES && !has_funding_changed && statements.is_empty();
         let booking_time = is_timed.then(|| start_time.elapsed());
-        context
-            .outbox
-            .update(|outbox| outbox.handle_stream(&recorded, &releases, cursor, booking_time));
+        context.outbox.update(|outbox| outbox.handle_stream(&recorded, cursor, booking_time));
         let previous_batch = context.progress.send_replace(progress).settled_batch;
         assert!(
             previous_batch <= settled_batch,
@@ -143,7 +140,6 @@ struct AppliedPage {
     /// After an error the books are already rewound, so no other task sees a partly applied page.
     result: Result<(), BooksError>,
     update: BooksUpdate,
-    releases: Vec<Release>,
     progress: Progress,
     /// Present if the page settled a batch.
     checkpoint: Option<Checkpoint>,
@@ -161,7 +157,6 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let result = books
             .apply_page(&page.frames, page.through_index, observer.as_deref(), &mut update)
             .and_then(|()| check_statements_complete(&books, &identity));
-        let releases = list_releases(&books, &update.recorded);
         let mut current_index = previous.current_index;
         if result.is_err() {
             books.rewind();
@@ -174,7 +169,7 @@ async fn apply_page(context: &Arc<Context>, page: EventPage) -> AppliedPage {
         let last_call =
             (books.list_calls().last().map(|it| (it.call.batch_id, it.call.close_time_ms)))
                 .or(settled.map(|it| (it.batch_id, it.close_time_ms)));
-        AppliedPage { result, update, releases, progress, checkpoint, last_call }
+        AppliedPage { result, update, progress, checkpoint, last_call }
     };
     if is_quick { apply() } else { context.disk.environment.run_blocking(apply).await }
 }

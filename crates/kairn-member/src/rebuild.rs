@@ -17,7 +17,6 @@ use crate::{
     books::BooksUpdate,
     context::{Context, Progress},
     continuity::{check_continuity, find_current_index},
-    outbox::list_releases,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -94,8 +93,7 @@ impl<'a> Rebuilder<'a> {
             };
             books = advanced;
             // The outbox must not take the books for current until they are replaced.
-            let releases = list_releases(&books, &recorded);
-            context.outbox.update(|outbox| outbox.handle_stream(&recorded, &releases, 0, None));
+            context.outbox.update(|outbox| outbox.handle_stream(&recorded, 0, None));
         }
         books.rewind();
         Ok((books.checkpoint().settled_digest == target.settled_digest).then_some(books))

@@ -337,10 +337,15 @@ impl RequestOrder {
         trades.into_iter().for_each(|trade| table.record_change(trade, 1, position));
     }
 
-    /// Like [`Self::add_submission_barriers`], and also makes [`Self::is_released_since`] true.
-    pub fn add_release_barriers(&self, trades: impl Iterator<Item = TradeSubject> + Clone) {
+    /// Like [`Self::add_submission_barriers`], and also records for [`Self::is_released_since`] that
+    /// their release began at `position`.
+    pub fn add_release_barriers(
+        &self,
+        trades: impl Iterator<Item = TradeSubject> + Clone,
+        position: Position,
+    ) {
         // A token that passes the barriers finds the releases, because it must wait for this lock.
-        let (mut table, position) = (self.releases.lock(), self.take_position());
+        let mut table = self.releases.lock();
         trades.clone().for_each(|trade| table.record_change(trade, 1, position));
         self.add_submission_barriers(trades);
     }

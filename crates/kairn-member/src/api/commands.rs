@@ -145,7 +145,7 @@ async fn execute_once(
     };
     let (command, changes) = match withdraw_queued_trade(state, node, start, request).await? {
         Some(command) => (command, Vec::new()),
-        None => resolve_command(state, node, request.clone()).await?,
+        None => resolve_command(state, node, start, request.clone()).await?,
     };
     if let Command::Withdraw(withdrawal) = command
         && is_recovering(state, node).await?
@@ -187,6 +187,7 @@ async fn withdraw_queued_trade(
 async fn resolve_command(
     state: &ApiState,
     node: &MemberNode,
+    start: RequestStart,
     request: CommandRequest,
 ) -> Result<(Command, Vec<Change>), ApiError> {
     let find_asset = |name: String| async {
@@ -236,16 +237,34 @@ async fn resolve_command(
             })
         }
         CommandRequest::Hold { trade_id, trade_date } => {
-            return resolve_instruction(state, node, Instruction::Hold, &trade_id, trade_date)
-                .await;
+            return resolve_instruction(
+                state,
+                node,
+                (Instruction::Hold, start),
+                &trade_id,
+                trade_date,
+            )
+            .await;
         }
         CommandRequest::Release { trade_id, trade_date } => {
-            return resolve_instruction(state, node, Instruction::Release, &trade_id, trade_date)
-                .await;
+            return resolve_instruction(
+                state,
+                node,
+                (Instruction::Release, start),
+                &trade_id,
+                trade_date,
+            )
+            .await;
         }
         CommandRequest::Cancel { trade_id, trade_date } => {
-            return resolve_instruction(state, node, Instruction::Cancel, &trade_id, trade_date)
-                .await;
+            return resolve_instruction(
+                state,
+                node,
+                (Instruction::Cancel, start),
+                &trade_id,
+                trade_date,
+            )
+            .await;
         }
         CommandRequest::SetAgreements { agreements } => {
             Command::SetAgreements(resolve_agreements(state, node, agreements).await?)
@@ -258,7 +277,7 @@ async fn resolve_command(
 async fn resolve_instruction(
     state: &ApiState,
     node: &MemberNode,
-    instruction: Instruction,
+    (instruction, start): (Instruction, RequestStart),
     trade_id: &str,
     trade_date: Option<String>,
 ) -> Result<(Command, Vec<Change>), ApiError> {
@@ -269,7 +288,7 @@ async fn resolve_instruction(
         Instruction::Hold => Command::Hold { trade },
         Instruction::Cancel => Command::Cancel { trade },
         Instruction::Release => {
-            if !wait_for_queued_conflicts(node, &[(trade, subject)]).await.is_empty() {
+            if !wait_for_queued_conflicts(node, &[(trade, subject)], start).await?.is_empty() {
                 return Err(ApiError::unavailable(CONFLICT_QUEUED));
             }
             Command::Release { trade }

@@ -135,7 +135,7 @@ async fn send_instructions(
     let mut targets = node.read_books(add_subjects).await;
     if instruction == Instruction::Release {
         let trades = Vec::from_iter(targets.iter().flatten().copied());
-        let blocked = wait_for_queued_conflicts(node, &trades).await;
+        let blocked = wait_for_queued_conflicts(node, &trades, start).await?;
         let is_blocked = |target: &&mut Target| target.is_ok_and(|it| blocked.contains(&it.1));
         targets.iter_mut().filter(is_blocked).for_each(|target| *target = Err(CONFLICT_QUEUED));
     }

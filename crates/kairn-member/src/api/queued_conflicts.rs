@@ -9,7 +9,11 @@ use kairn_protocol::TradeNumber;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
-use crate::{BookedTrade, Books, MemberNode, NewTrade, outbox::RowId, request_order::TradeSubject};
+use crate::{
+    BookedTrade, Books, MemberError, MemberNode, NewTrade,
+    outbox::RowId,
+    request_order::{RequestStart, TradeSubject},
+};
 
 pub(super) const CONFLICT_QUEUED: &str =
     "an earlier submission that may hold the trade is still queued; repeat the release later";
@@ -20,14 +24,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) async fn wait_for_queued_conflicts(
     node: &MemberNode,
     trades: &[(TradeNumber, TradeSubject)],
-) -> FxHashSet<TradeSubject> {
+    start: RequestStart,
+) -> Result<FxHashSet<TradeSubject>, MemberError> {
     let (context, deadline) = (node.context(), Instant::now() + ANSWER_TIMEOUT);
     let subjects: FxHashSet<_> = trades.iter().map(|(_, subject)| *subject).collect();
+    let position = context.order.get_position(&start, node.node_epoch())?;
     // A submission that is still in transit is refused from here on.
-    context.outbox.read(|_| context.order.add_release_barriers(subjects.iter().copied()));
+    context.outbox.read(|_| context.order.add_release_barriers(subjects.iter().copied(), position));
     let mut blocked = context.outbox.list_possible_conflicts(&subjects, &FxHashSet::default());
     if blocked.is_empty() {
-        return blocked;
+        return Ok(blocked);
     }
     let numbers: Vec<_> =
         trades.iter().filter(|it| blocked.contains(&it.1)).map(|it| it.0).collect();
@@ -47,7 +53,7 @@ pub(super) async fn wait_for_queued_conflicts(
     loop {
         blocked = context.outbox.list_possible_conflicts(&blocked, &matching);
         if blocked.is_empty() || Instant::now() >= deadline {
-            return blocked;
+            return Ok(blocked);
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -4,38 +4,15 @@
 //! accepted after the back office was told of its rejection.
 
 use kairn_protocol::{
-    Command, Instruction, MemberId, NodeEpoch, Outcome, Receipt, RecordedCommand, Side,
-    SignedCommand, TradeAck, TradeDate, TradeGroup, TradeRejection,
+    Command, MemberId, NodeEpoch, Outcome, Receipt, Side, SignedCommand, TradeAck, TradeDate,
+    TradeGroup, TradeRejection,
 };
 use rustc_hash::FxHashMap;
 
 use super::{NewTrade, queue::unpack_trades};
-use crate::{Books, request_order::TradeSubject};
 
 /// One of the member's own trades in 16 bytes, with 80 bits of a hash for its id and other terms.
 type RowKey = (u64, u16, TradeDate, MemberId, Side);
-
-/// A released trade, and the epoch of the node that released it.
-pub(crate) type Release = (TradeSubject, NodeEpoch);
-
-/// Returns the releases among `recorded` of the trades that are still pending in `books`.
-pub(crate) fn list_releases(books: &Books, recorded: &[RecordedCommand]) -> Vec<Release> {
-    let mut releases = Vec::new();
-    for RecordedCommand { command, outcome, .. } in recorded {
-        if command.is_trade_group() || !matches!(outcome, Outcome::Applied(_)) {
-            continue;
-        }
-        let numbers = match command.decode_command() {
-            Ok(Command::Release { trade }) => vec![trade],
-            Ok(Command::Instruct { instruction: Instruction::Release, trades }) => trades,
-            _ => continue,
-        };
-        let epoch = NodeEpoch::from_sequence(command.sequence);
-        let trades = numbers.into_iter().filter_map(|it| Some(books.find_pending(it)?.trade));
-        releases.extend(trades.map(|it| (TradeSubject::new(it.trade_date, &it.trade_id), epoch)));
-    }
-    releases
-}
 
 /// The highest sequences under which the stream records a tracked trade, or 0.
 #[derive(Default)]
@@ -49,8 +26,6 @@ struct AnswerSequences {
 pub(super) struct AnswerTracker {
     sequences: FxHashMap<RowKey, AnswerSequences>,
     pub has_new_answers: bool,
-    /// The node epoch of the last release of each trade, until the rows of that trade have lost their flag.
-    pub releases: FxHashMap<TradeSubject, NodeEpoch>,
 }
 
 impl AnswerTracker {
@@ -87,12 +62,6 @@ impl AnswerTracker {
                 }
                 self.has_new_answers = true;
             }
-        }
-    }
-
-    pub fn note_releases(&mut self, releases: &[Release]) {
-        if !self.sequences.is_empty() {
-            self.releases.extend(releases.iter().copied());
         }
     }
 

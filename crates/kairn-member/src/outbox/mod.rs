@@ -34,7 +34,6 @@ mod variants;
 mod window;
 
 pub(crate) use ahead::withdraw_rows;
-pub(crate) use answers::{Release, list_releases};
 pub(crate) use command::{CommandRequest, Precondition, Signer};
 pub(crate) use handle::Outbox;
 pub use handle::{Delay, OutboxStatus};

@@ -16,7 +16,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{
     CommandRequest, RowId, Signer,
     acknowledged::{AcknowledgedGroups, get_accepted_batch},
-    answers::{AnswerTracker, Release},
+    answers::AnswerTracker,
     command::{Attempt, CommandReply, Effect, OpenCommand, Precondition, Route},
     lanes::{Lane, PendingFence},
     queue::{Chunk, TradeQueue, unpack_trades},
@@ -331,7 +331,6 @@ impl OutboxState {
     pub fn handle_stream(
         &mut self,
         recorded: &[RecordedCommand],
-        releases: &[Release],
         cursor: LogIndex,
         booking_time: Option<Duration>,
     ) {
@@ -339,7 +338,6 @@ impl OutboxState {
         if let Some(elapsed) = booking_time.filter(|_| booked_count > 0) {
             self.windows.record_booking(booked_count, elapsed);
         }
-        self.answers.note_releases(releases);
         self.cursor = cursor;
         self.sign_rejected_again();
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use kairn_protocol::{BatchId, NodeEpoch, Signature, TradeGroup};
+use kairn_protocol::{BatchId, Signature, TradeGroup};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -187,42 +187,6 @@ impl OutboxState {
             });
             self.answers = answers;
         }
-        self.clear_flags_of_released_trades();
-    }
-
-    /// Keeps the inherited rows from holding a trade that a later node has released. Such a row moves to
-    /// the end of the queue, which changes no answer, because the ledger already has its id.
-    fn clear_flags_of_released_trades(&mut self) {
-        // The rows of a node whose role is outdated have yet to become inherited.
-        if self.answers.releases.is_empty() || self.is_role_outdated() {
-            return;
-        }
-        let releases = std::mem::take(&mut self.answers.releases);
-        let partition_rows = |rows: &StoredRows| -> (Vec<_>, Vec<_>) {
-            if !rows.is_inherited || !rows.holds_conflicts {
-                return Default::default();
-            }
-            let epoch = NodeEpoch::from_sequence(rows.first_sequence);
-            let trades = unpack_trades(rows.group).into_iter();
-            trades.partition(|it| releases.get(&it.to_subject()).is_some_and(|it| *it > epoch))
-        };
-        let mut chunks = Vec::new();
-        self.filter_groups(|rows| {
-            let (released, _) = partition_rows(&rows);
-            if !released.is_empty() {
-                let mut chunk = Chunk::new(&released, false);
-                (chunk.stored.first_sequence, chunk.is_inherited) = (rows.first_sequence, true);
-                chunks.push(chunk);
-            }
-            None
-        });
-        // The new records precede the removals, so that a torn write loses no row.
-        chunks.into_iter().for_each(|chunk| self.queue.push_chunk(chunk, Instant::now()));
-        self.store_queue();
-        self.filter_groups(|rows| {
-            let (released, remaining) = partition_rows(&rows);
-            (!released.is_empty()).then_some(remaining)
-        });
     }
 
     /// Replaces, also on disk, the rows of each group and sealed chunk for which `filter` returns others.

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use kairn_client::Client;
-use kairn_member::{Books, FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
+use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use tokio::time::sleep;
@@ -429,52 +429,4 @@ async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over(
     promoted.promote().await.unwrap();
     let copy = start_standby(&mut fixture, &disk.clone_image(), UNLIMITED_FUNDING).await;
     assert_eq!(copy.role(), NodeRole::Standby, "known issue K23");
-}
-
-#[tokio::test(start_paused = true)]
-async fn conflicting_row_of_a_superseded_node_undoes_no_release_at_the_failback() {
-    for (is_bulk, is_restarted) in [(false, false), (true, false), (false, true)] {
-        let mut fixture = Fixture::start(1, create_parameters()).await;
-        let (mut buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-        let standby =
-            start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
-        fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
-        let [TradeAck::Accepted(trade), TradeAck::Accepted(unreleased)] =
-            submit_trades(&seller, 0..2).await[..]
-        else {
-            panic!()
-        };
-        fixture.set_isolated(BUYER, true);
-        let mut conflicts = create_trades(BUYER, 0..2);
-        conflicts.iter_mut().for_each(|row| row.terms.amount += 1);
-        buyer.submit_trades(conflicts).await.unwrap();
-        standby.promote().await.unwrap();
-        let release = match is_bulk {
-            true => Command::Instruct { instruction: Instruction::Release, trades: vec![trade] },
-            false => Command::Release { trade },
-        };
-        for command in [Command::Hold { trade }, release] {
-            standby.execute_command(command, None).await.unwrap();
-        }
-        fixture.set_isolated(BUYER, false);
-        await_bounded(async {
-            while buyer.role() != NodeRole::Superseded {
-                sleep(BATCH_INTERVAL).await;
-            }
-        })
-        .await;
-        if is_restarted {
-            sleep(5 * BATCH_INTERVAL).await;
-            assert_eq!(buyer.list_queued_trades().await.unwrap().len(), 2);
-            buyer.shut_down().await;
-            buyer = fixture.start_node(BUYER).await;
-        }
-        buyer.promote().await.unwrap();
-        sleep(5 * BATCH_INTERVAL).await;
-        let is_held = move |books: &Books| {
-            [trade, unreleased].map(|number| books.get_instructions(number).own.is_held)
-        };
-        assert_eq!(buyer.read_books(is_held).await, [false, true]);
-        assert!(buyer.list_queued_trades().await.unwrap().is_empty());
-    }
 }

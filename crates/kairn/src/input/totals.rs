@@ -108,7 +108,9 @@ impl ControlTotal {
             remaining = rest;
             let number = number.trim_end_matches(currency).trim_end_matches(is_suffix);
             let mut words = split_words(label);
-            words.retain(|word| !word.eq_ignore_ascii_case(currency) && word != "in");
+            words.retain(|word| {
+                !word.eq_ignore_ascii_case(currency) && !matches!(&**word, "in" | "z" | "utc")
+            });
             // Other words may precede a count, such as the zone of a time: `10:00 CET Records: 3`.
             let is_count_label = label.trim_end().ends_with(':')
                 && words.last().is_some_and(|it| matches!(&**it, "records" | "rows"));

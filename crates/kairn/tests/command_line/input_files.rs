@@ -115,6 +115,8 @@ fn control_totals_reveal_a_truncated_file() {
         ("File 7,Record count,3\n", "", "", "line 1: the row count is 2"),
         ("2027-01-09T10:00:00Z Records: 3\n", "", "", "line 1: the row count is 2"),
         ("2027-01-09 10:00 CET Rows: 3\n", "", "", "line 1: the row count is 2"),
+        ("2027-01-09T10:00:00Z Number of trades: 3\n", "", "", "line 1: the row count is 2"),
+        ("2027-01-09 10:00 UTC Total: 100\n", "", "", "line 1: the total amount is 132"),
         ("Record count,3\n", "", "", "line 1: the row count is 2"),
         ("", "\nTotal,,,,3,125007", "", "line 4: the total amount is 132"),
         ("", "\nTotal,,,,4,132", "", "line 4: the total quantity is 3"),
