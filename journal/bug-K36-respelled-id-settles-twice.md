@@ -15,8 +15,9 @@ It reads those ids from its stream (`api/padded_ids.rs`): it bisects the log for
 Both are one run of one client against one replica, in the test profile on a loaded machine. It also could not queue a trade during an outage. The ledger cannot change its results for those dates, and the node's archive of 0.4.0 has no ids.
 
 **Cost.** None if the genesis has rules 4. If the activation has left the window, four queries once per data directory, or one bisection while the replicas run 0.5.0. Otherwise one read of the window's stream, during which
-trades of the affected dates get 503, and a second subscription until the activation. Later starts read the file, and the check needs no network. Lost history in the window would refuse those dates, so `skips_padded_id_check` turns the check off.
+trades of the affected dates get 503, and a second subscription until the activation. Later starts read the file, and before the activation also the stream after its cursor ([F179](bug-F179-restart-forgets-padded-id.md)). The check itself needs no network. Lost history in the window would refuse those dates, so `skips_padded_id_check` turns the check off.
 
 **Limits.** The check is in the API, so a program that signs its own groups has none. An id that a counterparty on 0.4.0 submits later is known only once the node has read it.
 
 **Tests.** `a_padded_trade_id_that_the_network_has_is_a_duplicate` (kairn). `repeat_without_its_padding_is_not_a_second_trade` and `padded_id_is_found_on_the_first_date_of_the_retention_window` (kairn-member).
+There, `only_dates_of_the_window_up_to_the_activation_wait_for_the_stream` and `node_that_skips_the_padded_id_check_does_not_wait_for_its_stream` cover the cost. The fix caused [F178](bug-F178-member-upgraded-first-refuses-trades.md).

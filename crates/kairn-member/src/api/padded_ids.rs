@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use kairn_client::{Client, ClientError};
+use kairn_client::{Client, ClientError, EventPage, EventStream};
 use kairn_protocol::{
     Answer, Command, Event, HistoryEpochId, LogIndex, Outcome, Query, RULES_4, Receipt, TradeAck,
     TradeDate, TradeId, decode_events,
@@ -25,7 +25,9 @@ use crate::{NewTrade, context::Context, continuity::retry_query, disk::ValueFile
 /// How long a submission waits for the first scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-const SAVE_INTERVAL: Duration = Duration::from_secs(600);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// A restart reads the stream again from the stored cursor, and submissions wait for that.
+const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 const LAST_DATE: TradeDate = TradeDate(u16::MAX);
 
 pub(super) const REJECTION_REASON: &str = "trade_id was already submitted for this trade_date with \
@@ -45,10 +47,9 @@ struct Scan {
 #[derive(Default)]
 struct State {
     scan: Scan,
-    /// During the first scan, the last trade date that may have a padded id.
+    /// The last trade date that may have an unknown padded id. It is `None` after the first scan of this
+    /// run of the node, which ends at the log index of its start.
     unscanned_date: Option<TradeDate>,
-    /// Whether every replica has failed to serve the scan.
-    has_failed: bool,
 }
 
 #[derive(Default)]
@@ -66,10 +67,14 @@ impl PaddedIds {
         AbortOnDropHandle::new(tokio::spawn(scanner.run()))
     }
 
-    /// Returns whether trades of every date wait for a scan that is expected to end.
+    /// Returns whether trades of every date wait for the scan.
     pub(super) fn is_scanning(&self) -> bool {
-        let state = self.0.borrow();
-        state.unscanned_date == Some(LAST_DATE) && !state.has_failed
+        self.0.borrow().unscanned_date == Some(LAST_DATE)
+    }
+
+    /// Returns whether trades of any date wait for the scan.
+    pub(super) fn has_unscanned_dates(&self) -> bool {
+        self.0.borrow().unscanned_date.is_some()
     }
 
     /// Returns whether the padded ids of `trade_date` and later dates were known in time.
@@ -84,7 +89,7 @@ impl PaddedIds {
         &self,
         trades: &[Result<NewTrade, E>],
     ) -> Result<Vec<(usize, NewTrade)>, ApiError> {
-        if self.0.borrow().unscanned_date.is_some()
+        if self.has_unscanned_dates()
             && let Some(first_date) = trades.iter().flatten().map(|it| it.trade_date).min()
             && !self.wait_for_scan(first_date).await
         {
@@ -144,14 +149,15 @@ impl Scanner {
         // A missing or damaged file only costs another scan.
         let stored = disk.run(|disk| disk.read::<Scan>(&get_scan_file())).await.ok().flatten();
         if let Some(scan) = stored.filter(|scan| scan.history_epoch == *history_epoch) {
-            self.ids.0.send_replace(State { scan, ..State::default() });
+            // The stream may have further ids after a stored cursor.
+            let unscanned_date = scan.cursor.map(|_| LAST_DATE);
+            self.ids.0.send_replace(State { scan, unscanned_date });
         }
         let mut failure_count = 0;
         while let Err(error) = self.scan_stream(failure_count).await {
             tracing::warn!(member = %self.context.member, %error, "cannot read the padded trade ids");
             failure_count += 1;
             if failure_count.is_multiple_of(client.list_replicas().len()) {
-                self.ids.0.send_modify(|state| state.has_failed = true);
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
@@ -164,7 +170,7 @@ impl Scanner {
     /// Continues from the cursor, and returns once the stream can have no more padded ids.
     async fn scan_stream(&self, failure_count: usize) -> Result<(), ClientError> {
         let Context { client, disk, member, .. } = &*self.context;
-        let is_first_scan = self.ids.0.borrow().unscanned_date.is_some();
+        let is_first_scan = self.ids.has_unscanned_dates();
         let mut first_scan_end =
             if is_first_scan { Some(self.prepare_first_scan().await?) } else { None };
         let Some(mut cursor) = self.ids.0.borrow().scan.cursor else {
@@ -180,10 +186,9 @@ impl Scanner {
         let replicas = client.list_replicas();
         let source = replicas[(member.to_index() + failure_count) % replicas.len()].id;
         let mut stream = client.with_replica(source).subscribe((*member).into(), cursor);
-        stream.expect_index(first_scan_end.unwrap_or(cursor));
         let mut save_time = Instant::now() + SAVE_INTERVAL;
         loop {
-            let page = stream.next_page().await?;
+            let page = self.read_page(&mut stream, first_scan_end.unwrap_or(0)).await?;
             cursor = page.through_index;
             let read = disk.environment.run_blocking(move || read_padded_ids(&page.frames));
             let (hashes, has_rules_4) = read.await?;
@@ -198,6 +203,20 @@ impl Scanner {
             }
             if has_rules_4 {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Fails if the replica sends only heartbeats while `stream` is behind `end_index` or the books.
+    async fn read_page(
+        &self,
+        stream: &mut EventStream,
+        end_index: LogIndex,
+    ) -> Result<EventPage, ClientError> {
+        loop {
+            stream.expect_index(end_index.max(self.context.progress.borrow().cursor));
+            if let Ok(page) = tokio::time::timeout(PROGRESS_INTERVAL, stream.next_page()).await {
+                return page;
             }
         }
     }
@@ -228,33 +247,54 @@ impl Scanner {
         let (end_index, first_date) = (identity?.log_index, first_date?);
         let mut cursor = self.ids.0.borrow().scan.cursor;
         self.ids.insert_hashes(queued, cursor);
-        let last_date = last_date.unwrap_or(LAST_DATE);
+        // A node that refuses today's trades is not ready.
+        let last_date = last_date.filter(|date| *date < self.get_today()).unwrap_or(LAST_DATE);
         self.ids.0.send_modify(|state| state.unscanned_date = Some(last_date));
         if last_date < first_date {
             cursor = None;
         } else if cursor.is_none_or(|cursor| cursor < end_index) {
             // An earlier attempt may have stopped at unavailable history that is not needed.
-            cursor = cursor.max(Some(self.find_start_index(first_date, end_index).await));
+            cursor = Some(self.find_start_index(first_date, cursor.unwrap_or(0), end_index).await);
         }
         self.ids.insert_hashes(Vec::new(), cursor);
         Ok(end_index)
     }
 
-    /// Returns the retention floor, or an earlier date if the ledger's clock is ahead and may be rewound.
-    async fn find_first_date(&self, client: &Client) -> Result<TradeDate, ClientError> {
-        let today = TradeDate::from_time_ms(self.context.disk.environment.get_time_ms());
-        let retention_days = self.context.directory.get().parameters().retention_days;
-        let retention_floor = client.get_network().await?.retention_floor;
-        Ok(retention_floor.min(TradeDate(today.0.saturating_sub(retention_days))))
+    fn get_today(&self) -> TradeDate {
+        TradeDate::from_time_ms(self.context.disk.environment.get_time_ms())
     }
 
-    /// Bisects the log for the last index through which no trade has `first_date` or a later date.
-    async fn find_start_index(&self, first_date: TradeDate, end_index: LogIndex) -> LogIndex {
+    /// Returns the retention floor, or an earlier date if the ledger's clock is ahead and may be rewound.
+    async fn find_first_date(&self, client: &Client) -> Result<TradeDate, ClientError> {
+        let directory = self.context.directory.get();
+        let parameters = directory.parameters();
+        let compute_floor =
+            |date: TradeDate| TradeDate(date.0.saturating_sub(parameters.retention_days));
+        let retention_floor = match client.get_network().await {
+            // Release 0.4.0 lacks the query. Its floor follows the time of the last close.
+            Err(ClientError::InvalidRequest(_)) => {
+                let next_close_ms = client.get_status().await?.pipeline.next_close_ms.unwrap_or(0);
+                let last_close_ms = next_close_ms.saturating_sub(parameters.batch_interval_ms);
+                compute_floor(TradeDate::from_time_ms(last_close_ms))
+            }
+            network => network?.retention_floor,
+        };
+        Ok(retention_floor.min(compute_floor(self.get_today())))
+    }
+
+    /// Bisects the log for the last index through which no trade has `first_date` or a later date. The
+    /// result is at least `min_index`.
+    async fn find_start_index(
+        &self,
+        first_date: TradeDate,
+        min_index: LogIndex,
+        end_index: LogIndex,
+    ) -> LogIndex {
         if self.genesis_date >= first_date {
-            return 0;
+            return min_index;
         }
-        let (mut low_index, mut high_index, mut start_index) = (0, end_index, 0);
-        while high_index - low_index > 1 {
+        let (mut low_index, mut high_index, mut start_index) = (min_index, end_index, min_index);
+        while low_index + 1 < high_index {
             let index = low_index.midpoint(high_index);
             match self.find_next_close(index, high_index).await {
                 Ok(Some(close_time_ms)) if get_last_trade_date(close_time_ms) < first_date => {

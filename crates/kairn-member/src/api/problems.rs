@@ -77,6 +77,14 @@ async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Proble
         "This node is reading its event stream, and funds no batch until it has caught up.",
     );
     report(
+        state.padded_ids.has_unscanned_dates(),
+        state.padded_ids.is_scanning(),
+        "reading_trade_ids",
+        "Trades of some or all dates get 503 until this node has read its event stream for ids that \
+         release 0.4.0 accepted with spaces. If its log keeps saying `cannot read the padded trade \
+         ids`, see `skips_padded_id_check` in docs/upgrades.md.",
+    );
+    report(
         node.role() == NodeRole::Superseded,
         true,
         "superseded",

@@ -2,14 +2,20 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use kairn_member::api::types::{
-    SubmissionStatus::{self, *},
-    TradeRequest,
+use kairn_member::{
+    MemberConfig,
+    api::types::{
+        SubmissionStatus::{self, *},
+        TradeRequest,
+    },
 };
 use kairn_platform::Environment;
-use kairn_protocol::{AssetId, Command, DAY_MS, Side, TradeDate, TradeGroup, TradeTerms};
+use kairn_protocol::{
+    AssetId, BatchId, Command, DAY_MS, Parameters, Query, RULES_4, Side, TradeDate, TradeGroup,
+    TradeTerms,
+};
 
-use crate::{fixture::*, process_fixture::*};
+use crate::{fixture::*, process_fixture::*, proxy::*};
 
 async fn submit_as_written(fixture: &ProcessFixture, trade_ids: &[&str]) {
     let terms = TradeTerms {
@@ -88,28 +94,156 @@ async fn repeat_without_its_padding_is_not_a_second_trade() {
     assert!(seller.api.list_queued().await.unwrap().trades.is_empty());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn padded_id_is_found_on_the_first_date_of_the_retention_window() {
+/// Starts a network with rules 3 whose clock is 64 days behind. Its retention window has 60 days.
+async fn start_old_network() -> ProcessFixture {
     let today = TradeDate::from_time_ms(Environment::from_system().get_time_ms());
-    let start_date = TradeDate(today.0 - 64);
-    let mut fixture =
-        ProcessFixture::start_with_rules(start_date.to_time_ms() + DAY_MS / 2, 3).await;
+    let start_time_ms = TradeDate(today.0 - 64).to_time_ms() + DAY_MS / 2;
+    let fixture = ProcessFixture::start_with_rules(start_time_ms, 3).await;
     let operator = fixture.connect("operator");
     let parameters = operator.get_directory(0, 0).await.unwrap().parameters;
-    let parameters = kairn_protocol::Parameters { max_clock_step_ms: 30 * DAY_MS, ..parameters };
+    let parameters = Parameters { max_clock_step_ms: 30 * DAY_MS, ..parameters };
     operator.execute(&Command::SetParameters(parameters)).await.unwrap();
-    let advance_clock = async |fixture: &ProcessFixture, day_count: u16| {
-        fixture.clock_offset_ms.store(u64::from(day_count) * DAY_MS, Ordering::Relaxed);
-        let get_date =
-            async || TradeDate::from_time_ms(operator.get_network().await.unwrap().time_ms);
-        wait_until(async || (get_date().await.0 == start_date.0 + day_count).then_some(())).await;
-    };
+    fixture
+}
+
+/// Moves the ledger's date and `fixture.date` to `day_count` days after the genesis.
+async fn advance_clock(fixture: &mut ProcessFixture, day_count: u16) {
+    fixture.date =
+        TradeDate(TradeDate::from_time_ms(fixture.network.genesis.time_ms).0 + day_count);
+    fixture.clock_offset_ms.store(u64::from(day_count) * DAY_MS, Ordering::Relaxed);
+    let operator = fixture.connect("operator");
+    let get_date = async || TradeDate::from_time_ms(operator.get_network().await.unwrap().time_ms);
+    wait_until(async || (get_date().await == fixture.date).then_some(())).await;
+}
+
+async fn check_first_date_of_window(is_query_known: QueryFilter) {
+    let mut fixture = start_old_network().await;
     // The trade is dated one day after the ledger's date.
-    advance_clock(&fixture, 3).await;
-    fixture.date = TradeDate(start_date.0 + 4);
+    advance_clock(&mut fixture, 3).await;
+    let trade_date = TradeDate(fixture.date.0 + 1);
+    fixture.date = trade_date;
     submit_as_written(&fixture, &["T1 "]).await;
-    advance_clock(&fixture, 64).await;
-    assert_eq!(operator.get_network().await.unwrap().retention_floor, fixture.date);
-    let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    advance_clock(&mut fixture, 64).await;
+    fixture.date = trade_date;
+    let network = fixture.connect("operator").get_network().await.unwrap();
+    assert_eq!(network.retention_floor, trade_date);
+    let config =
+        start_filtering_proxy(&fixture, SELLER, |_| {}, PageGate::default(), is_query_known).await;
+    let seller = MemberProcess::start(config).await;
     assert_eq!(submit_ids(&fixture, &seller, &["T1", "T2"]).await, [Rejected, Accepted]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn padded_id_is_found_on_the_first_date_of_the_retention_window() {
+    check_first_date_of_window(|_| true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_takes_trades_beside_replicas_that_lack_the_later_queries() {
+    check_first_date_of_window(|query| {
+        matches!(
+            query,
+            Query::Identity
+                | Query::Directory { .. }
+                | Query::Status
+                | Query::Account { .. }
+                | Query::Trade { .. }
+                | Query::Batch { .. }
+                | Query::Statement { .. }
+                | Query::Storage
+        )
+    })
+    .await;
+}
+
+/// Returns whether the node reports its scan as an outage, if it reports the scan.
+async fn find_scan_problem(process: &MemberProcess) -> Option<bool> {
+    let problems = wait_until(async || process.api.get_status().await.ok()).await.problems;
+    problems.iter().find(|it| it.code == "reading_trade_ids").map(|it| it.is_outage)
+}
+
+/// Submits a trade to a node whose stream stalls, and returns whether its outbox took the trade.
+async fn is_trade_taken(fixture: &ProcessFixture, process: &MemberProcess, trade_id: &str) -> bool {
+    match process.api.submit_trades(&[fixture.create_trade(trade_id, 10)]).await {
+        Ok(results) => assert!(matches!(results[0].status, Accepted | Queued), "{results:?}"),
+        error => {
+            assert_eq!(get_error_code(error), "unavailable");
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_takes_no_trade_at_each_start_until_it_has_read_the_padded_ids() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let page_gate = PageGate::default();
+    let config = start_proxy(&fixture, SELLER, |_| {}, page_gate.clone()).await;
+    let scan_path = config.data_directory.join("padded-ids");
+    for trade_id in ["T1", "T2"] {
+        submit_as_written(&fixture, &[&format!("{trade_id} ")]).await;
+        let stall = page_gate.write().await;
+        let seller = MemberProcess::spawn(config.clone()).await;
+        let scan_problem = find_scan_problem(&seller).await;
+        assert!(!is_trade_taken(&fixture, &seller, trade_id).await, "{trade_id}");
+        assert_eq!(scan_problem, Some(true));
+        assert!(seller.api.list_queued().await.unwrap().trades.is_empty());
+        drop(stall);
+        seller.wait_until_ready().await;
+        assert_eq!(find_scan_problem(&seller).await, None);
+        assert_eq!(submit_ids(&fixture, &seller, &["T1", trade_id]).await, [Rejected, Rejected]);
+        wait_until(async || scan_path.exists().then_some(())).await;
+        seller.stop().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_skips_the_padded_id_check_does_not_wait_for_its_stream() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let page_gate = PageGate::default();
+    let mut config = start_proxy(&fixture, SELLER, |_| {}, page_gate.clone()).await;
+    config.skips_padded_id_check = true;
+    let _stall = page_gate.write().await;
+    let seller = MemberProcess::spawn(config).await;
+    assert_eq!(find_scan_problem(&seller).await, None);
+    assert!(is_trade_taken(&fixture, &seller, "T1").await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_dates_of_the_window_up_to_the_activation_wait_for_the_stream() {
+    let mut fixture = start_old_network().await;
+    let page_gate = PageGate::default();
+    let config = start_proxy(&fixture, SELLER, |_| {}, page_gate.clone()).await;
+    // These nodes only report their support of rules 4.
+    let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    let seller =
+        MemberProcess::start(MemberConfig { skips_padded_id_check: true, ..config.clone() }).await;
+    let operator = fixture.connect("operator");
+    wait_until(async || {
+        let first_batch = BatchId(operator.get_identity().await.unwrap().settled_batch.0 + 5);
+        operator.execute(&Command::ActivateRules { version: RULES_4, first_batch }).await.ok()
+    })
+    .await;
+    buyer.stop().await;
+    seller.stop().await;
+    wait_until(async || {
+        let batch = operator.get_batch(operator.get_identity().await.ok()?.settled_batch).await;
+        (batch.ok()??.certificate?.result.rules_version == RULES_4).then_some(())
+    })
+    .await;
+    let activation_date = fixture.date;
+    let _stall = page_gate.write().await;
+
+    advance_clock(&mut fixture, 10).await;
+    let seller = MemberProcess::spawn(config.clone()).await;
+    wait_until(async || (find_scan_problem(&seller).await == Some(false)).then_some(())).await;
+    assert!(is_trade_taken(&fixture, &seller, "T1").await);
+    fixture.date = TradeDate(activation_date.0 + 1);
+    assert!(!is_trade_taken(&fixture, &seller, "T2").await);
+    seller.stop().await;
+
+    advance_clock(&mut fixture, 64).await;
+    let seller = MemberProcess::spawn(config).await;
+    wait_until(async || find_scan_problem(&seller).await.is_none().then_some(())).await;
+    assert!(is_trade_taken(&fixture, &seller, "T3").await);
 }

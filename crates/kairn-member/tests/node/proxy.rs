@@ -10,7 +10,7 @@ use kairn_api::{
 };
 use kairn_member::MemberConfig;
 use kairn_protocol::{
-    Event, EventFrame, MemberId, ReplicaId, decode, decode_events, encode, encode_into,
+    Event, EventFrame, MemberId, Query, ReplicaId, decode, decode_events, encode, encode_into,
 };
 use kairn_replica::testing::{derive_key, get_replica_host};
 use parking_lot::Mutex;
@@ -34,7 +34,11 @@ struct Proxy {
     falsify_answer: AnswerFalsifier,
     subscribe_delay: Duration,
     page_gate: PageGate,
+    is_query_known: QueryFilter,
 }
+
+/// The proxy refuses the other queries, as a release that lacks them does.
+pub type QueryFilter = fn(&Query) -> bool;
 
 /// No page of events passes while a test holds its write lock.
 pub type PageGate = Arc<tokio::sync::RwLock<()>>;
@@ -97,6 +101,9 @@ impl Settlement for Proxy {
     }
 
     async fn query(&self, request: Request<QueryRequest>) -> Answer<QueryResponse> {
+        if !(self.is_query_known)(&decode(&request.get_ref().query).unwrap()) {
+            return Err(Status::invalid_argument("unknown query"));
+        }
         let mut response =
             create_settlement_client(self.channel.clone()).query(request.into_inner()).await?;
         let mut answer = decode(&response.get_ref().answer).unwrap();
@@ -143,6 +150,7 @@ fn insert_proxies(
             falsify_answer: |_| {},
             subscribe_delay,
             page_gate: PageGate::default(),
+            is_query_known: |_| true,
         };
         replica.address = format!("proxy-{}:7400", replica.id);
         tokio::spawn(serve(
@@ -172,6 +180,17 @@ pub async fn start_proxy(
     falsify_answer: AnswerFalsifier,
     page_gate: PageGate,
 ) -> MemberConfig {
+    start_filtering_proxy(fixture, member, falsify_answer, page_gate, |_| true).await
+}
+
+/// Like [`start_proxy`], for a replica that lacks some queries.
+pub async fn start_filtering_proxy(
+    fixture: &ProcessFixture,
+    member: MemberId,
+    falsify_answer: AnswerFalsifier,
+    page_gate: PageGate,
+    is_query_known: QueryFilter,
+) -> MemberConfig {
     let (mut network, mut config) = (fixture.network.clone(), fixture.create_config(member));
     let (network_id, replica) = (network.compute_network_id(), &mut network.replicas[0]);
     let connector = TlsConnector::new(network_id, &derive_key(&get_bic(member)));
@@ -184,6 +203,7 @@ pub async fn start_proxy(
         falsify_answer,
         subscribe_delay: Duration::ZERO,
         page_gate,
+        is_query_known,
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     replica.address = listener.local_addr().unwrap().to_string();
