@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import signal
+import time
 
 import pytest
 from local_network import check_equal
@@ -68,3 +70,23 @@ def test_client_of_a_restored_copy_does_not_use_the_running_network(network, res
     # A copy that reaches the running network may stop, so the commands may fail.
     register_addresses(restored_copy, check=False)
     assert list_ledger_addresses(network) == addresses
+
+
+def test_projection_is_current_while_a_follower_is_silent(network):
+    register_addresses(network)
+    network.crash_nodes(network.buyer_node)
+    path = network.get_config_path(network.buyer_node).with_name("network.toml")
+    path.write_text(path.read_text().replace("127.0.0.1", "localhost"))
+    network.start_nodes(network.buyer_node)
+    network.wait_for_member(network.buyer)
+    network.run_command("operator", "pause")
+    with network.connect_buyer() as buyer:
+        buyer.submit_trade(network.create_trade("T1"))
+        network.run_command("operator", "suspend", network.seller)
+        assert buyer.get_projection().withheld_count == 1
+        leader = network.list_statuses()[0]["leader"]
+        network._processes[f"replicas/{leader % 3 + 1}"].send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        network.run_command("operator", "reinstate", network.seller, "--force")
+        cash_nets = [buyer.get_projection().assets[0].net for _ in range(3)]
+    assert cash_nets == [-100] * 3, f"the projected cash nets are {cash_nets}, not -100"

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kairn_protocol::{Answer, HistoryEpochId, Query, ReplicaInfo};
+use tokio::time::Instant;
 
 use crate::{
     query::fetch_answer,
@@ -14,6 +15,8 @@ use crate::{
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least time between two probes of an address that stays in use if neither answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 impl ServerSet {
     /// Adopts the replicas that `source` has `listed`. One that serves at the file's address keeps it.
@@ -64,7 +67,11 @@ impl ServerSet {
         if !is_in_use && !may_return {
             return false;
         }
+        if is_in_use && is_stale && !self.start_probe(listed) {
+            return true;
+        }
         if fetch_answer(self, configured, &Query::Identity, PROBE_TIMEOUT).await.is_ok() {
+            self.unanswered_probes.lock().remove(&listed.id);
             return true;
         }
         self.record_unavailable(configured);
@@ -74,6 +81,18 @@ impl ServerSet {
             Some(epoch) => self.fetch_history_epoch(source).await != Some(epoch),
             None => is_in_use && is_stale,
         }
+    }
+
+    /// Returns false if a recent probe for the same address in the ledger has had no answer.
+    fn start_probe(&self, listed: &ReplicaInfo) -> bool {
+        let mut probes = self.unanswered_probes.lock();
+        let is_recent = probes.get(&listed.id).is_some_and(|(address, start)| {
+            *address == listed.address && start.elapsed() < PROBE_INTERVAL
+        });
+        if !is_recent {
+            probes.insert(listed.id, (listed.address.clone(), Instant::now()));
+        }
+        !is_recent
     }
 
     async fn fetch_history_epoch(&self, replica: &Server) -> Option<HistoryEpochId> {

@@ -1,6 +1,7 @@
 //! The replicas and gateways that a client knows, and the choice among them.
 
 use std::{
+    collections::HashMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -14,6 +15,7 @@ use kairn_protocol::{
     GatewayView, HistoryEpochId, NetworkId, PublicKey, ReplicaId, ReplicaInfo, SecretKey,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tonic::{Code, Status};
 
 use crate::{
@@ -38,6 +40,8 @@ pub(crate) struct ServerSet {
     gateways: Mutex<Vec<Arc<Server>>>,
     /// The replicas of the network file. One may be running before the ledger lists it.
     pub configured: Vec<Arc<Server>>,
+    /// For a replica that has not answered at the file's address: the ledger's, and the probe's start.
+    pub unanswered_probes: Mutex<HashMap<ReplicaId, (String, Instant)>>,
 }
 
 impl ServerSet {
@@ -59,6 +63,7 @@ impl ServerSet {
             replicas: Mutex::default(),
             gateways: Mutex::default(),
             configured: Vec::new(),
+            unanswered_probes: Mutex::default(),
         };
         set.update_replicas(&network.replicas);
         set.configured = set.replicas.get_mut().clone();

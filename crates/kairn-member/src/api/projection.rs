@@ -303,6 +303,8 @@ pub(super) async fn get_projection(
     Query(parameters): Query<ProjectionParameters>,
 ) -> ApiResult<Projection> {
     let node = state.get_current_node().await?;
+    // The probe falls back to the cached suspensions.
+    node.context().directory.refresh(node.client()).await?;
     let (exposures, close_time_ms) = read_exposures(&state, &node).await;
     let policy = state.is_funding_enabled(&node).then(|| state.funding.clone());
     let describe = |names: &Names, (exposures, policy): &(Exposures, Option<_>)| {
