@@ -5,7 +5,7 @@
 //! are active. On a network that was created with rules 4, none of this runs.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::error::ApiError;
-use crate::{NewTrade, context::Context, continuity::retry_query, disk::ValueFile};
+use super::{earlier_spelling::SpellingLookup, error::ApiError};
+use crate::{MemberNode, NewTrade, context::Context, continuity::retry_query, disk::ValueFile};
 
 /// How long a submission waits for the first scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +42,8 @@ struct Scan {
     cursor: Option<LogIndex>,
     /// The hash of each padded id without its spaces. A date without any has no entry.
     hashes: BTreeMap<TradeDate, HashSet<u64>>,
+    /// The padded ids that the outbox had at a start, by the same hash. The network may have rejected them.
+    queued_ids: BTreeMap<TradeDate, HashMap<u64, Vec<TradeId>>>,
 }
 
 #[derive(Default)]
@@ -87,6 +89,8 @@ impl PaddedIds {
     /// Returns those of `trades` whose ids the member has with padding, each with its index.
     pub(super) async fn find_trimmed_repeats<E>(
         &self,
+        node: &MemberNode,
+        lookup: &mut SpellingLookup,
         trades: &[Result<NewTrade, E>],
     ) -> Result<Vec<(usize, NewTrade)>, ApiError> {
         if self.has_unscanned_dates()
@@ -99,13 +103,42 @@ impl PaddedIds {
                  no trade was taken"
             )));
         }
-        let hashes = &self.0.borrow().scan.hashes;
-        let repeats = trades.iter().enumerate().filter_map(|(index, trade)| {
-            let trade = trade.as_ref().ok()?;
-            let is_repeat = hashes.get(&trade.trade_date)?.contains(&hash_id(&trade.trade_id));
-            is_repeat.then_some((index, *trade))
+        // `queued_rows` has the row of each of `candidates`, which are spelled with their padding.
+        let (mut repeats, mut queued_rows, mut candidates) = (BTreeMap::new(), vec![], vec![]);
+        {
+            let Scan { hashes, queued_ids, .. } = &self.0.borrow().scan;
+            for (index, trade) in trades.iter().enumerate() {
+                let Ok(trade @ NewTrade { trade_date, trade_id, .. }) = trade else { continue };
+                if hashes.get(trade_date).is_some_and(|it| it.contains(&hash_id(trade_id))) {
+                    repeats.insert(index, *trade);
+                } else if let Some(ids) = queued_ids.get(trade_date) {
+                    for padded_id in ids.get(&hash_id(trade_id)).into_iter().flatten() {
+                        let padded_trade = NewTrade { trade_id: *padded_id, ..*trade };
+                        candidates.push((queued_rows.len(), padded_trade));
+                        queued_rows.push(Some((index, *trade)));
+                    }
+                }
+            }
+        }
+        for (index, answer) in lookup.find_repeats(node, candidates).await {
+            queued_rows[index].take_if(|_| answer.is_none());
+        }
+        repeats.extend(queued_rows.into_iter().flatten());
+        Ok(Vec::from_iter(repeats))
+    }
+
+    fn insert_queued_ids(&self, trades: impl Iterator<Item = NewTrade>) {
+        let padded_ids = Vec::from_iter(trades.filter_map(|trade| {
+            Some((hash_padded_id(trade.trade_date, &trade.trade_id)?, trade.trade_id))
+        }));
+        self.0.send_modify(|State { scan, .. }| {
+            for ((trade_date, hash), trade_id) in padded_ids {
+                let ids = scan.queued_ids.entry(trade_date).or_default().entry(hash).or_default();
+                if !ids.contains(&trade_id) {
+                    ids.push(trade_id);
+                }
+            }
         });
-        Ok(repeats.collect())
     }
 
     fn insert_hashes(&self, new_hashes: Vec<(TradeDate, u64)>, cursor: Option<LogIndex>) {
@@ -161,9 +194,15 @@ impl Scanner {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
-        let has_ids = !self.ids.0.borrow().scan.hashes.is_empty();
+        let has_ids = {
+            let scan = &self.ids.0.borrow().scan;
+            !scan.hashes.is_empty() || !scan.queued_ids.is_empty()
+        };
         if has_ids && let Ok(first_date) = retry_query(|| self.find_first_date(client)).await {
-            self.ids.0.send_modify(|it| it.scan.hashes.retain(|date, _| *date >= first_date));
+            self.ids.0.send_modify(|State { scan, .. }| {
+                scan.hashes.retain(|date, _| *date >= first_date);
+                scan.queued_ids.retain(|date, _| *date >= first_date);
+            });
         }
     }
 
@@ -236,9 +275,7 @@ impl Scanner {
     async fn prepare_first_scan(&self) -> Result<LogIndex, ClientError> {
         let client = &self.context.client;
         // A trade that has left the outbox by now is in the log before `end_index`.
-        let queued = self.context.outbox.iter_trades();
-        let queued = queued.filter_map(|(it, _)| hash_padded_id(it.trade_date, &it.trade_id));
-        let queued = Vec::from_iter(queued);
+        self.ids.insert_queued_ids(self.context.outbox.iter_trades().map(|(trade, _)| trade));
         let (identity, first_date, last_date) = tokio::join!(
             client.get_identity(),
             self.find_first_date(client),
@@ -246,7 +283,6 @@ impl Scanner {
         );
         let (end_index, first_date) = (identity?.log_index, first_date?);
         let mut cursor = self.ids.0.borrow().scan.cursor;
-        self.ids.insert_hashes(queued, cursor);
         // A node that refuses today's trades is not ready.
         let last_date = last_date.filter(|date| *date < self.get_today()).unwrap_or(LAST_DATE);
         self.ids.0.send_modify(|state| state.unscanned_date = Some(last_date));

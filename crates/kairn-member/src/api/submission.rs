@@ -136,7 +136,9 @@ async fn read_submission(
             fragment.map_err(|error| error.into_api_error(rows.rows.len()))?;
         check_submission_size(0, rows.rows.len() + trades.len())?;
         // The look-up lets such a row through if the network has the id without padding too.
-        for (index, trade) in state.padded_ids.find_trimmed_repeats(&trades).await? {
+        for (index, trade) in
+            state.padded_ids.find_trimmed_repeats(node, &mut lookup, &trades).await?
+        {
             trades[index] = Err(Box::new(InvalidRow {
                 trade_id: trade.trade_id.to_string(),
                 subject: Some(TradeSubject::new(trade.trade_date, &trade.trade_id)),

@@ -1,9 +1,13 @@
 //! The repeat of a trade that release 0.4.0 accepted under a spelling that is now refused.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
+use kairn_api::TlsConnector;
 use kairn_member::{
-    MemberConfig,
+    MemberConfig, MemberNode, NewTrade, NodeConfig,
     api::types::{
         SubmissionStatus::{self, *},
         TradeRequest,
@@ -12,20 +16,22 @@ use kairn_member::{
 use kairn_platform::Environment;
 use kairn_protocol::{
     AssetId, BatchId, Command, DAY_MS, Parameters, Query, RULES_4, Side, TradeDate, TradeGroup,
-    TradeTerms,
+    TradeId, TradeTerms,
 };
+use kairn_replica::testing::derive_key;
 
 use crate::{fixture::*, process_fixture::*, proxy::*};
 
+const TERMS: TradeTerms = TradeTerms {
+    side: Side::Sell,
+    counterparty: BUYER,
+    instrument: AssetId(1),
+    quantity: 1,
+    amount: 10,
+};
+
 async fn submit_as_written(fixture: &ProcessFixture, trade_ids: &[&str]) {
-    let terms = TradeTerms {
-        side: Side::Sell,
-        counterparty: BUYER,
-        instrument: AssetId(1),
-        quantity: 1,
-        amount: 10,
-    };
-    let group = TradeGroup::pack(fixture.date, trade_ids.iter().map(|id| (id.as_bytes(), terms)));
+    let group = TradeGroup::pack(fixture.date, trade_ids.iter().map(|id| (id.as_bytes(), TERMS)));
     fixture.connect(&get_bic(SELLER)).execute(&Command::SubmitTrades(group)).await.unwrap();
 }
 
@@ -246,4 +252,69 @@ async fn only_dates_of_the_window_up_to_the_activation_wait_for_the_stream() {
     let seller = MemberProcess::spawn(config).await;
     wait_until(async || find_scan_problem(&seller).await.is_none().then_some(())).await;
     assert!(is_trade_taken(&fixture, &seller, "T3").await);
+}
+
+/// Leaves `"T1 "` and `"T2 "` in the seller's outbox behind a full batch, and starts its process.
+async fn start_with_queued_padded_ids(fixture: &ProcessFixture) -> MemberProcess {
+    let operator = fixture.connect("operator");
+    let first_close_ms = fixture.network.genesis.time_ms + 3_600_000;
+    operator.execute(&Command::SetSchedule { first_close_ms }).await.unwrap();
+    submit_as_written(fixture, &["T0"]).await;
+    let parameters =
+        Parameters { max_batch_trades: 1, ..fixture.network.genesis.parameters.clone() };
+    operator.execute(&Command::SetParameters(parameters)).await.unwrap();
+
+    let (config, key) = (fixture.create_config(SELLER), derive_key(&get_bic(SELLER)));
+    let node_config = NodeConfig {
+        network: fixture.network.clone(),
+        data_directory: config.data_directory.clone(),
+        funding: UNLIMITED_FUNDING,
+        funding_rule: None,
+    };
+    let connector = Arc::new(TlsConnector::new(fixture.network.compute_network_id(), &key));
+    let node = MemberNode::start(node_config, key, Environment::from_system(), connector, None);
+    let node = node.await.unwrap();
+    let trades = ["T1 ", "T2 "].map(|trade_id| NewTrade {
+        trade_date: fixture.date,
+        trade_id: TradeId::new(trade_id.as_bytes()).unwrap(),
+        terms: TERMS,
+    });
+    let _submission = node.submit_trades(trades.into()).await.unwrap();
+    node.shut_down().await;
+    let seller = MemberProcess::start(config).await;
+    assert_eq!(seller.api.list_queued().await.unwrap().trades.len(), 2);
+    seller
+}
+
+async fn drain_outbox(fixture: &ProcessFixture, process: &MemberProcess) {
+    let parameters = fixture.network.genesis.parameters.clone();
+    fixture.connect("operator").execute(&Command::SetParameters(parameters)).await.unwrap();
+    wait_until(async || process.api.list_queued().await.ok()?.trades.is_empty().then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeat_of_a_queued_padded_id_is_not_rejected() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let seller = start_with_queued_padded_ids(&fixture).await;
+    let trade_ids = ["T1 ", "T1", "T3 "];
+    assert_eq!(submit_ids(&fixture, &seller, &trade_ids).await, [Unknown, Rejected, Rejected]);
+    drain_outbox(&fixture, &seller).await;
+    assert_eq!(submit_ids(&fixture, &seller, &trade_ids).await, [Duplicate, Rejected, Rejected]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn queued_padded_id_that_the_network_rejects_leaves_its_id_free() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let seller = start_with_queued_padded_ids(&fixture).await;
+    let operator = fixture.connect("operator");
+    let set_suspension = async |is_suspended| {
+        operator.execute(&Command::SetSuspended { member: BUYER, is_suspended }).await.unwrap()
+    };
+    set_suspension(true).await;
+    drain_outbox(&fixture, &seller).await;
+    set_suspension(false).await;
+    assert_eq!(submit_ids(&fixture, &seller, &["T1 ", "T1"]).await, [Rejected, Accepted]);
+    let seller = MemberProcess::start(seller.stop().await).await;
+    assert_eq!(submit_ids(&fixture, &seller, &["T2"]).await, [Accepted]);
 }
