@@ -14,6 +14,8 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// its duration.
 const LISTING_PAUSE_FACTOR: u32 = 200;
 const MAX_LISTING_PAUSE: Duration = Duration::from_secs(600);
+const WORKER_BLOCKED: &str = "archive_directory answers again, but a listing or a move that began \
+    before has not returned, so no history is archived; if this lasts, restart the replica";
 
 /// Lists the directory of one tier periodically.
 struct Lister {
@@ -45,7 +47,9 @@ pub(crate) async fn monitor_directories(node: Arc<Node>) -> Result<(), ReplicaEr
     loop {
         lister.list_if_due(&node);
         let error = node.history.check_archive().err().map(|error| error.to_string());
-        let error = error.or_else(|| lister.error.clone());
+        let error = error
+            .or_else(|| node.history.is_archive_worker_blocked().then(|| WORKER_BLOCKED.to_owned()))
+            .or_else(|| lister.error.clone());
         record_outcome(&node.durability.directory_error, "checking the history directories", error);
         tokio::time::sleep(ROUND_INTERVAL).await;
     }

@@ -82,14 +82,20 @@ impl Catalog {
             contents.replace_listing(Location::Archive, RangeSet::new());
             contents.replace_listing(Location::Unverified, RangeSet::new());
             contents.is_archive_listing_due = true;
+            contents.is_archive_worker_blocked = true;
         }
         result.map(drop)
+    }
+
+    fn read_id_for_worker(&self, archive: &Arc<Archive>) -> Result<Option<u64>> {
+        self.contents.lock().is_archive_worker_blocked = false;
+        archive.read_id_in_pool()
     }
 
     pub(super) fn list_archive(&self) -> Result<()> {
         let Some(archive) = &self.archive else { return Ok(()) };
         let is_first_listing = std::mem::take(&mut self.contents.lock().is_archive_listing_due);
-        let archive_id = archive.read_id_in_pool();
+        let archive_id = self.read_id_for_worker(archive);
         if archive_id.as_ref().is_err_and(|error| has_io_kind(error, io::ErrorKind::TimedOut)) {
             self.contents.lock().is_archive_listing_due = true;
         }
@@ -136,7 +142,7 @@ impl Catalog {
     /// Fails unless the directory is still the archive that was listed.
     pub(super) fn check_archive_id(&self, archive: &Arc<Archive>) -> Result<()> {
         let archive_id =
-            archive.read_id_in_pool()?.ok_or_else(|| archive.build_unmarked_error())?;
+            self.read_id_for_worker(archive)?.ok_or_else(|| archive.build_unmarked_error())?;
         if self.contents.lock().listed_archive_id != Some(archive_id) {
             let reason = "it has changed since it was listed".to_owned();
             return Err(StorageError::UnknownArchive { path: archive.directory.clone(), reason });

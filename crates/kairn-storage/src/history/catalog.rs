@@ -82,6 +82,7 @@ pub(super) struct Contents {
     pub checked_archive_id: Option<u64>,
     pub listed_archive_id: Option<u64>,
     pub is_archive_listing_due: bool,
+    pub is_archive_worker_blocked: bool,
     /// The most recently opened chunk is first.
     open_chunks: VecDeque<Arc<Chunk>>,
 }

@@ -129,6 +129,12 @@ impl HistoryHandle {
         self.0.catalog.contents.lock().is_archive_listing_due
     }
 
+    /// Returns whether the thread that lists and moves has begun no call since [`Self::check_archive`]
+    /// last timed out.
+    pub fn is_archive_worker_blocked(&self) -> bool {
+        self.0.catalog.contents.lock().is_archive_worker_blocked
+    }
+
     /// Returns whether the chunk is on disk, and not known to be corrupt. It does not block.
     pub fn has_chunk(&self, batch_id: BatchId) -> bool {
         self.0.catalog.is_present(batch_id)
