@@ -5,10 +5,10 @@ Status: fixed
 A model testing the fix of [K36](bug-K36-respelled-id-settles-twice.md) found it. That fix caused it.
 
 **Symptom.** The replicas ran the real 0.4.0, and one member installed the new release. `docs/upgrades.md` allows that "before or after the replicas". Every new trade of every date got 503
-`the member node is still reading its event stream`, until the replicas were upgraded. Meanwhile `/readyz` answered 200, and `/v1/status` had `is_ready: true` and no problem, although the manual says that such a node is not ready.
-It repeated in 5 of 5 runs. With replicas of 0.5.0 or of this release, the trade is accepted.
+`the member node is still reading its event stream`, until one replica was upgraded. Meanwhile `/readyz` answered 200, and `/v1/status` had `is_ready: true` and no problem, although the manual says that such a node is not ready.
+It repeated in 5 of 5 runs. With replicas of 0.5.0 or of this release, the trade is accepted. `tools/rehearse_upgrade.py` from 0.4.0 failed at its first restart.
 
-**Cause.** `Scanner::find_first_date` (`kairn-member/src/api/padded_ids.rs`) sends `Query::Network`, which 0.4.0 lacks, so `prepare_first_scan` failed for ever. After one failure per replica, `has_failed` made `is_scanning`
+**Cause.** `Scanner::find_first_date` (`kairn-member/src/api/padded_ids.rs`) sent `Query::Network`, which 0.4.0 lacks, so `prepare_first_scan` failed for ever. After one failure per replica, `has_failed` made `is_scanning`
 false, and nothing else reported the state. The same held if the history of the window is lost.
 
 **Fix.** If the replica lacks the query, the floor comes from the last close in its status and `retention_days`. A node that refuses today's trades is not ready, whether or not its scan has failed, and reports `reading_trade_ids`.
