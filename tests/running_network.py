@@ -51,6 +51,12 @@ class Network(LocalNetwork):
     def wait_for_member(self, bic):
         self.wait_for_check(lambda: self.run_command("balances", "--as", bic))
 
+    def rebuild_member(self, bic):
+        """Start the stopped node of `bic` on an empty data directory."""
+        shutil.rmtree(self.get_data_directory(f"members/{bic}"))
+        self.start_nodes(f"members/{bic}")
+        self.wait_for_member(bic)
+
     def connect_member(self, bic):
         return kairn.MemberClient.from_config(self.get_config_path(f"members/{bic}"))
 

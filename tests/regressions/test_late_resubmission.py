@@ -1,6 +1,5 @@
 """The loss runbook, with a member that follows it only after the operator has resumed."""
 
-import shutil
 from contextlib import suppress
 
 import pytest
@@ -10,9 +9,7 @@ import kairn
 
 def recover_member(network, bic, counterparty, repeat_requests):
     """Follow steps 3 to 8."""
-    shutil.rmtree(network.get_data_directory(f"members/{bic}"))
-    network.start_nodes(f"members/{bic}")
-    network.wait_for_member(bic)
+    network.rebuild_member(bic)
     with network.connect_member(bic) as member:
         member.set_agreements({counterparty: "unlimited"}, mode="trusted")
         repeat_requests(member)

@@ -1,16 +1,8 @@
 """The loss runbook, with a trade that is first rejected for an agreement that the restore lost."""
 
-import shutil
 from contextlib import suppress
 
 import kairn
-
-
-def rebuild_member(network, bic):
-    """Follow steps 3 and 4."""
-    shutil.rmtree(network.get_data_directory(f"members/{bic}"))
-    network.start_nodes(f"members/{bic}")
-    network.wait_for_member(bic)
 
 
 def test_held_trade_does_not_settle_if_it_is_resubmitted_after_a_missing_agreement(network):
@@ -29,14 +21,14 @@ def test_held_trade_does_not_settle_if_it_is_resubmitted_after_a_missing_agreeme
 
     network.restore_replicas("backup")
     network.run_command("operator", "allow-withdrawals")
-    rebuild_member(network, network.buyer)
+    network.rebuild_member(network.buyer)
     with network.connect_buyer() as buyer:
         buyer.set_agreements({network.seller: "unlimited"}, mode="trusted")
         assert buyer.submit_trades([trade])[0].status == "rejected"
     network.run_command("funding", "resume", "--as", network.buyer)
     network.run_command("operator", "resume")
 
-    rebuild_member(network, network.seller)
+    network.rebuild_member(network.seller)
     with network.connect_member(network.seller) as seller:
         seller.set_agreements({network.buyer: "unlimited"}, mode="trusted")
         # It never accepted the trade, so step 6 leaves that out. The hold gets 404.

@@ -25,7 +25,28 @@ impl ServerSet {
             ServerId::Replica(it.id) == source.id && !["", &source.address].contains(&&*it.address)
         });
         let searches = listed.iter().map(|it| self.locate_replica(source, it, is_stale));
+        *self.listed_replicas.lock() = listed.to_vec();
         self.update_replicas(&join_all(searches).await);
+    }
+
+    /// Moves to the ledger's address of `failed`, if the replica answers there in the known history epoch.
+    /// Without this, a client would lose replicas that all move after it has kept the file's addresses.
+    pub async fn follow_replica(&self, failed: &Server) {
+        let listed = self.listed_replicas.lock().iter().cloned().find(|it| {
+            (ServerId::Replica(it.id), it.key) == (failed.id, failed.key)
+                && !["", &failed.address].contains(&&*it.address)
+        });
+        let epoch = *self.history_epoch.lock();
+        let Some(listed) = listed.filter(|_| epoch.is_some()) else { return };
+        let other = Server::new(failed.id, failed.key, &listed.address, self.client_key);
+        if self.fetch_history_epoch(&other).await == epoch {
+            let mut replicas = self.list_replicas();
+            replicas
+                .iter_mut()
+                .filter(|it| it.id == listed.id)
+                .for_each(|it| it.clone_from(&listed));
+            self.update_replicas(&replicas);
+        }
     }
 
     /// `is_stale` says that the ledger has another address for `source` than the one that answered.

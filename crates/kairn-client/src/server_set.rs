@@ -42,6 +42,9 @@ pub(crate) struct ServerSet {
     pub configured: Vec<Arc<Server>>,
     /// For a replica that has not answered at the file's address: the ledger's, and the probe's start.
     pub unanswered_probes: Mutex<HashMap<ReplicaId, (String, Instant)>>,
+    /// The replicas as the ledger last listed them, and the history epoch that it last reported.
+    pub listed_replicas: Mutex<Vec<ReplicaInfo>>,
+    pub history_epoch: Mutex<Option<HistoryEpochId>>,
 }
 
 impl ServerSet {
@@ -64,6 +67,8 @@ impl ServerSet {
             gateways: Mutex::default(),
             configured: Vec::new(),
             unanswered_probes: Mutex::default(),
+            listed_replicas: Mutex::default(),
+            history_epoch: Mutex::default(),
         };
         set.update_replicas(&network.replicas);
         set.configured = set.replicas.get_mut().clone();

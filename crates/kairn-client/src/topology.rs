@@ -66,6 +66,7 @@ impl ServerSet {
             }
             Answer::Network(view) => {
                 view.epochs.iter().for_each(|epoch| self.keyring.observe_history_epoch(epoch.id));
+                *self.history_epoch.lock() = view.epochs.last().map(|epoch| epoch.id);
             }
             _ => {}
         }
@@ -88,7 +89,11 @@ impl ServerSet {
     async fn refresh_topology(&self) -> bool {
         let replica = self.wait_for_replica(None).await;
         let result = self.query_topology(&replica).await;
-        result.inspect_err(|_| self.record_unavailable(&replica)).is_ok()
+        if result.is_err() {
+            self.record_unavailable(&replica);
+            self.follow_replica(&replica).await;
+        }
+        result.is_ok()
     }
 
     pub async fn poll_topology(self: Arc<Self>) {
