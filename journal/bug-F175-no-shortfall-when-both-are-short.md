@@ -13,6 +13,6 @@ It breaks C33, I17 and I18, as F119 did. It showed in 2 of 2 runs, and in 4 of 4
 
 **Fix.** If trades wait for the member's own cover although the books show no shortfall for their net, `/v1/pending` and the projection count their debits without their receipts.
 
-**Cost.** That is an upper bound. A read of the shortfalls scans the rolled trades. While the net does show a shortfall, a deposit of it can reveal a further one in the next batch.
+**Cost.** That is an upper bound. In this case a read of the shortfalls scans the rolled trades. While the net does show a shortfall, a deposit of it can reveal a further one in the next batch.
 
 **Test.** `test_purchase_that_rolls_for_own_cash_has_a_shortfall`.

@@ -32,10 +32,15 @@ impl ServerSet {
     /// Moves to the ledger's address of `failed`, if the replica answers there in the known history epoch.
     /// Without this, a client would lose replicas that all move after it has kept the file's addresses.
     pub async fn follow_replica(&self, failed: &Server) {
-        let listed = self.listed_replicas.lock().iter().cloned().find(|it| {
-            (ServerId::Replica(it.id), it.key) == (failed.id, failed.key)
-                && !["", &failed.address].contains(&&*it.address)
-        });
+        let listed = self
+            .listed_replicas
+            .lock()
+            .iter()
+            .find(|it| {
+                (ServerId::Replica(it.id), it.key) == (failed.id, failed.key)
+                    && !["", &failed.address].contains(&&*it.address)
+            })
+            .cloned();
         let epoch = *self.history_epoch.lock();
         let Some(listed) = listed.filter(|_| epoch.is_some()) else { return };
         let other = Server::new(failed.id, failed.key, &listed.address, self.client_key);

@@ -13,6 +13,12 @@ pub(super) fn list_shortfalls(node: &MemberNode, books: &Books) -> Vec<(AssetId,
         true => books.shortfalls().to_vec(),
         false => books.list_shortfalls_without_readmission(),
     };
+    // The status and the metrics call this, so the usual cases must not scan the backlog.
+    let needs_scan =
+        if shortfalls.is_empty() { books.has_uncovered_trades() } else { !books.has_rules_4() };
+    if !needs_scan {
+        return shortfalls;
+    }
     let is_rolled = |it: &PendingTrade| it.trade.number.batch_id() <= books.settled_batch();
     let mut uncovered =
         books.iter_pending(TradeNumber(0)).take_while(is_rolled).filter(|pending| {

@@ -52,7 +52,7 @@ impl Net {
 /// The result of a [`Net`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct NetTotals {
-    trade_count: u64,
+    pub trade_count: u64,
     pub gross_payments: u128,
     pub positions: Vec<Position>,
 }

@@ -102,6 +102,11 @@ impl Books {
         &self.checkpoint.shortfalls
     }
 
+    /// Returns whether a carried trade waits for the member's own cover. It reads no trade.
+    pub fn has_uncovered_trades(&self) -> bool {
+        self.backlog_nets.uncovered.trade_count > 0
+    }
+
     /// Without readmission, one uncovered position rolls every trade of the member, and a trade whose
     /// reason names the counterparty counts in that position too.
     pub(crate) fn list_shortfalls_without_readmission(&self) -> Vec<(AssetId, u128)> {

@@ -67,6 +67,17 @@ fn held_trade_leaves_the_shortfall_whether_or_not_a_batch_has_carried_it() {
 }
 
 #[test]
+fn only_the_short_party_has_uncovered_trades() {
+    let mut network = create_network();
+    submit_purchase(&mut network, 150);
+    (0..2).for_each(|_| run_batch(&mut network));
+    assert_eq!(
+        [BUYER, SELLER].map(|it| read_books(&network, it).has_uncovered_trades()),
+        [true, false]
+    );
+}
+
+#[test]
 fn shortfall_includes_the_trades_of_a_batch_that_was_in_flight_at_the_freeze() {
     let mut network = create_network();
     for amount in [150, 200] {

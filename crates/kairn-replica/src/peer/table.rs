@@ -231,12 +231,24 @@ impl PeerTable {
         let (reports, is_current) = (self.list_health(), self.state.read().is_directory_current);
         let searches = self.list_peers().into_iter().filter_map(|id| {
             match reports.iter().find(|report| report.status.replica == id) {
-                Some(report) if has_rejoined(report) => None,
+                Some(report) if has_rejoined(report) && !self.has_missed_move(id) => None,
                 Some(_) if !is_current => Some(self.locate_replica(id, has_rejoined)),
                 _ => Some(self.locate_replica(id, |_| true)),
             }
         });
         future::join_all(searches).await;
+    }
+
+    /// Returns whether the current directory and the network file agree on another address of replica `id`
+    /// than the one in use. The file of a restored copy disagrees, so the copy stays among its own replicas.
+    fn has_missed_move(&self, id: ReplicaId) -> bool {
+        let state = self.state.read();
+        let configured = self.configured.iter().find(|replica| replica.id == id);
+        state.is_directory_current
+            && state.replicas.get(&id).zip(configured).is_some_and(|(entry, configured)| {
+                entry.registered_address == configured.address
+                    && entry.address != configured.address
+            })
     }
 
     /// Changes to another address of replica `id` if the replica answers there, with a health that
