@@ -5,7 +5,7 @@
 
 use kairn_protocol::{
     Command, MemberId, NodeEpoch, Outcome, Receipt, Side, SignedCommand, TradeAck, TradeDate,
-    TradeGroup, TradeRejection,
+    TradeGroup, TradeId, TradeRejection,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,9 @@ struct AnswerSequences {
 #[derive(Default)]
 pub(super) struct AnswerTracker {
     sequences: FxHashMap<RowKey, AnswerSequences>,
+    /// Each tracked trade with a padded id, without the padding, and whether the network has accepted it
+    /// so under rules 4. Another node refuses the padded id, so the back office repeats it that way.
+    trimmed_repeats: FxHashMap<RowKey, bool>,
     pub has_new_answers: bool,
 }
 
@@ -36,6 +39,9 @@ impl AnswerTracker {
     pub fn track_trades(&mut self, trades: &[NewTrade]) {
         for trade in trades {
             self.sequences.entry(compute_row_key(trade)).or_default();
+            if let Some(key) = compute_trimmed_key(trade) {
+                self.trimmed_repeats.entry(key).or_default();
+            }
         }
     }
 
@@ -50,12 +56,18 @@ impl AnswerTracker {
             _ => None,
         };
         // Before rules 4, a flagged row is signed without its flag.
-        let is_unflagged =
-            !parts.holds_conflicts && NodeEpoch::from_sequence(command.sequence) > NodeEpoch(0);
+        let has_rules_4 = NodeEpoch::from_sequence(command.sequence) > NodeEpoch(0);
+        let is_unflagged = !parts.holds_conflicts && has_rules_4;
         for trade in unpack_trades(group) {
-            let is_conflict = acks.as_mut().and_then(Iterator::next)
-                == Some(TradeAck::Rejected(TradeRejection::ConflictingTerms));
-            if let Some(sequences) = self.sequences.get_mut(&compute_row_key(&trade)) {
+            let (key, ack) = (compute_row_key(&trade), acks.as_mut().and_then(Iterator::next));
+            let is_conflict = ack == Some(TradeAck::Rejected(TradeRejection::ConflictingTerms));
+            if let Some(TradeAck::Accepted(_) | TradeAck::Duplicate(_)) = ack
+                && has_rules_4
+                && let Some(is_accepted) = self.trimmed_repeats.get_mut(&key)
+            {
+                (*is_accepted, self.has_new_answers) = (true, true);
+            }
+            if let Some(sequences) = self.sequences.get_mut(&key) {
                 sequences.unflagged = sequences.unflagged.max(command.sequence);
                 if !(is_unflagged && is_conflict) {
                     sequences.flagged = sequences.flagged.max(command.sequence);
@@ -79,8 +91,19 @@ impl AnswerTracker {
             sequences.map(|it| if holds_conflicts { it.flagged } else { it.unflagged })
                 < Some(first_sequence)
         });
+        if NodeEpoch::from_sequence(first_sequence) == NodeEpoch(0) {
+            let is_repeated = |key| self.trimmed_repeats.get(&key) == Some(&true);
+            trades.retain(|trade| !compute_trimmed_key(trade).is_some_and(is_repeated));
+        }
         (trades.len() < row_count).then_some(trades)
     }
+}
+
+/// Returns the key of `trade` without the spaces around its id, if it has any.
+fn compute_trimmed_key(trade: &NewTrade) -> Option<RowKey> {
+    let id = trade.trade_id.as_bytes();
+    let trade_id = TradeId::new(Some(id.trim_ascii()).filter(|it| it.len() < id.len())?)?;
+    Some(compute_row_key(&NewTrade { trade_id, ..*trade }))
 }
 
 fn compute_row_key(trade: &NewTrade) -> RowKey {

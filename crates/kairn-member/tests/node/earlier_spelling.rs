@@ -162,6 +162,24 @@ async fn node_takes_trades_beside_replicas_that_lack_the_later_queries() {
     .await;
 }
 
+async fn request_rules_4(fixture: &ProcessFixture) {
+    let operator = fixture.connect("operator");
+    wait_until(async || {
+        let first_batch = BatchId(operator.get_identity().await.unwrap().settled_batch.0 + 5);
+        operator.execute(&Command::ActivateRules { version: RULES_4, first_batch }).await.ok()
+    })
+    .await;
+}
+
+async fn wait_for_rules_4(fixture: &ProcessFixture) {
+    let operator = fixture.connect("operator");
+    wait_until(async || {
+        let batch = operator.get_batch(operator.get_identity().await.ok()?.settled_batch).await;
+        (batch.ok()??.certificate?.result.rules_version == RULES_4).then_some(())
+    })
+    .await;
+}
+
 /// Returns whether the node reports its scan as an outage, if it reports the scan.
 async fn find_scan_problem(process: &MemberProcess) -> Option<bool> {
     let problems = wait_until(async || process.api.get_status().await.ok()).await.problems;
@@ -224,19 +242,10 @@ async fn only_dates_of_the_window_up_to_the_activation_wait_for_the_stream() {
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
     let seller =
         MemberProcess::start(MemberConfig { skips_padded_id_check: true, ..config.clone() }).await;
-    let operator = fixture.connect("operator");
-    wait_until(async || {
-        let first_batch = BatchId(operator.get_identity().await.unwrap().settled_batch.0 + 5);
-        operator.execute(&Command::ActivateRules { version: RULES_4, first_batch }).await.ok()
-    })
-    .await;
+    request_rules_4(&fixture).await;
     buyer.stop().await;
     seller.stop().await;
-    wait_until(async || {
-        let batch = operator.get_batch(operator.get_identity().await.ok()?.settled_batch).await;
-        (batch.ok()??.certificate?.result.rules_version == RULES_4).then_some(())
-    })
-    .await;
+    wait_for_rules_4(&fixture).await;
     let activation_date = fixture.date;
     let _stall = page_gate.write().await;
 
@@ -317,4 +326,30 @@ async fn queued_padded_id_that_the_network_rejects_leaves_its_id_free() {
     assert_eq!(submit_ids(&fixture, &seller, &["T1 ", "T1"]).await, [Rejected, Accepted]);
     let seller = MemberProcess::start(seller.stop().await).await;
     assert_eq!(submit_ids(&fixture, &seller, &["T2"]).await, [Accepted]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failback_drops_a_queued_padded_id_that_the_standby_submitted_without_padding() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let seller = start_with_queued_padded_ids(&fixture).await;
+    let _buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    request_rules_4(&fixture).await;
+    let config = seller.stop().await;
+    let (operator, genesis) = (fixture.connect("operator"), &fixture.network.genesis);
+    operator.execute(&Command::SetParameters(genesis.parameters.clone())).await.unwrap();
+    operator.execute(&Command::SetSchedule { first_close_ms: genesis.time_ms }).await.unwrap();
+    wait_for_rules_4(&fixture).await;
+
+    let data_directory = config.data_directory.with_file_name("standby");
+    let standby =
+        MemberProcess::start(MemberConfig { data_directory, standby: true, ..config.clone() })
+            .await;
+    standby.api.promote_node().await.unwrap();
+    assert_eq!(submit_ids(&fixture, &standby, &["T1 ", "T1"]).await, [Rejected, Accepted]);
+    standby.stop().await;
+
+    let seller = MemberProcess::start(config).await;
+    seller.api.promote_node().await.unwrap();
+    drain_outbox(&fixture, &seller).await;
+    assert_eq!(submit_ids(&fixture, &seller, &["T1 ", "T2 "]).await, [Rejected, Duplicate]);
 }
