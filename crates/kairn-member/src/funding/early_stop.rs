@@ -133,6 +133,11 @@ pub(crate) async fn send_early_stops(
     for key in keys {
         context.send_policy_command(STOP_COMMAND, Some(key)).await?;
     }
+    // The ledger may lack the keys of a node that was superseded meanwhile.
+    if context.role.check_active().is_err() {
+        let stop_ids = context.disk.run(|disk| read_stop_ids(disk, &get_early_stop_file())).await?;
+        store_discarded_stops(context, stop_ids).await?;
+    }
     remove_stop_file(context).await
 }
 

@@ -51,14 +51,15 @@ pub(super) fn parse_instruction_flag(
     let is_decision = |word: &str| is_own(word) || is_decision_word(word);
     let is_state_word = |word: &str| matches!(word, "status" | "state");
     let other_word_count = count_words(&is_filler_word) + count_words(&is_state_word);
-    let is_subject_word = |word: &&String| !is_state_word(word) && word.parse::<u32>().is_err();
-    let ends_with_approval = (words.iter().rfind(is_subject_word))
-        .is_some_and(|word| word == "approval" || word == "approved");
+    let has_approval_word = count_words(&is_approval_word) > 0;
     let is_decision_name = count_words(&is_decision_word) > 0
         && count_words(&is_decision) + other_word_count == words.len();
-    // `authorised` or `manager_approval_status`, but not `approval_required` or `needs_approval`.
-    let is_requirement = words.iter().any(|it| matches!(&**it, "needs" | "requires" | "auto"));
-    if (is_decision_name || ends_with_approval && !is_requirement && !is_negated)
+    // `approved_by_manager`, but not `approval_required` or `needs_approval`.
+    let is_requirement = count_words(&is_requirement_word) > 0;
+    // A missing approval is a usual reason for a hold.
+    let needs_approval = has_own_word || !matches!(instruction, InstructionKind::Hold);
+    if needs_approval
+        && (is_decision_name || has_approval_word && !is_requirement && !is_negated)
         && (flag == Some(false) || is_denial(&keyword) || is_undecided(&keyword))
     {
         return Some(InstructionFlag::Declined);
@@ -132,7 +133,18 @@ fn is_filler_word(word: &str) -> bool {
 fn is_decision_word(word: &str) -> bool {
     is_approval(word)
         || matches!(word, "approval" | "request" | "confirmation" | "decision")
-        || matches!(word, "authorisation" | "authorization")
+        || is_approval_word(word)
+}
+
+fn is_approval_word(word: &str) -> bool {
+    matches!(
+        word,
+        "approval" | "approved" | "authorised" | "authorized" | "authorisation" | "authorization"
+    )
+}
+
+fn is_requirement_word(word: &str) -> bool {
+    matches!(word, "needs" | "needed" | "requires" | "required" | "auto" | "pending" | "awaiting")
 }
 
 #[rustfmt::skip]
