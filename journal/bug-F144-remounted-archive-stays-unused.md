@@ -1,6 +1,6 @@
 # F144: an archive that is mounted again stays unused until a restart
 
-Status: fixed, except for a hang that begins during a listing or a move
+Status: open, for a hang that begins during a listing or a move
 
 A model testing the fix of [F55](bug-F55-unavailable-or-hung-archive.md) found it. That fix is incomplete.
 
@@ -15,6 +15,6 @@ There is still one worker. It begins each listing and move by reading `owner` in
 
 **Rejected.** A second worker: the blocked one may wake later, and two would then move chunks. So a hang that begins during a listing or a move, and never ends, still needs a restart. No history is lost meanwhile.
 
-**Cost.** Up to 64 blocked threads, and a thread start for each listing and two for each move.
+**Cost.** Up to 64 blocked threads, and a thread start for each listing and two for each move. If reads work and only writes hang, the 64 are used up in about 20 minutes.
 
-**Tests.** `test_replica_uses_an_archive_that_was_mounted_again` in `tests/regressions`, and `probes_of_a_long_hang_use_a_bounded_number_of_threads` (kairn-storage).
+**Tests.** `test_replica_uses_an_archive_that_was_mounted_again` in `tests/regressions`, and `probes_of_a_long_hang_use_a_bounded_number_of_threads` (kairn-storage). `test_replica_archives_again_after_a_hang_during_a_move` is expected to fail.

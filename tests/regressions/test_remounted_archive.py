@@ -1,14 +1,9 @@
 """An archive hangs, and is mounted again while the calls to the old mount stay blocked."""
 
-import json
 import os
 
+from hung_archive import get_archive_error
 from local_network import check_equal
-
-
-def get_archive_error(network):
-    status = json.loads(network.run_process("status", "--json").stdout)
-    return status["replicas"][0]["storage"]["archive_error"]
 
 
 def test_replica_uses_an_archive_that_was_mounted_again(network):
