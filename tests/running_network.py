@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import signal
 import tomllib
@@ -17,6 +18,17 @@ import kairn
 
 KAIRN = Path(os.environ.get("KAIRN_BINARY", Path(__file__).parents[1] / "target/debug/kairn"))
 LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def choose_first_port():
+    """`scripts/test` gives each concurrent run of pytest its own range."""
+    start, end = map(int, os.environ.get("KAIRN_TEST_PORTS", "10000-30000").split("-"))
+    return random.randrange(start, end)
+
+
+def shift_ports(text):
+    """Move each loopback address in `text` to another port, as if to another machine."""
+    return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
 
 
 class Network(LocalNetwork):
@@ -88,7 +100,7 @@ class Network(LocalNetwork):
 def network(tmp_path):
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=2", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
     for replica in network.replicas:
         network.set_option(replica, "snapshot_interval_batches", "4")
     network.provision_ledger()

@@ -5,12 +5,9 @@ import shutil
 import time
 
 from known_issue import check_promise, mark_known_issue
+from running_network import shift_ports
 
 COPY = "replicas/3-copy"
-
-
-def shift_ports(text):
-    return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
 
 
 def rehearse_restore(network):

@@ -1,11 +1,9 @@
 """A member's figures in the case of F175, while an unrelated sale lacks another security."""
 
-import random
-
 import pytest
 from known_issue import check_promise, mark_known_issue
 from msgspec.structs import replace
-from running_network import KAIRN, Network
+from running_network import KAIRN, Network, choose_first_port
 
 CUSTOMER, OTHER_ISIN = "KAACDEFF", "XS0000000025"
 
@@ -21,7 +19,7 @@ def withdraw_balance(network, bic, asset):
 def test_purchase_that_rolls_for_own_cash_has_a_shortfall(tmp_path, has_unrelated_shortfall):
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=1", "--members=3", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
     network.provision_ledger()
     dealer, supplier = network.buyer, network.seller
     purchase = network.create_trade("PURCHASE")

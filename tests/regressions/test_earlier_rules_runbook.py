@@ -1,12 +1,11 @@
 """The procedure "A ledger with earlier rules" of docs/backup.md."""
 
 import json
-import random
 import shutil
 
 import pytest
 from local_network import check_equal
-from running_network import KAIRN, Network
+from running_network import KAIRN, Network, choose_first_port
 
 import kairn
 
@@ -18,7 +17,7 @@ def restored_network(tmp_path, request):
     """Restored from a backup in which T1 and T2 are in a batch that only the buyer has authorised."""
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=3", "--members=3", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
     for path in tmp_path.rglob("network.toml"):
         setting = f"rules_version = {request.param}"
         path.write_text(path.read_text().replace("rules_version = 5", setting))

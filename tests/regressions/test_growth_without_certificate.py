@@ -1,12 +1,11 @@
 """The first replica of a grown network, on an image from before the growth, beside running peers."""
 
-import random
 import shutil
 from pathlib import Path
 
 import pytest
 from local_network import check_equal
-from running_network import KAIRN, Network
+from running_network import KAIRN, Network, choose_first_port
 
 FIRST_REPLICA, IMAGE, PEERS = "replicas/1", "replicas/image", ("replicas/2", "replicas/3")
 
@@ -14,7 +13,7 @@ FIRST_REPLICA, IMAGE, PEERS = "replicas/1", "replicas/image", ("replicas/2", "re
 @pytest.fixture
 def network(tmp_path):
     network = Network(tmp_path, KAIRN)
-    network.first_port = random.randrange(10_000, 30_000)
+    network.first_port = choose_first_port()
     options = ["--replicas=1", "--members=2", "--batch-interval-ms=500"]
     network.run_command("init", *options, f"--first-port={network.first_port}")
     network.set_option(FIRST_REPLICA, "snapshot_interval_batches", "1000")

@@ -1,15 +1,14 @@
 """The only replica moves to an address that the operator has announced."""
 
-import random
 import re
 
 from local_network import check_equal
-from running_network import KAIRN, Network
+from running_network import KAIRN, Network, choose_first_port
 
 
 def test_running_member_follows_the_only_replica(tmp_path):
     network, replica = Network(tmp_path, KAIRN), "replicas/1"
-    port = random.randrange(10_000, 30_000)
+    port = choose_first_port()
     options = ["--replicas=1", "--members=2", "--batch-interval-ms=500", f"--first-port={port}"]
     network.run_command("init", *options)
     network.provision_ledger()

@@ -5,10 +5,7 @@ import re
 import shutil
 
 from local_network import CheckError
-
-
-def shift_ports(text):
-    return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
+from running_network import shift_ports
 
 
 def rehearse_restore(network):

@@ -1,11 +1,10 @@
 """A member's shortfall on a network without readmission."""
 
-import random
 from datetime import UTC, datetime
 
 import pytest
 from local_network import LocalNetwork, check_equal
-from running_network import KAIRN
+from running_network import KAIRN, choose_first_port
 
 import kairn
 
@@ -18,7 +17,7 @@ def network(tmp_path):
     """Like the shared fixture, with three members."""
     network = LocalNetwork(tmp_path, KAIRN)
     options = ["--replicas=1", "--members=3", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
     network.provision_ledger()
     try:
         for node in ("replicas/1", *(f"members/{bic}" for bic in BICS)):

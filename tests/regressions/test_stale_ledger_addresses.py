@@ -7,11 +7,7 @@ import time
 
 import pytest
 from local_network import check_equal
-from running_network import KAIRN, Network
-
-
-def shift_ports(text):
-    return re.sub(r'(?m)(?<=127.0.0.1:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
+from running_network import KAIRN, Network, shift_ports
 
 
 def register_addresses(network, check=True):

@@ -1,9 +1,7 @@
 """A member's figures while its rolled sale names its own securities, and the buyer lacks cash too."""
 
-import random
-
 from msgspec.structs import replace
-from running_network import KAIRN, Network
+from running_network import KAIRN, Network, choose_first_port
 
 import kairn
 
@@ -18,7 +16,7 @@ def withdraw_balance(network, bic, asset):
 def test_purchase_that_rolls_for_own_cash_has_a_shortfall(tmp_path):
     network = Network(tmp_path, KAIRN)
     options = ["--replicas=1", "--members=3", "--batch-interval-ms=500"]
-    network.run_command("init", *options, f"--first-port={random.randrange(10_000, 30_000)}")
+    network.run_command("init", *options, f"--first-port={choose_first_port()}")
     network.provision_ledger()
     dealer, supplier = network.buyer, network.seller
     purchase = network.create_trade("PURCHASE")
