@@ -25,6 +25,7 @@ use super::{
     ApiState,
     earlier_spelling::{SpellingLookup, resolve_as_written},
     error::{ApiError, Query, shorten_text},
+    freshness::wait_for_own_commands,
     names::Names,
     padded_ids::REJECTION_REASON,
     responses::{CHUNK_ITEMS, MAX_CONCURRENT_JOBS, encode_json, stream_json},
@@ -183,10 +184,11 @@ async fn wait_for_answers(
     let is_queued = !matches!(answered, Ok(Ok(())))
         && context.outbox.flush_queued_trades().await.is_ok()
         && context.outbox.read(|outbox| outbox.check_active().is_ok());
-    Answers {
-        progress: submission.into_progress(),
-        queue_reason: is_queued.then(|| describe_delay(&node)),
+    let progress = submission.into_progress();
+    if progress.acks.contains(&Some(TradeAck::Rejected(TradeRejection::ConflictingTermsHeld))) {
+        wait_for_own_commands(&node).await;
     }
+    Answers { progress, queue_reason: is_queued.then(|| describe_delay(&node)) }
 }
 
 struct Answers {

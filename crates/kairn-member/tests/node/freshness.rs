@@ -26,6 +26,24 @@ async fn read_fails_until_the_books_show_a_confirmed_withdrawal() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_fails_until_the_books_show_a_confirmed_conflict_hold() {
+    let fixture = ProcessFixture::start_today().await;
+    let pause = kairn_protocol::Command::SetPaused { is_paused: true };
+    fixture.connect("operator").execute(&pause).await.unwrap();
+    let (buyer, page_gate) = start_buyer(&fixture).await;
+    let seller = MemberProcess::start(fixture.create_config(SELLER)).await;
+    seller.api.submit_trades(&[fixture.create_trade("T", 1)]).await.unwrap();
+
+    let stall = page_gate.write().await;
+    let results = buyer.api.submit_trades(&[fixture.create_trade("T", 2)]).await.unwrap();
+    assert!(results[0].is_counterparty_trade_held);
+    assert_eq!(get_error_code(buyer.api.list_pending(None, 1).await), "unavailable");
+    drop(stall);
+    let page = wait_until(async || buyer.api.list_pending(None, 1).await.ok()).await;
+    assert!(page.trades[0].is_held);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_that_has_fallen_behind_is_not_ready() {
     let fixture = ProcessFixture::start_today().await;
     let (buyer, page_gate) = start_buyer(&fixture).await;
