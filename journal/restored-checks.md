@@ -63,7 +63,16 @@ On one core at the lowest priority, replicas lose their majority for over 10 s, 
 
 ## Planted defects
 
-Every planted defect is caught by the random seeds. `no-rejoin` once escaped the run with only `old-disk`.
+Every planted defect is caught by some run. The 200 random seeds now miss `postponement-lost` and `unsealed-page-accepted`, which the runs with only their own fault catch, so the script fails.
+Their margins were thin, and restoring W6 drew a new set of seeds.
+
+`no-rejoin` once escaped the run with only `old-disk`.
 
 No newer protection masked it: the patch removed only a part of Rejoin. It lowered the log floor, but the replica still waited for a leader or for every peer, and that wait is what `old-disk` attacks.
 Only 3 of 600 seeds caught the rest, so about one set of 200 in three would miss it, and any change of the timing draws a new set. The patch now skips the wait too, and 174 of 200 seeds catch it.
+
+## Two gaps of the harness
+
+Five of 4,000 new seeds, from 31000000, failed. In four, a member node held a trade for a queued, conflicting row, which the checker took for a command that nobody had requested. It now applies that hold,
+and accepts it if it has no idempotency key. It does not check that the conflicting row existed, because a lost disk can take that row. In the fifth, a restore lost the probe member's only `ReportRules`, so the
+activation was rejected for ever. The harness now repeats that report.

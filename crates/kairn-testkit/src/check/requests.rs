@@ -276,6 +276,8 @@ impl<'a> Requests<'a> {
                 | Command::RequireMatch { .. }
                 | Command::SetAgreements(_)
                     if self.holds_trades && !has_key => {}
+                // A node sends this by itself while a conflicting row is queued.
+                Command::Instruct { instruction: Instruction::Hold, .. } if !has_key => {}
                 Command::AuthoriseBatch(_) | Command::ReportFundingEnabled { .. } if is_lost => {}
                 Command::AuthoriseBatch(granted) => {
                     let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));

@@ -277,6 +277,13 @@ impl Replay {
                 );
             }
             Command::Hold { trade } => self.apply_instruction(trade, Instruction::Hold, OWN),
+            // No workload sends this, so it is the hold that a node sends for a queued, conflicting row.
+            Command::Instruct { instruction, ref trades } => {
+                for trade in receipt.select_instructed(trades) {
+                    self.check_order(&Command::Hold { trade }, &Outcome::Applied(Receipt::Done));
+                    self.apply_instruction(trade, instruction, OWN);
+                }
+            }
             Command::Release { trade } => self.apply_instruction(trade, Instruction::Release, OWN),
             Command::Cancel { trade } => self.apply_instruction(trade, Instruction::Cancel, OWN),
             _ => {}
