@@ -353,3 +353,24 @@ async fn failback_drops_a_queued_padded_id_that_the_standby_submitted_without_pa
     drain_outbox(&fixture, &seller).await;
     assert_eq!(submit_ids(&fixture, &seller, &["T1 ", "T2 "]).await, [Rejected, Duplicate]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue F200")]
+async fn counterparty_knows_a_padded_id_that_is_accepted_under_rules_4() {
+    let fixture = ProcessFixture::start_today_with_rules(3).await;
+    let (buyer, seller) = fixture.start_members().await;
+    request_rules_4(&fixture).await;
+    wait_for_rules_4(&fixture).await;
+    let get_settled_batch = async || buyer.api.get_status().await.unwrap().settled_batch;
+    let last_batch = get_settled_batch().await + 3;
+    wait_until(async || (get_settled_batch().await > last_batch).then_some(())).await;
+    // After a start, a submission waits until the scan has caught up, and so has ended.
+    let buyer = MemberProcess::start(buyer.stop().await).await;
+    assert_eq!(submit_ids(&fixture, &buyer, &["T0"]).await, [Accepted]);
+
+    // An outbox of release 0.4.0 sends the row like this.
+    seller.stop().await;
+    submit_as_written(&fixture, &["T1 "]).await;
+    buyer.api.get_projection(None).await.unwrap();
+    assert_eq!(submit_ids(&fixture, &buyer, &["T1"]).await, [Rejected], "known issue F200");
+}
