@@ -5,7 +5,7 @@ A model listed 19 pairs in the documents of 0.5.0. Where the system broke the st
 | | subject | verdict |
 |---|---|---|
 | Y1, Y2 | Trust in a gateway, and `verify_all_signatures` | Bug K1. Every replica now verifies every signature. Collusion with the leader needs rules 5. |
-| Y3 | Every covered trade settles | Wording. Liveness names held, cancelled and unmatched trades and suspensions. The runbook links to the limit of a restart, which is the open K7. |
+| Y3 | Every covered trade settles | Wording. Liveness is unchanged: it concerns cover, and settlement.md lists the trades that a hold, a cancellation, a missing match or a suspension keeps out. The runbook links to the limit of a restart, which is the open K7. |
 | Y4 | A member notices every loss | Bugs K31, F78, F133 and F165, all fixed. |
 | Y5 | A settled batch is never reversed | Wording. That holds for a default, and for any failure that loses no data. |
 | Y6 | Rejected means that nothing changed | Bug K3 for a repeat, fixed. The rest was wording: a conflict's hold, a used key and bound references are named. |
