@@ -1,6 +1,6 @@
 # F199: a true flag for a pending approval is ignored
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F194](bug-F194-qualified-approval-is-ignored.md) found it. That fix is incomplete, and by the code it caused the last case below. It is minor.
 
@@ -9,6 +9,9 @@ It showed in 2 of 2 runs. With `approval` = `pending`, `awaiting` or `not approv
 
 **Cause.** `parse_instruction_flag` (`kairn/src/input/instruction_flags.rs`) skips a name with a requirement word or a negation, whatever its value. F194 added `required`, `pending` and `awaiting` to those words.
 
-**Proposed fix.** A name with an approval word declines if its value is undecided, or if it is true and the name has `pending`, `awaiting` or a negation but no requirement.
+**Fix.** The words of a name give its polarity. A negation, or a word such as `pending`, `missing` or `denied`, inverts an approval's flag, and a denial beside the command's own word, as in `release_denied`, is its opposite.
+An undecided or denied value declines under any name with an approval word.
 
-**Test.** `test_release_with_a_pending_approval_is_refused` in `tests/known_issues` is expected to fail. No fix was attempted yet.
+**Cost.** The words are English, and a name outside these lists is still ignored.
+
+**Test.** `a_row_that_defers_or_declines_its_instruction_refuses_the_file` and `a_descriptive_column_is_not_a_flag_of_the_instruction` (kairn).

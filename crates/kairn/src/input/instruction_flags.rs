@@ -55,14 +55,19 @@ pub(super) fn parse_instruction_flag(
     let is_decision_name = count_words(&is_decision_word) > 0
         && count_words(&is_decision) + other_word_count == words.len();
     // `approved_by_manager`, but not `approval_required` or `needs_approval`.
-    let is_requirement = count_words(&is_requirement_word) > 0;
+    let is_approval_flag = has_approval_word && count_words(&is_requirement_word) == 0;
+    // A true flag under `not_approved` or `approval_pending` means that there is no approval.
+    let is_inverted = is_negated != (count_words(&is_missing_approval_word) > 0);
     // A missing approval is a usual reason for a hold.
     let needs_approval = has_own_word || !matches!(instruction, InstructionKind::Hold);
-    if needs_approval
-        && (is_decision_name || has_approval_word && !is_requirement && !is_negated)
-        && (flag == Some(false) || is_denial(&keyword) || is_undecided(&keyword))
-    {
-        return Some(InstructionFlag::Declined);
+    if needs_approval && (is_decision_name || has_approval_word) {
+        let has_flag = is_decision_name || is_approval_flag;
+        if is_denial(&keyword) || is_undecided(&keyword) || has_flag && flag == Some(is_inverted) {
+            return Some(InstructionFlag::Declined);
+        }
+        if has_flag && is_inverted && flag.is_some() {
+            return has_own_word.then_some(InstructionFlag::Permitted);
+        }
     }
     let is_set = if is_named_after_instruction {
         flag == Some(true)
@@ -116,6 +121,7 @@ fn is_opposite_word(instruction: InstructionKind, word: &str, has_own_word: bool
         is_retention_word(word) || is_hold_word && matches!(instruction, InstructionKind::Release);
     matches!(word, "skip" | "exclude" | "excluded" | "ignore" | "omit")
         || is_state_kept && !has_own_word
+        || has_own_word && (is_denial(word) || matches!(word, "blocked" | "forbidden"))
 }
 
 fn is_retention_word(word: &str) -> bool {
@@ -138,13 +144,19 @@ fn is_decision_word(word: &str) -> bool {
 
 fn is_approval_word(word: &str) -> bool {
     matches!(
-        word,
+        word.strip_prefix("un").unwrap_or(word),
         "approval" | "approved" | "authorised" | "authorized" | "authorisation" | "authorization"
     )
 }
 
+fn is_missing_approval_word(word: &str) -> bool {
+    is_undecided(word)
+        || is_denial(word)
+        || matches!(word, "missing" | "outstanding" | "without" | "expired" | "revoked")
+}
+
 fn is_requirement_word(word: &str) -> bool {
-    matches!(word, "needs" | "needed" | "requires" | "required" | "auto" | "pending" | "awaiting")
+    matches!(word, "needs" | "needed" | "requires" | "required" | "auto")
 }
 
 #[rustfmt::skip]
@@ -161,7 +173,7 @@ fn is_undecided(keyword: &str) -> bool {
 
 fn is_denial(keyword: &str) -> bool {
     let negated = keyword.strip_prefix("not").or_else(|| keyword.strip_prefix("un"));
-    matches!(keyword, "denied" | "declined" | "refused") || negated.is_some_and(is_approval)
+    matches!(keyword, "denied" | "declined" | "refused" | "rejected") || negated.is_some_and(is_approval)
 }
 
 #[rustfmt::skip]
