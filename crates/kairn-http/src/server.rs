@@ -10,7 +10,9 @@ use axum::{
     middleware,
     response::Response,
 };
-use kairn_api::{ConnectionTable, bind_tcp_listener, get_descriptor_limit, serve_connections};
+use kairn_api::{
+    ConnectionTable, bind_tcp_listener, get_descriptor_limit, load_secret, serve_connections,
+};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -81,7 +83,7 @@ impl Server {
 fn load_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let chain =
         CertificateDer::pem_file_iter(&files.certificate_file)?.collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_file(&files.key_file)?;
+    let key = PrivateKeyDer::from_pem_slice(load_secret(&files.key_file)?.as_bytes())?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
@@ -125,4 +127,28 @@ async fn add_headers(mut response: Response) -> Response {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::PermissionsExt};
+
+    use super::*;
+
+    #[test]
+    fn tls_key_that_all_users_can_read_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let [certificate_file, key_file] =
+            ["api.crt", "api.key"].map(|name| directory.path().join(name));
+        let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        fs::write(&certificate_file, certified.cert.pem()).unwrap();
+        fs::write(&key_file, certified.signing_key.serialize_pem()).unwrap();
+        let files = TlsConfig { certificate_file, key_file };
+        let find_error = |mode| {
+            fs::set_permissions(&files.key_file, fs::Permissions::from_mode(mode)).unwrap();
+            load_acceptor(&files).err().map(|error| error.to_string())
+        };
+        assert_eq!(find_error(0o640), None);
+        assert!(find_error(0o644).is_some_and(|error| error.contains("mode 644 gives all users")));
+    }
 }

@@ -1,6 +1,6 @@
 //! The back-office API, as a back office uses it.
 
-use kairn_api::{generate_key_file, load_key, load_secret};
+use kairn_api::{generate_key_file, load_key, load_secret, save_secret};
 use kairn_member::{
     MemberConfig, TlsConfig,
     api::{ApiClient, types::*},
@@ -234,7 +234,7 @@ async fn rotates_the_key_over_tls_and_rebuilds_from_the_new_key() {
     let [certificate_file, key_file] =
         ["api.crt", "api.key"].map(|name| fixture.directory.path().join(name));
     std::fs::write(&certificate_file, certified.cert.pem()).unwrap();
-    std::fs::write(&key_file, certified.signing_key.serialize_pem()).unwrap();
+    save_secret(&key_file, &certified.signing_key.serialize_pem()).unwrap();
     config.api.as_mut().unwrap().tls = Some(TlsConfig { certificate_file, key_file });
     let buyer = MemberProcess::start(config).await;
     buyer.api.execute_command(&create_withdrawal(1), "before").await.unwrap();
@@ -282,13 +282,16 @@ async fn client_accepts_the_nodes_own_certificate_and_no_other_of_its_issuer() {
     let self_signed = create_parameters("localhost", is_ca).self_signed(&key).unwrap().pem();
 
     let mut config = fixture.create_config(BUYER);
+    let [certificate_file, key_file] =
+        ["api.crt", "api.key"].map(|name| fixture.directory.path().join(name));
+    save_secret(&key_file, &key.serialize_pem()).unwrap();
     for certificate in [self_signed, leaf.clone(), leaf + &issuer.pem()] {
-        let [certificate_file, key_file] =
-            ["api.crt", "api.key"].map(|name| fixture.directory.path().join(name));
         std::fs::write(&certificate_file, &certificate).unwrap();
-        std::fs::write(&key_file, key.serialize_pem()).unwrap();
         let api = config.api.as_mut().unwrap();
-        api.tls = Some(TlsConfig { certificate_file: certificate_file.clone(), key_file });
+        api.tls = Some(TlsConfig {
+            certificate_file: certificate_file.clone(),
+            key_file: key_file.clone(),
+        });
         let (port, token_file) = (api.listen_address.port(), api.token_file.clone());
         let buyer = MemberProcess::start(config).await;
         for (host, is_named) in [("localhost", true), ("127.0.0.1", false)] {

@@ -173,7 +173,8 @@ fn is_undecided(keyword: &str) -> bool {
 
 fn is_denial(keyword: &str) -> bool {
     let negated = keyword.strip_prefix("not").or_else(|| keyword.strip_prefix("un"));
-    matches!(keyword, "denied" | "declined" | "refused" | "rejected") || negated.is_some_and(is_approval)
+    matches!(keyword, "denied" | "declined" | "refused" | "rejected")
+        || negated.is_some_and(is_approval)
 }
 
 #[rustfmt::skip]
