@@ -1,6 +1,6 @@
 # F200: the counterparty does not know a padded id that is accepted under rules 4
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F192](bug-F192-padded-id-at-failback.md) found it. The fix of [K36](bug-K36-respelled-id-settles-twice.md) is incomplete. It needs a row of 0.4.0 that is still queued at the activation of rules 4, so it is rare.
 
@@ -10,6 +10,13 @@ with the same date and terms, and the buyer paid twice (B3, C2). `docs/upgrades.
 **Cause.** `Scanner::scan_stream` (`kairn-member/src/api/padded_ids.rs`) ends for good at the first page with a batch of rules 4. The ledger still accepts a padded id in a group without the conflict flag, as an inherited row is.
 Only the node whose outbox had the row knows it, from `queued_ids`. A standby of the buyer that had ended its scan accepted `"T1"` too (one run).
 
-**Proposed fix.** Continue the scan until the last trade date that can have been queued before the activation has closed, or note padded ids in the node's own event consumer.
+**Fix.** The scan continues until the retention floor has passed the last trade date that can have been queued before the activation. It stores that date, and learns it from the stream if the replicas cannot name it.
+From two days after the activation, a start delays only trades of those dates.
 
-**Test.** `counterparty_knows_a_padded_id_that_is_accepted_under_rules_4` (kairn-member) is expected to fail. No fix was attempted yet.
+**Rejected.** Noting the ids in the node's own event consumer: a node that starts from a checkpoint would still need the scan.
+
+**Cost.** On an upgraded network, each node reads its stream twice for `retention_days` after the activation, and a first scan covers those days too.
+
+**Limit.** The check is at the API, so it needs the padded trade to be accepted first. If the counterparty's `"T1"` is accepted while `"T1 "` is still queued, they are two trades, as they were under 0.4.0.
+
+**Test.** `counterparty_knows_a_padded_id_that_is_accepted_under_rules_4` (kairn-member): a running node, one that was down, and one that lost its file.

@@ -1,8 +1,9 @@
 //! Recognises the repeat of a trade whose id had spaces around it, without those spaces.
 //!
 //! Release 0.4.0 accepted `"T1 "`, and the ledger's index has only a hash of each id. So the node reads
-//! such ids from the member's stream: once from the start of the retention window, and then until rules 4
-//! are active. On a network that was created with rules 4, none of this runs.
+//! such ids from the member's stream: once from the start of the retention window, and then until that
+//! window has passed the activation of rules 4, because either party's outbox can send such an id later.
+//! On a network that was created with rules 4, none of this runs.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -28,11 +29,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A restart reads the stream again from the stored cursor, and submissions wait for that.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LAST_DATE: TradeDate = TradeDate(u16::MAX);
 
 pub(super) const REJECTION_REASON: &str = "trade_id was already submitted for this trade_date with \
     a space at its start or end, so this row may repeat that trade. Repeat it with those spaces, or \
     give a new trade another id";
+
+type DatedHash = (TradeDate, u64);
 
 /// The contents of the file `padded-ids`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -40,6 +44,8 @@ struct Scan {
     history_epoch: HistoryEpochId,
     /// The log index through which the stream has been read. `None` once it can have no more such ids.
     cursor: Option<LogIndex>,
+    /// The last trade date that can have been submitted before rules 4, once that is known.
+    last_date: Option<TradeDate>,
     /// The hash of each padded id without its spaces. A date without any has no entry.
     hashes: BTreeMap<TradeDate, HashSet<u64>>,
     /// The padded ids that the outbox had at a start, by the same hash. The network may have rejected them.
@@ -141,7 +147,17 @@ impl PaddedIds {
         });
     }
 
-    fn insert_hashes(&self, new_hashes: Vec<(TradeDate, u64)>, cursor: Option<LogIndex>) {
+    /// Takes `last_date` unless the scan has one, and lets the later dates pass.
+    fn update_last_date(&self, last_date: Option<TradeDate>, today: TradeDate) {
+        self.0.send_modify(|State { scan, unscanned_date }| {
+            scan.last_date = scan.last_date.or(last_date);
+            // A node that refuses today's trades is not ready.
+            let last_date = scan.last_date.filter(|date| *date < today).unwrap_or(LAST_DATE);
+            *unscanned_date = unscanned_date.and(Some(last_date));
+        });
+    }
+
+    fn insert_hashes(&self, new_hashes: Vec<DatedHash>, cursor: Option<LogIndex>) {
         self.0.send_modify(|State { scan, .. }| {
             for (trade_date, hash) in new_hashes {
                 scan.hashes.entry(trade_date).or_default().insert(hash);
@@ -156,7 +172,7 @@ fn hash_id(trade_id: &TradeId) -> u64 {
 }
 
 /// Returns the hash of `trade_id` without its padding, if it has any.
-fn hash_padded_id(trade_date: TradeDate, trade_id: &TradeId) -> Option<(TradeDate, u64)> {
+fn hash_padded_id(trade_date: TradeDate, trade_id: &TradeId) -> Option<DatedHash> {
     let trimmed = Some(trade_id.as_bytes().trim_ascii()).filter(|it| *it != trade_id.as_bytes())?;
     Some((trade_date, hash_id(&TradeId::new(trimmed)?)))
 }
@@ -185,14 +201,25 @@ impl Scanner {
             // The stream may have further ids after a stored cursor.
             let unscanned_date = scan.cursor.map(|_| LAST_DATE);
             self.ids.0.send_replace(State { scan, unscanned_date });
+            self.ids.update_last_date(None, self.get_today());
         }
-        let mut failure_count = 0;
-        while let Err(error) = self.scan_stream(failure_count).await {
-            tracing::warn!(member = %self.context.member, %error, "cannot read the padded trade ids");
-            failure_count += 1;
-            if failure_count.is_multiple_of(client.list_replicas().len()) {
-                tokio::time::sleep(RETRY_DELAY).await;
+        let scan = async {
+            let mut failure_count = 0;
+            while let Err(error) = self.scan_stream(failure_count).await {
+                tracing::warn!(member = %self.context.member, %error, "cannot read the padded trade ids");
+                failure_count += 1;
+                if failure_count.is_multiple_of(client.list_replicas().len()) {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
             }
+        };
+        if self.ids.0.borrow().unscanned_date.is_some() {
+            tokio::select! {
+                () = scan => {}
+                () = self.wait_for_expiry() => {}
+            }
+            self.ids.insert_hashes(Vec::new(), None);
+            self.save_scan().await;
         }
         let has_ids = {
             let scan = &self.ids.0.borrow().scan;
@@ -206,18 +233,23 @@ impl Scanner {
         }
     }
 
-    /// Continues from the cursor, and returns once the stream can have no more padded ids.
+    /// Returns once the retention window has passed the last date of the scan.
+    async fn wait_for_expiry(&self) {
+        let mut state = self.ids.0.subscribe();
+        let last_date = state.wait_for(|it| it.scan.last_date.is_some()).await;
+        let last_date = last_date.ok().and_then(|it| it.scan.last_date).unwrap_or(LAST_DATE);
+        while !self.find_first_date(&self.context.client).await.is_ok_and(|it| it > last_date) {
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Continues from the cursor. It returns `Ok` only if no scan is needed.
     async fn scan_stream(&self, failure_count: usize) -> Result<(), ClientError> {
         let Context { client, disk, member, .. } = &*self.context;
         let is_first_scan = self.ids.has_unscanned_dates();
         let mut first_scan_end =
             if is_first_scan { Some(self.prepare_first_scan().await?) } else { None };
-        let Some(mut cursor) = self.ids.0.borrow().scan.cursor else {
-            if is_first_scan {
-                self.save_scan().await;
-            }
-            return Ok(());
-        };
+        let Some(mut cursor) = self.ids.0.borrow().scan.cursor else { return Ok(()) };
         if first_scan_end.take_if(|end_index| cursor >= *end_index).is_some() {
             self.save_scan().await;
         }
@@ -230,18 +262,16 @@ impl Scanner {
             let page = self.read_page(&mut stream, first_scan_end.unwrap_or(0)).await?;
             cursor = page.through_index;
             let read = disk.environment.run_blocking(move || read_padded_ids(&page.frames));
-            let (hashes, has_rules_4) = read.await?;
-            self.ids.insert_hashes(hashes, (!has_rules_4).then_some(cursor));
+            let (hashes, last_date) = read.await?;
+            self.ids.insert_hashes(hashes, Some(cursor));
+            self.ids.update_last_date(last_date, self.get_today());
             let is_save_due = match first_scan_end {
                 Some(end_index) => cursor >= end_index,
                 None => Instant::now() >= save_time,
             };
-            if has_rules_4 || is_save_due {
+            if is_save_due {
                 self.save_scan().await;
                 (first_scan_end, save_time) = (None, Instant::now() + SAVE_INTERVAL);
-            }
-            if has_rules_4 {
-                return Ok(());
             }
         }
     }
@@ -283,10 +313,8 @@ impl Scanner {
         );
         let (end_index, first_date) = (identity?.log_index, first_date?);
         let mut cursor = self.ids.0.borrow().scan.cursor;
-        // A node that refuses today's trades is not ready.
-        let last_date = last_date.filter(|date| *date < self.get_today()).unwrap_or(LAST_DATE);
-        self.ids.0.send_modify(|state| state.unscanned_date = Some(last_date));
-        if last_date < first_date {
+        self.ids.update_last_date(last_date, self.get_today());
+        if self.ids.0.borrow().scan.last_date.is_some_and(|date| date < first_date) {
             cursor = None;
         } else if cursor.is_none_or(|cursor| cursor < end_index) {
             // An earlier attempt may have stopped at unavailable history that is not needed.
@@ -385,9 +413,10 @@ fn convert_error(error: kairn_protocol::DecodeError) -> ClientError {
     ClientError::InvalidResponse(error.to_string())
 }
 
-/// Returns the padded ids of the trades that `frames` accept, and whether they show rules 4 or later.
-fn read_padded_ids(frames: &[u8]) -> Result<(Vec<(TradeDate, u64)>, bool), ClientError> {
-    let (mut hashes, mut has_rules_4) = (Vec::new(), false);
+/// Returns the padded ids of the trades that `frames` accept, and the last trade date of their first
+/// batch under rules 4 or later.
+fn read_padded_ids(frames: &[u8]) -> Result<(Vec<DatedHash>, Option<TradeDate>), ClientError> {
+    let (mut hashes, mut last_date) = (Vec::new(), None);
     for event in decode_events(frames) {
         match event.map_err(convert_error)?.1 {
             Event::TradeReceived { trade_date, trade_id, .. } => {
@@ -407,9 +436,11 @@ fn read_padded_ids(frames: &[u8]) -> Result<(Vec<(TradeDate, u64)>, bool), Clien
                     }
                 }
             }
-            Event::Settled(it) => has_rules_4 |= it.certificate.result.rules_version >= RULES_4,
+            Event::Settled(it) if it.certificate.result.rules_version >= RULES_4 => {
+                last_date.get_or_insert(get_last_trade_date(it.certificate.result.close_time_ms));
+            }
             _ => {}
         }
     }
-    Ok((hashes, has_rules_4))
+    Ok((hashes, last_date))
 }

@@ -355,7 +355,6 @@ async fn failback_drops_a_queued_padded_id_that_the_standby_submitted_without_pa
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue F200")]
 async fn counterparty_knows_a_padded_id_that_is_accepted_under_rules_4() {
     let fixture = ProcessFixture::start_today_with_rules(3).await;
     let (buyer, seller) = fixture.start_members().await;
@@ -364,13 +363,28 @@ async fn counterparty_knows_a_padded_id_that_is_accepted_under_rules_4() {
     let get_settled_batch = async || buyer.api.get_status().await.unwrap().settled_batch;
     let last_batch = get_settled_batch().await + 3;
     wait_until(async || (get_settled_batch().await > last_batch).then_some(())).await;
-    // After a start, a submission waits until the scan has caught up, and so has ended.
+    // After a start, a submission waits until the scan has read the activation.
     let buyer = MemberProcess::start(buyer.stop().await).await;
     assert_eq!(submit_ids(&fixture, &buyer, &["T0"]).await, [Accepted]);
 
     // An outbox of release 0.4.0 sends the row like this.
     seller.stop().await;
     submit_as_written(&fixture, &["T1 "]).await;
-    buyer.api.get_projection(None).await.unwrap();
-    assert_eq!(submit_ids(&fixture, &buyer, &["T1"]).await, [Rejected], "known issue F200");
+    // The network rejects this row for its amount while the scan has not reached the padded id.
+    wait_until(async || {
+        let results = buyer.api.submit_trades(&[fixture.create_trade("T1", 0)]).await.unwrap();
+        results[0].reason.as_ref()?.contains("with a space").then_some(())
+    })
+    .await;
+    assert_eq!(submit_ids(&fixture, &buyer, &["T1"]).await, [Rejected]);
+
+    // The node is down when the next one is accepted. Then it also loses its file.
+    let config = buyer.stop().await;
+    submit_as_written(&fixture, &["T2 "]).await;
+    for _ in 0..2 {
+        let buyer = MemberProcess::start(config.clone()).await;
+        assert_eq!(submit_ids(&fixture, &buyer, &["T1", "T2"]).await, [Rejected, Rejected]);
+        buyer.stop().await;
+        std::fs::remove_file(config.data_directory.join("padded-ids")).unwrap();
+    }
 }
