@@ -11,6 +11,6 @@ It needs a trade that is still pending, as in a pause, and a back office that do
 
 **Cause.** `clear_flags_of_released_trades` (`kairn-member/src/outbox/takeover.rs`) orders a row and a release by their node epochs. A cut-off node keeps queuing rows under its old epoch after the promotion.
 
-**Fix.** The fix of F130 is undone, and F130 is open again.
+**Fix.** The fix of F130 is undone. F130 has [another fix](bug-F130-failback-holds-released-trade.md).
 
 **Test.** `test_earlier_release_does_not_strip_the_flag_of_a_later_conflict`.

@@ -1,6 +1,6 @@
 # F190: after a release of more than 2^19 trades, the retry of a conflicting submission holds one again
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F147](bug-F147-retried-conflict-undoes-release.md) found it. That fix is incomplete.
 
@@ -9,6 +9,8 @@ It showed in 2 of 2 runs, and not with 500,000 trades. The trade only waits, and
 
 **Cause.** `RequestOrder::is_released_since` (`kairn-member/src/request_order.rs`) ignores the `floor` of its table. One bulk release has one position, so the eviction removes all its entries so far.
 
-**Proposed fix.** If the first token precedes the floor, end the call with an unknown outcome. Dropping the flag would let a disputed trade settle. Or list it with the restart, as a limit of F147.
+**Fix.** If the first token precedes the floor, the retry is checked against the books, like [one across a restart](bug-F147-retried-conflict-undoes-release.md), and gets 409 `conflicts_with_release`.
 
-**Test.** `test_retry_undoes_no_large_bulk_release` in `tests/known_issues` is expected to fail. No fix was attempted.
+**Rejected.** Dropping the flag would let a disputed trade settle. A table without a bound would keep 32 bytes or more for each trade of the largest release.
+
+**Test.** `test_retry_undoes_no_large_bulk_release`.

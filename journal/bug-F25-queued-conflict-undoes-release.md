@@ -11,6 +11,6 @@ the conflict flag, and other terms than the trade (`api/queued_conflicts.rs`).
 
 **Rejected.** Signing the row first: a restart signs it again under a higher sequence. Clearing its flag would have to be on disk before the release is confirmed.
 
-**Cost.** While such a row has no answer, the release fails after 10 s. A row in the outbox of a superseded node is not covered if that node is promoted again ([F130](bug-F130-failback-holds-released-trade.md)).
+**Cost.** While such a row has no answer, the release fails after 10 s. A row in the outbox of a superseded node has its own check ([F130](bug-F130-failback-holds-released-trade.md)).
 
 **Test.** `conflicting_row_that_is_queued_or_in_transit_undoes_no_release`.

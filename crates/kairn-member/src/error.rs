@@ -26,6 +26,24 @@ pub enum MemberError {
          nothing: repeat the request unless a later one has replaced it"
     )]
     StaleOrderToken,
+    #[error(
+        "trade {0} conflicts with the counterparty's, which may have been released since the first \
+         attempt of this submission. This attempt took no row, so that trade may not be held: submit \
+         the rows again to hold it, or without that row to leave it released"
+    )]
+    RepeatConflictsWithRelease(String),
+    #[error(
+        "this node was not promoted: its queued trade {0} conflicts with the counterparty's, which may \
+         have been released since. `kairn queued` lists the queued trades. To let them hold such trades, \
+         repeat the promotion with --hold-released (holds_released_trades=true), and then release again \
+         those that are to settle"
+    )]
+    QueuedRowConflictsWithRelease(String),
+    #[error(
+        "the node is reading its event stream for releases that a conflicting row could undo, and \
+         changed nothing: repeat the request"
+    )]
+    BooksBehind,
     #[error("this node is a standby: send the request to the active node, or promote this one")]
     Standby,
     #[error(

@@ -33,6 +33,7 @@ mod observer;
 mod outbox;
 mod process;
 mod rebuild;
+mod released_conflicts;
 mod remote_checkpoint;
 mod request_order;
 mod role;

@@ -289,19 +289,29 @@ impl MemberNode {
     }
 
     /// Makes this node the active one, unless it is, and returns its epoch. No command of another node
-    /// can apply afterwards.
+    /// can apply afterwards. It fails if a queued row could hold a trade that was released since.
     pub async fn promote(&self) -> Result<NodeEpoch, MemberError> {
-        self.request_promotion(self.0.context.order.start_request(None)).await
+        self.promote_with_flag(false).await
+    }
+
+    /// Like [`Self::promote`]. With `holds_released_trades`, such a row holds its trade.
+    pub async fn promote_with_flag(
+        &self,
+        holds_released_trades: bool,
+    ) -> Result<NodeEpoch, MemberError> {
+        let start = self.0.context.order.start_request(None);
+        self.request_promotion(start, holds_released_trades).await
     }
 
     pub(crate) async fn request_promotion(
         &self,
         start: RequestStart,
+        holds_released_trades: bool,
     ) -> Result<NodeEpoch, MemberError> {
         let (reply, receiver) = oneshot::channel();
         self.0
             .promotions
-            .send(PromotionRequest { start, reply })
+            .send(PromotionRequest { start, holds_released_trades, reply })
             .await
             .map_err(|_| MemberError::Stopped)?;
         let epoch = receiver.await.map_err(|_| MemberError::Stopped)??;
@@ -327,6 +337,10 @@ impl MemberNode {
 
     pub(crate) fn requires_own_record(&self) -> bool {
         self.0.requires_own_record
+    }
+
+    pub(crate) fn holds_conflicts(&self) -> bool {
+        self.0.holds_conflicts
     }
 
     pub fn is_funding_enabled(&self) -> bool {

@@ -65,8 +65,8 @@ pub(crate) struct RequestStart {
     pub arrival: Position,
     /// `None` if the request has no token, and `Some(None)` if this process did not issue it.
     token: Option<Option<OrderToken>>,
-    /// When the first attempt began, if this one repeats a submission with a new token.
-    first_attempt: Option<Position>,
+    /// The token of the first attempt, in the same form, if this one repeats a submission with a new one.
+    first_token: Option<Option<OrderToken>>,
 }
 
 /// The tokens from `first_position` on are valid in `epoch`, because no other node has claimed one since.
@@ -239,7 +239,7 @@ impl RequestOrder {
     pub fn start_request(&self, token: Option<&str>) -> RequestStart {
         let arrival = self.take_position();
         let token = token.map(|text| self.parse_token(text, arrival));
-        RequestStart { arrival, token, first_attempt: None }
+        RequestStart { arrival, token, first_token: None }
     }
 
     /// Returns the token in `text`, if this process issued it before `arrival`.
@@ -248,11 +248,9 @@ impl RequestOrder {
         text.parse().ok().filter(is_issued)
     }
 
-    /// Marks `start` as a repeat of the submission that had `first_token`. A token of another process
-    /// precedes every release of this one.
+    /// Marks `start` as a repeat of the submission that had `first_token`.
     pub fn set_first_token(&self, start: &mut RequestStart, first_token: &str) {
-        let token = self.parse_token(first_token, start.arrival);
-        start.first_attempt = Some(token.map_or(Position(0), |it| it.position));
+        start.first_token = Some(self.parse_token(first_token, start.arrival));
     }
 
     /// Takes the node's new `epoch`. `is_renewal` says that no other node was active just before it.
@@ -352,9 +350,24 @@ impl RequestOrder {
 
     /// Returns whether a release of `trade` began after the first attempt that `start` repeats.
     pub fn is_released_since(&self, start: &RequestStart, trade: TradeSubject) -> bool {
-        start.first_attempt.is_some_and(|position| {
+        start.first_token.flatten().is_some_and(|OrderToken { position, .. }| {
             self.releases.lock().changes.get(&trade).is_some_and(|it| it.position > position)
         })
+    }
+
+    /// Returns whether [`Self::is_released_since`] can miss a release, because another process has been
+    /// active since the first attempt, or because of an eviction.
+    pub fn has_unrecorded_releases(&self, start: &RequestStart, epoch: NodeEpoch) -> bool {
+        let first_attempt = RequestStart { token: start.first_token, ..*start };
+        match self.get_token_position(&first_attempt, epoch) {
+            Ok(position) => position.is_some_and(|it| it < self.releases.lock().floor),
+            Err(_) => true,
+        }
+    }
+
+    /// Returns false only if this process has begun no release of `trade`.
+    pub fn may_have_released(&self, trade: TradeSubject) -> bool {
+        self.releases.lock().has_later_change(&trade, 0, Position(0))
     }
 
     pub fn check_submission(

@@ -20,6 +20,7 @@ use crate::{
     last_run::{begin_run, has_location_changed, has_run_ended},
     liveness::probe_active_node,
     outbox::OutboxState,
+    released_conflicts::check_inherited_rows,
     request_order::RequestStart,
 };
 
@@ -84,6 +85,8 @@ impl SharedRole {
 
 pub(crate) struct PromotionRequest {
     pub start: RequestStart,
+    /// Whether the queued rows may hold trades that were released since.
+    pub holds_released_trades: bool,
     pub reply: oneshot::Sender<Result<NodeEpoch, MemberError>>,
 }
 
@@ -196,6 +199,12 @@ impl RoleManager {
                 let role = if is_active { NodeRole::Superseded } else { state.role };
                 self.deactivate(role, view.epoch).await?;
                 continue;
+            }
+            if !is_active
+                && promotion.is_some_and(|it| !it.holds_released_trades && !it.reply.is_closed())
+                && let Err(error) = check_inherited_rows(&self.context).await
+            {
+                return Ok(Err(error));
             }
             let position = promotion
                 .filter(|it| !it.reply.is_closed())

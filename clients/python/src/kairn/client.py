@@ -470,10 +470,18 @@ class MemberClient:
         body = {"is_enabled": is_enabled}
         self._transport.send_request("PUT", "/v1/funding", self._timeout_seconds, body=body)
 
-    def promote_node(self) -> int:
-        """Make this node the member's active one, and return its node epoch."""
+    def promote_node(self, *, holds_released_trades: bool = False) -> int:
+        """Make this node the member's active one, and return its node epoch.
+
+        If a trade in its outbox could hold one that was released since, the call raises `ApiError`
+        with the code `conflicts_with_release`, unless `holds_released_trades` is True.
+        """
         response = self._transport.send_request(
-            "POST", "/v1/promotion", self._timeout_seconds, order=OrderToken(is_for_promotion=True)
+            "POST",
+            "/v1/promotion",
+            self._timeout_seconds,
+            query={"holds_released_trades": "true" if holds_released_trades else None},
+            order=OrderToken(is_for_promotion=True),
         )
         return int(decode_json(response, dict[str, Any])["node_epoch"])
 

@@ -363,7 +363,16 @@ impl ApiClient {
     }
 
     pub async fn promote_node(&self) -> Result<Promotion, ApiClientError> {
-        let request = self.create_request(Method::POST, &["promotion"]);
+        self.promote_node_with_flag(false).await
+    }
+
+    /// With `holds_released_trades`, the node's queued rows may hold trades that were released since.
+    pub async fn promote_node_with_flag(
+        &self,
+        holds_released_trades: bool,
+    ) -> Result<Promotion, ApiClientError> {
+        let query = [("holds_released_trades", holds_released_trades)];
+        let request = self.create_request(Method::POST, &["promotion"]).query(&query);
         let mut order_token = Some(self.fetch_order_token(true).await?);
         Ok(self.send_ordered_write(&request, &mut order_token).await?.json().await?)
     }

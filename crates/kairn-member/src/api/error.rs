@@ -145,6 +145,11 @@ impl From<MemberError> for ApiError {
             MemberError::StaleOrderToken => {
                 Self::new(StatusCode::CONFLICT, STALE_TOKEN_CODE, error)
             }
+            MemberError::RepeatConflictsWithRelease(_)
+            | MemberError::QueuedRowConflictsWithRelease(_) => {
+                Self::new(StatusCode::CONFLICT, "conflicts_with_release", error)
+            }
+            MemberError::BooksBehind => Self::unavailable(error),
             MemberError::OutboxFull => Self::outbox_full(error),
             MemberError::Stopped => Self::outcome_unknown(error),
             MemberError::Client(error) => error.into(),

@@ -19,18 +19,29 @@ use super::{
 };
 use crate::{NewTrade, NodeRole, outbox::RowId, request_order::RequestStart};
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PromotionParameters {
+    /// Whether this node's queued conflicting trades may hold trades that were released since. Without
+    /// it, such a promotion gets 409 `conflicts_with_release`.
+    holds_released_trades: Option<bool>,
+}
+
 /// Makes this node the member's active one. No other node can act afterwards.
 ///
 /// Repeating it is safe. With an order token, the active node begins a new node epoch, so that no
 /// earlier promotion of another node can apply.
-#[utoipa::path(post, path = "/v1/promotion",
+#[utoipa::path(post, path = "/v1/promotion", params(PromotionParameters),
     responses((status = OK, description = "This node is active", body = Promotion)))]
 pub(super) async fn promote_node(
     State(state): State<Arc<ApiState>>,
+    Query(parameters): Query<PromotionParameters>,
     Extension(start): Extension<RequestStart>,
 ) -> ApiResult<Promotion> {
     let node = state.get_node()?;
-    let epoch = timeout(NETWORK_TIMEOUT, node.request_promotion(start)).await;
+    let promotion = node.request_promotion(start, parameters.holds_released_trades == Some(true));
+    let epoch = timeout(NETWORK_TIMEOUT, promotion).await;
     let epoch =
         epoch.map_err(|_| ApiError::outcome_unknown("no answer yet; repeat the request"))?;
     Ok(Json(Promotion { node_epoch: epoch?.0 }))

@@ -35,6 +35,7 @@ use super::{
 };
 use crate::{
     MemberError, MemberNode, NewTrade, Submission, SubmissionProgress,
+    released_conflicts::check_repeated_rows,
     request_order::{RequestStart, TradeSubject},
 };
 
@@ -87,6 +88,9 @@ pub(super) async fn submit_trades(
         .timeout_ms
         .map_or(NETWORK_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into()));
     let deadline = Instant::now() + timeout;
+    if parameters.holds_conflicts.unwrap_or(node.holds_conflicts()) {
+        check_repeated_rows(node.context(), &rows.trades, start, timeout).await?;
+    }
     let queued = node.submit_request(&rows.trades, parameters.holds_conflicts, start);
     let Ok(submission) = tokio::time::timeout(timeout.min(MAX_QUEUEING_TIME), queued).await else {
         let message = format!("{}; {}", MemberError::OutboxFull, describe_delay(&node));

@@ -248,6 +248,13 @@ impl Books {
         self.account.extension.conflict_holds.contains(&number)
     }
 
+    /// Returns each unsettled trade that either party has ever held, released or agreed to cancel.
+    pub(crate) fn iter_instructions(
+        &self,
+    ) -> impl Iterator<Item = (TradeNumber, TradeInstructions)> {
+        self.account.instructions.iter().map(|(number, instructions)| (*number, *instructions))
+    }
+
     pub fn get_instructions(&self, number: TradeNumber) -> TradeInstructions {
         self.account.instructions.get(&number).copied().unwrap_or_default()
     }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use kairn_member::{Books, MemberNode, NodeOptions, NodeRole};
-use kairn_platform::MemoryFileSystem;
+use kairn_member::{Books, MemberNode};
 use kairn_protocol::*;
 use tokio::time::sleep;
 
@@ -56,38 +55,6 @@ async fn standing_cap_settles_no_trade_without_an_own_record_before_rules_4() {
     wait_for_batches(&buyer, 3).await;
     let pending_count = buyer.read_books(Books::count_pending).await;
     assert_eq!(pending_count, 1, "known issue F129: the trade settled");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue F130")]
-async fn conflicting_row_of_a_superseded_node_undoes_no_release_at_the_failback() {
-    let mut fixture = Fixture::start(1, create_parameters()).await;
-    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
-    let options = NodeOptions { is_standby: true, ..NodeOptions::default() };
-    let machine = ("standby", &MemoryFileSystem::new(9));
-    let standby =
-        fixture.try_start_on(BUYER, machine, options, UNLIMITED_FUNDING, None).await.unwrap();
-    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
-    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
-    fixture.set_isolated(BUYER, true);
-    let mut conflict = create_trades(BUYER, 0..1);
-    conflict[0].terms.amount += 1;
-    buyer.submit_trades(conflict).await.unwrap();
-    standby.promote().await.unwrap();
-    for command in [Command::Hold { trade }, Command::Release { trade }] {
-        standby.execute_command(command, None).await.unwrap();
-    }
-    fixture.set_isolated(BUYER, false);
-    await_bounded(async {
-        while buyer.role() != NodeRole::Superseded {
-            sleep(BATCH_INTERVAL).await;
-        }
-    })
-    .await;
-    buyer.promote().await.unwrap();
-    sleep(5 * BATCH_INTERVAL).await;
-    let is_held = buyer.read_books(move |books| books.get_instructions(trade).own.is_held).await;
-    assert!(!is_held, "known issue F130: the released trade is held again");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use kairn_client::Client;
-use kairn_member::{FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
+use kairn_member::{Books, FundingPolicy, MemberError, MemberNode, NodeOptions, NodeRole};
 use kairn_platform::{FileSystem, MemoryFileSystem};
 use kairn_protocol::*;
 use tokio::time::sleep;
@@ -429,4 +429,66 @@ async fn standby_on_a_copy_with_the_same_path_and_machine_id_does_not_take_over(
     promoted.promote().await.unwrap();
     let copy = start_standby(&mut fixture, &disk.clone_image(), UNLIMITED_FUNDING).await;
     assert_eq!(copy.role(), NodeRole::Standby, "known issue K23");
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicting_row_of_a_superseded_node_undoes_no_release_at_the_failback() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let TradeAck::Accepted(trade) = submit_trades(&seller, 0..1).await[0] else { panic!() };
+    fixture.set_isolated(BUYER, true);
+    let mut conflict = create_trades(BUYER, 0..1);
+    conflict[0].terms.amount += 1;
+    buyer.submit_trades(conflict).await.unwrap();
+    standby.promote().await.unwrap();
+    for command in [Command::Hold { trade }, Command::Release { trade }] {
+        standby.execute_command(command, None).await.unwrap();
+    }
+    fixture.set_isolated(BUYER, false);
+    let error = await_bounded(buyer.promote()).await.unwrap_err();
+    assert!(matches!(error, MemberError::QueuedRowConflictsWithRelease(_)), "{error}");
+    sleep(5 * BATCH_INTERVAL).await;
+    let is_held = move |books: &Books| books.get_instructions(trade).own.is_held;
+    assert!(!buyer.read_books(is_held).await);
+    assert_eq!((buyer.role(), standby.role()), (NodeRole::Superseded, NodeRole::Active));
+
+    // The row may also be the later request, so it has kept its conflict flag.
+    buyer.promote_with_flag(true).await.unwrap();
+    sleep(5 * BATCH_INTERVAL).await;
+    assert!(buyer.read_books(is_held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failback_sends_the_rows_that_can_undo_no_release() {
+    let mut fixture = Fixture::start(1, create_parameters()).await;
+    let (buyer, seller) = fixture.start_nodes(UNLIMITED_FUNDING).await;
+    let standby = start_standby(&mut fixture, &MemoryFileSystem::new(9), UNLIMITED_FUNDING).await;
+    fixture.connect("operator").execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+    let acks = submit_trades(&seller, 0..3).await;
+    let [TradeAck::Accepted(disputed), TradeAck::Accepted(held), TradeAck::Accepted(matched)] =
+        acks[..]
+    else {
+        panic!("{acks:?}")
+    };
+    fixture.set_isolated(BUYER, true);
+    let mut rows = create_trades(BUYER, 0..3);
+    rows[..2].iter_mut().for_each(|row| row.terms.amount += 1);
+    buyer.submit_trades(rows).await.unwrap();
+    standby.promote().await.unwrap();
+    for command in [
+        Command::Hold { trade: held },
+        Command::Hold { trade: matched },
+        Command::Release { trade: matched },
+    ] {
+        standby.execute_command(command, None).await.unwrap();
+    }
+    fixture.set_isolated(BUYER, false);
+    await_bounded(buyer.promote()).await.unwrap();
+    sleep(5 * BATCH_INTERVAL).await;
+    let list_holds = move |books: &Books| {
+        [disputed, held, matched].map(|it| books.get_instructions(it).own.is_held)
+    };
+    assert_eq!(buyer.read_books(list_holds).await, [true, true, false]);
 }

@@ -50,7 +50,7 @@ pub enum BackOfficeCommand {
     /// Member: make the node replace its signing key
     RotateKey(NodeArgs),
     /// Member: make this node the active one. The member's other nodes can then no longer act
-    Promote(NodeArgs),
+    Promote(WithNode<standby::PromoteArgs>),
     /// Member: write the node's unanswered trades, as a CSV file for `submit`
     Queued(NodeArgs),
     /// Member: write the statement of one day, as CSV, or with --json as a proof for `verify`
@@ -82,7 +82,7 @@ pub fn run(command: BackOfficeCommand, output: Output) -> anyhow::Result<()> {
         Cancel(it) => instruct(InstructionKind::Cancel, it),
         Agreements(it) => it.run(agreements::update_agreements, output),
         RotateKey(node) => node.run(instructions::rotate_key, output),
-        Promote(node) => node.run(standby::promote_node, output),
+        Promote(it) => it.run(standby::promote_node, output),
         Queued(node) => node.run(standby::list_queued, output),
         Statement(it) => it.run(statement::write_statement, output),
         Verify(args) => statement::verify_statement(args, output),

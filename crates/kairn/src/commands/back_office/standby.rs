@@ -4,8 +4,19 @@ use kairn_member::api::{ApiClient, format_trade_file};
 
 use crate::output::Output;
 
-pub async fn promote_node(client: &ApiClient, output: Output) -> anyhow::Result<()> {
-    let promotion = client.promote_node().await?;
+#[derive(Debug, clap::Args)]
+pub struct PromoteArgs {
+    /// Let this node's queued conflicting trades hold trades that were released since
+    #[arg(long)]
+    hold_released: bool,
+}
+
+pub async fn promote_node(
+    client: &ApiClient,
+    args: PromoteArgs,
+    output: Output,
+) -> anyhow::Result<()> {
+    let promotion = client.promote_node_with_flag(args.hold_released).await?;
     output.print(&promotion, || {
         format!(
             "this node is active, in node epoch {}\n\
