@@ -12,10 +12,10 @@ So it breaks I12 and C22 (a cancellation cannot be withdrawn), and for a hold C2
 **Cause.** `withdraw_rows` (`kairn-member/src/outbox/ahead.rs`) has the ledger reject the row as `Withdrawn`, which leaves its id free. The order token stops only a request that began before the withdrawal.
 A cancellation and a hold are not told apart, and a repeat is not told apart from the submission that is meant as a release.
 
-**Fix.** The ledger remembers each withdrawn id for the retention window, and rejects a later row of either party (`admission/marked_ids.rs`). The auditor mirrors that. A withdrawal is therefore final, so only a cancellation withdraws, and a hold of a queued trade fails with its reason.
+**Fix.** The ledger remembers each withdrawn id for the retention window, and rejects a later row of either party (`admission/marked_ids.rs`). The auditor mirrors that. A withdrawal is therefore final, so only a cancellation withdraws.
 
 **Rejected.** A record in the member node: one in a file misses a failover, and one in the books misses a start during an outage. A release of a withdrawn id needs a new command, and a query to keep the 404 of an unknown trade.
 
-**Cost.** The hold of [F36](bug-F36-queued-trade-cannot-be-held-in-pause.md) is open again. The ledger remembers at most 2^21 ids a member, at about 50 bytes each.
+**Cost.** The hold of [F36](bug-F36-queued-trade-cannot-be-held-in-pause.md) needed another fix. The ledger remembers at most 2^21 ids a member, at about 50 bytes each.
 
 **Test.** `neither_party_can_submit_a_withdrawn_trade_again` (kairn-ledger), `repeated_submission_of_a_withdrawn_trade_is_rejected` (kairn-member), and `test_repeated_submission_does_not_settle_a_cancelled_trade`, which also audits.

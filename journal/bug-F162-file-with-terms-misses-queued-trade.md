@@ -10,7 +10,7 @@ It breaks C34, and "A bulk instruction does the same" in `docs/member-api.md`. T
 
 **Cause.** `read_instruction_file` (`kairn/src/commands/back_office/instruction_file.rs`) compares the terms with `fetch_pending_trades` only, and does not send a row that no pending trade confirms.
 
-**Fix.** For a hold or a cancellation, the file is also compared with the queued trades. A cancellation then withdraws the trade, and a hold fails with its reason (F159).
+**Fix.** The file is also compared with the queued trades.
 
 **Cost.** Such a file reads the outbox once.
 

@@ -433,6 +433,32 @@ class Rehearsal:
         self.check_unsettled(untrusted_id)
         self.cancel_trades(cancelled_id, unmatched_id, untrusted_id)
 
+    def restore_with_rejected_trade(self) -> None:
+        """The buyer repeats its hold while the seller's lost agreement still rejects the trade."""
+        offices, agreement = self.offices, f"agreements {BUYER} unlimited --as {SELLER}"
+        self.run_command(f"agreements {BUYER} revoked --as {SELLER}")
+        self.run_command("operator pause")
+        settled_batch = self.run_command("backup rejected-trade-backup")["settled_batch"]
+        self.run_command(agreement)
+        trade = offices.trades[self.submit_trade(BUYER, SELLER, FUNDED_ISIN)]
+        hold = f"hold {trade.trade_id} --idempotency-key rejected --as {BUYER}"
+        self.run_command(hold)
+
+        self.stop_all_nodes()
+        self.restore_replicas("rejected-trade-backup")
+        self.start_paused_replicas()
+        self.rebuild_members(settled_batch)
+        (result,) = offices.clients[BUYER].submit_trades([trade])
+        check_equal("the status of the resubmitted trade", result.status, "rejected")
+        self.run_command(hold)
+        self.resume_after_loss()
+        self.run_command(agreement)
+        for bic in (BUYER, SELLER):
+            offices.submit_trades(bic, [trade])
+        self.check_unsettled(trade.trade_id)
+        self.run_command(f"release {trade.trade_id} --as {BUYER}")
+        self.wait_for_trade(trade.trade_id, "settled")
+
     def rebuild_members(self, settled_batch: int) -> None:
         recovered_batch = self.network.get_settled_batch()
         check_equal("the recovered batch", min(recovered_batch, settled_batch), settled_batch)
@@ -466,7 +492,7 @@ class Rehearsal:
             self.offices.check_books(bic)
         audit = self.run_command("audit")
         totals = [audit[name] for name in ("accepted", "cancelled", "pending", "restore_count")]
-        check_equal("the audit's totals", totals, [len(self.offices.trades), 5, 0, 4])
+        check_equal("the audit's totals", totals, [len(self.offices.trades), 5, 0, 5])
 
     def run_steps(self) -> None:
         start_time = time.monotonic()
@@ -486,6 +512,7 @@ class Rehearsal:
             self.restore_backup,
             self.restore_with_running_members,
             self.restore_with_missed_steps,
+            self.restore_with_rejected_trade,
         ]
         for step in steps:
             print(f"{time.monotonic() - start_time:5.1f} s: {step.__name__}", file=sys.stderr)

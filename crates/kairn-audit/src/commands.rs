@@ -156,6 +156,13 @@ impl Auditor {
             Command::Instruct { instruction, trades } => {
                 return self.replay_instructions(origin, trades, *instruction, streams);
             }
+            Command::SetIdHolds { is_held, ids } => {
+                return Ok(self.replay_id_holds(origin, ids, *is_held));
+            }
+            &Command::SetCounterpartyHold { counterparty, is_held } => {
+                let limit = if is_held { sequence } else { 0 };
+                self.intake.marked_ids.set_hold_limit((member, counterparty), limit)
+            }
             Command::Hold { trade } => {
                 return self.replay_instruction(origin, *trade, Instruction::Hold, streams);
             }

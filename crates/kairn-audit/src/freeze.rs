@@ -38,7 +38,7 @@ impl Auditor {
         let (previous_version, version) =
             (self.get_active_rules(), self.schedule.get_rules_version(batch_id));
         self.clock.apply_freeze(time_ms, &self.directory.parameters, version);
-        self.intake.forget_marked_ids(self.clock.index_floor);
+        self.intake.marked_ids.forget_dates_before(self.clock.index_floor);
         self.pending.start_next_batch();
         if previous_version != version {
             self.expect_broadcast("RulesActivated", &Event::RulesActivated { version }, streams)?;

@@ -1,11 +1,8 @@
 //! Recomputes the acknowledgement of every submitted trade.
 
-use std::collections::BTreeMap;
-
 use kairn_protocol::{
     AgreementLimit, AgreementMode, AssetId, Event, Instruction, MemberId, RULES_5, Trade, TradeAck,
-    TradeDate, TradeId, TradeKey, TradeNumber, TradeRejection, TradeTerms,
-    limits::{MAX_AMOUNT, MAX_MARKED_IDS},
+    TradeDate, TradeId, TradeNumber, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
 use crate::{
@@ -14,6 +11,7 @@ use crate::{
     claim::is_conflict,
     close::ClosedBatch,
     deferred::DeferredChecks,
+    marked_ids::MarkedIds,
     pending::{PendingTrade, get_parties},
     violation::Check,
 };
@@ -25,15 +23,12 @@ pub(crate) struct AgreementState {
     pub(crate) used_value: u128,
 }
 
-type DatedId = (TradeDate, TradeKey);
-
-/// The submission agreements, and the rejections that affect a later submission.
+/// The submission agreements, and the marks that affect a later submission.
 #[derive(Default)]
 pub(crate) struct Intake {
     /// By submitter, then by counterparty.
     agreements: Vec<Vec<AgreementState>>,
-    /// By submitter: whether it withdrew the id, or else got it rejected during its recovery.
-    marked_ids: BTreeMap<MemberId, BTreeMap<DatedId, bool>>,
+    pub(crate) marked_ids: MarkedIds,
 }
 
 /// The changes of a trade group whose events follow its last `TradeReceived`, in row order.
@@ -41,6 +36,7 @@ pub(crate) struct Intake {
 struct GroupEffects {
     unmatched: Vec<Trade>,
     matched: Vec<Trade>,
+    id_holds: Vec<(MemberId, TradeNumber)>,
     held: Vec<TradeNumber>,
 }
 
@@ -48,23 +44,6 @@ impl Intake {
     /// Turns every trusted agreement into a matched one.
     pub(crate) fn end_trust(&mut self) {
         self.agreements.iter_mut().flatten().for_each(|it| it.limit = it.limit.to_matched());
-    }
-
-    pub(crate) fn forget_marked_ids(&mut self, floor: TradeDate) {
-        self.marked_ids.values_mut().for_each(|ids| *ids = ids.split_off(&(floor, TradeKey(0))));
-    }
-
-    /// Returns `None` if `member` has not marked the id, and else whether it withdrew it.
-    #[inline]
-    fn find_mark(&self, member: MemberId, (date, trade_id): (TradeDate, &TradeId)) -> Option<bool> {
-        self.marked_ids.get(&member)?.get(&(date, trade_id.compute_key())).copied()
-    }
-
-    fn mark_id(&mut self, member: MemberId, id: DatedId, is_withdrawn: bool) {
-        let ids = self.marked_ids.entry(member).or_default();
-        if ids.contains_key(&id) || ids.len() < MAX_MARKED_IDS {
-            ids.insert(id, is_withdrawn);
-        }
     }
 
     #[inline]
@@ -98,7 +77,8 @@ impl Auditor {
                 (decoded.recorded.command.signer, "it has no answer for each row");
             return Err(ViolationKind::InvalidCommand { signer, cause });
         };
-        let trade_date = group.trade_date;
+        let (trade_date, origin) =
+            (group.trade_date, (submitter, decoded.recorded.command.sequence));
         let may_repeat =
             self.get_active_rules() >= RULES_5 && self.clock.is_traded_future_date(trade_date);
         if may_repeat {
@@ -114,9 +94,11 @@ impl Auditor {
             let pending =
                 PendingTrade { trade: row.terms.to_trade(submitter, number), submitter, id_hash };
             let has_padded_id = decoded.holds_conflicts && trade_id.as_ref().is_some_and(is_padded);
-            let [own_mark, counterparty_mark] = [submitter, row.terms.counterparty]
-                .map(|party| self.intake.find_mark(party, (trade_date, trade_id.as_ref()?)));
-            let withdrawals = [own_mark == Some(true), counterparty_mark == Some(true)];
+            let [own_mark, counterparty_mark] = [submitter, row.terms.counterparty].map(|party| {
+                self.intake.marked_ids.find_mark(party, (trade_date, trade_id.as_ref()?))
+            });
+            let withdrawals =
+                [own_mark, counterparty_mark].map(|it| it.is_some_and(|it| it.is_withdrawn));
             // Whether the id was free is verified later; see `trade_ids`.
             let expected = match self.find_defect(submitter, trade_date, trade_id, &row.terms) {
                 _ if may_repeat
@@ -151,8 +133,15 @@ impl Auditor {
             }
             match actual {
                 TradeAck::Accepted(_) => {
-                    self.accept_trade(pending, own_mark.is_some(), &mut effects);
+                    let is_marked = own_mark.is_some_and(|it| it.was_rejected_in_recovery);
+                    self.accept_trade(pending, is_marked, &mut effects);
                     let trade_id = trade_id.expect("the row has no defect");
+                    let counterparty = row.terms.counterparty;
+                    for parties in [(submitter, counterparty), (counterparty, submitter)] {
+                        if self.intake.marked_ids.end_mark(parties, (trade_date, &trade_id)) {
+                            effects.id_holds.push((parties.0, number));
+                        }
+                    }
                     for party in get_parties(&pending.trade) {
                         let hasher = &mut self.accounts[party.to_index()].trade_hasher;
                         hasher.add_trade(
@@ -180,9 +169,12 @@ impl Auditor {
                         }
                         _ => false,
                     };
-                    if let Some(trade_id) = trade_id.filter(|_| is_marked) {
-                        let id = (trade_date, trade_id.compute_key());
-                        self.intake.mark_id(submitter, id, rejection == Withdrawn);
+                    let id =
+                        trade_id.filter(|_| is_marked).map(|it| (trade_date, it.compute_key()));
+                    match id.and_then(|id| self.intake.marked_ids.mark_id(origin, id)) {
+                        Some(mark) if rejection == Withdrawn => mark.is_withdrawn = true,
+                        Some(mark) => mark.was_rejected_in_recovery = true,
+                        None => {}
                     }
                 }
                 _ => {}
@@ -193,7 +185,10 @@ impl Auditor {
         }
         self.expect_match_events(&effects.unmatched, false, streams)?;
         self.expect_match_events(&effects.matched, true, streams)?;
-        let origin = (submitter, decoded.recorded.command.sequence);
+        for (party, trade) in effects.id_holds {
+            streams.expect_event(party.into(), "IdHoldApplied", &Event::IdHoldApplied { trade })?;
+            self.replay_instruction((party, 0), trade, Instruction::Hold, streams)?;
+        }
         for trade in effects.held {
             streams.expect_event(
                 submitter.into(),

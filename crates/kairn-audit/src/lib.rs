@@ -21,6 +21,7 @@ mod epochs;
 mod freeze;
 mod instructions;
 mod intake;
+mod marked_ids;
 mod order;
 mod pending;
 mod request_keys;

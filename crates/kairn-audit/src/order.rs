@@ -14,6 +14,7 @@ enum Subject {
     Suspension(MemberId),
     Replica(ReplicaId),
     Gateway(GatewayId),
+    CounterpartyHold(MemberId),
     Setting(Discriminant<Command>),
 }
 
@@ -50,6 +51,9 @@ fn list_subjects(command: &Command) -> Vec<Subject> {
         }
         Command::Revoke { asset } => vec![Subject::StandingCap(*asset)],
         Command::SetSuspended { member, .. } => vec![Subject::Suspension(*member)],
+        Command::SetCounterpartyHold { counterparty, .. } => {
+            vec![Subject::CounterpartyHold(*counterparty)]
+        }
         Command::AddReplica(replica) => vec![Subject::Replica(replica.id)],
         Command::SetGateway(info) => vec![Subject::Gateway(info.id)],
         Command::RemoveGateway { gateway } => vec![Subject::Gateway(*gateway)],

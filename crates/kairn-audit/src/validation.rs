@@ -38,7 +38,9 @@ impl Auditor {
         let is_matched = |it: &Agreement| it.limit.get_mode() == Some(AgreementMode::Matched);
         let required_rules = match command {
             Command::SetPaused { .. } if decoded.history_epoch.is_some() => RULES_5,
-            Command::AllowWithdrawals => RULES_5,
+            Command::AllowWithdrawals
+            | Command::SetIdHolds { .. }
+            | Command::SetCounterpartyHold { .. } => RULES_5,
             Command::SubmitTrades(_) if decoded.adds_no_trade => RULES_5,
             _ if decoded.history_epoch.is_some() => RULES_4,
             Command::Fence | Command::RevokeAuditor { .. } => 2,
@@ -139,6 +141,10 @@ impl Auditor {
             | Command::ReportFundingEnabled { .. } => Ok(()),
             Command::RequireMatch { trades } | Command::Instruct { trades, .. } => {
                 validate_item_count(trades.len())
+            }
+            Command::SetIdHolds { ids, .. } => validate_item_count(ids.len()),
+            Command::SetCounterpartyHold { counterparty, .. } => {
+                require_rule(self.directory.has_member(*counterparty), "the member does not exist")
             }
             Command::Hold { trade } | Command::Release { trade } => {
                 self.validate_hold(member, sequence, *trade)

@@ -42,6 +42,11 @@ macro_rules! send_typed_query {
     };
 }
 
+fn check_list_count<T>(lists: Vec<T>, id_count: usize) -> Result<Vec<T>, ClientError> {
+    let wrong_length = || ClientError::InvalidResponse(format!("expected {id_count} lists"));
+    (lists.len() == id_count).then_some(lists).ok_or_else(wrong_length)
+}
+
 impl Client {
     /// Returns the client's role and next free sequence. Linearizable.
     pub async fn get_identity(&self) -> Result<Identity, ClientError> {
@@ -109,9 +114,16 @@ impl Client {
     ) -> Result<Vec<Vec<TradeDate>>, ClientError> {
         let id_count = trade_ids.len();
         let (trade_ids, trade_dates) = (trade_ids.to_vec(), trade_dates.to_vec());
-        let found = send_typed_query!(self, TradeDates { trade_ids, trade_dates });
-        let wrong_length = || ClientError::InvalidResponse(format!("expected {id_count} lists"));
-        (found.len() == id_count).then_some(found).ok_or_else(wrong_length)
+        check_list_count(send_typed_query!(self, TradeDates { trade_ids, trade_dates }), id_count)
+    }
+
+    /// See [`Query::MarkedDates`]. Linearizable.
+    pub async fn find_marked_dates(
+        &self,
+        trade_ids: &[TradeId],
+    ) -> Result<Vec<Vec<TradeDate>>, ClientError> {
+        let (id_count, trade_ids) = (trade_ids.len(), trade_ids.to_vec());
+        check_list_count(send_typed_query!(self, MarkedDates { trade_ids }), id_count)
     }
 
     /// Returns `None` if the answering replica has not frozen the batch.

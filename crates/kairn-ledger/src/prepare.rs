@@ -150,6 +150,8 @@ pub(crate) struct PreparedRow {
     pub terms_hash: u64,
     /// `Admission` sets this if it accepts the row under a matched agreement.
     pub is_unmatched: bool,
+    /// `Admission` sets this if it accepts the row: whether the submitter and its counterparty held the id.
+    pub is_held_by: [bool; 2],
     /// The trade's index in [`PreparedEntry::lookups`].
     pub lookup_index: u32,
 }
@@ -342,6 +344,7 @@ fn decode_rows(
             terms,
             terms_hash: 0,
             is_unmatched: false,
+            is_held_by: [false; 2],
             lookup_index: 0,
         }));
         if !prepared.as_mut().is_some_and(|row| row.trade_id.append_suffix(suffix)) {

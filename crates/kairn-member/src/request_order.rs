@@ -99,6 +99,8 @@ enum Subject {
     StandingCap(AssetId),
     /// The selection of all pending trades with a member, for one kind of instruction.
     Selection(MemberId, u8),
+    /// The hold of the rejected rows with one counterparty, or with any.
+    RejectedRows(Option<MemberId>),
 }
 
 /// Sets `subject` to `value`. Changes with equal values commute.
@@ -121,6 +123,11 @@ impl Change {
         Self { is_superseding: instruction != Instruction::Cancel, ..change }
     }
 
+    /// The node does not know the counterparty of a rejected row, so a later hold of any supersedes it.
+    pub fn from_id_release() -> Self {
+        Self { is_superseding: false, ..Self::new(Subject::RejectedRows(None), 0) }
+    }
+
     pub fn from_funding_setting(is_enabled: bool) -> Self {
         Self::new(Subject::FundingSwitch, is_enabled.into())
     }
@@ -139,6 +146,10 @@ impl Change {
                 changes.map(|change| Self { is_superseding: false, ..change }).collect()
             }
             Command::Revoke { asset } => vec![Self::new(Subject::StandingCap(*asset), 0)],
+            &Command::SetCounterpartyHold { counterparty, is_held } => {
+                let subjects = [Some(counterparty)].into_iter().chain(is_held.then_some(None));
+                subjects.map(|it| Self::new(Subject::RejectedRows(it), is_held.into())).collect()
+            }
             Command::AuthoriseBatch(it) => {
                 vec![Self::new(Subject::BatchCap(it.batch_id), it.cash_cap)]
             }

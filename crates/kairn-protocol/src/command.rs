@@ -8,7 +8,7 @@ pub use self::signed::{PayloadParts, RequestKey, SignedCommand};
 use crate::{
     AssetId, AuditorId, BatchId, Digest, FIRST_RULES_VERSION, GatewayId, GatewayInfo, Instruction,
     IssuerId, MemberId, NodeId, Parameters, PublicKey, RULES_4, RULES_5, ReplicaId, ReplicaInfo,
-    TradeGroup, TradeNumber,
+    TradeDate, TradeGroup, TradeKey, TradeNumber,
 };
 
 /// A request to change the ledger. Each applies whole or is rejected whole, except that the trades
@@ -99,6 +99,13 @@ pub enum Command {
     Instruct { instruction: Instruction, trades: Vec<TradeNumber> },
     /// Operator, from rules 5: lets members withdraw again during the pause after a loss of data.
     AllowWithdrawals,
+    /// Member, from rules 5: sets whether it holds a trade with each of `ids` from its acceptance. It
+    /// changes no accepted trade. It skips an id that a higher sequence has set, whose date is outside
+    /// the retention window, or that exceeds [`crate::limits::MAX_MARKED_IDS`].
+    SetIdHolds { is_held: bool, ids: Vec<(TradeDate, TradeKey)> },
+    /// Member, from rules 5: sets whether it holds, from its acceptance, each trade with `counterparty`
+    /// whose id it marked under a lower sequence. It lifts no hold of a `SetIdHolds`.
+    SetCounterpartyHold { counterparty: MemberId, is_held: bool },
 }
 
 impl Command {
@@ -115,7 +122,9 @@ impl Command {
             | Self::SetGateway(_)
             | Self::RemoveGateway { .. }
             | Self::RewindClock => RULES_4,
-            Self::AllowWithdrawals => RULES_5,
+            Self::AllowWithdrawals | Self::SetIdHolds { .. } | Self::SetCounterpartyHold { .. } => {
+                RULES_5
+            }
             Self::Fence | Self::RevokeAuditor { .. } => 2,
             _ => FIRST_RULES_VERSION,
         }

@@ -62,6 +62,9 @@ pub enum Event {
     PermissionsReset,
     /// Network stream, from rules 5: a `ReportDate` applied.
     DateReported(TradeDate),
+    /// Member stream, from rules 5: the member held the id of `trade`, which has just been accepted,
+    /// and now holds the trade.
+    IdHoldApplied { trade: TradeNumber },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

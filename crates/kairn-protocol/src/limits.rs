@@ -31,5 +31,7 @@ pub const MAX_BATCH_TRADES: u32 = 1 << 27;
 pub const MAX_DEPOSIT_REFERENCE_BYTES: usize = 128;
 /// The most pairs of an id and a date in one `TradeDates` query. It exceeds two retention windows.
 pub const MAX_TRADE_LOOKUPS: usize = 8192;
-/// The most ids of one member's rejected rows that the ledger remembers in the retention window.
+/// The most ids in one `MarkedDates` query. This many of the longest fit the 16 KiB that a replica reads.
+pub const MAX_IDS_PER_QUERY: usize = 256;
+/// The most rejected or held ids of one member that the ledger remembers in the retention window.
 pub const MAX_MARKED_IDS: usize = 1 << 21;

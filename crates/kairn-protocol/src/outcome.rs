@@ -34,7 +34,7 @@ pub enum Receipt {
     Deposits {
         duplicate_rows: Vec<u32>,
     },
-    /// One result for each trade of an `Instruct`.
+    /// One result for each trade of an `Instruct`, or each id of a `SetIdHolds`.
     Instructions(Vec<InstructionResult>),
 }
 

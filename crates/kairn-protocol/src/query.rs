@@ -56,6 +56,9 @@ pub enum Query {
     /// For each of `trade_ids`, those of `trade_dates` on which the calling member has a trade with it.
     /// The product of both lengths is at most [`crate::limits::MAX_TRADE_LOOKUPS`]. Linearizable.
     TradeDates { trade_ids: Vec<TradeId>, trade_dates: Vec<TradeDate> },
+    /// For each of `trade_ids`, the dates on which the calling member has marked it: by a `SetIdHolds`, or
+    /// by a row that was rejected after a loss of data. Linearizable.
+    MarkedDates { trade_ids: Vec<TradeId> },
 }
 
 /// The answer to the [`Query`] of the same name. `None` means that there is no such item.
@@ -88,6 +91,7 @@ pub enum Answer {
     ReplicaSet(ReplicaSetView),
     Activations(Vec<(BatchId, u32)>),
     TradeDates(Vec<Vec<TradeDate>>),
+    MarkedDates(Vec<Vec<TradeDate>>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

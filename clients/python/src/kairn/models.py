@@ -268,5 +268,5 @@ class InstructionReport:
     failed_count: int
     # Empty for a counterparty's trades, which fail only if they are already settling.
     failures: list[InstructionFailure]
-    # The applied holds or cancellations that withdrew a trade which was queued during a pause.
+    # The applied cancellations that withdrew a trade which was queued during a pause.
     withdrawn_count: int = 0

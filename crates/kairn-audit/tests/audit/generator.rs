@@ -200,6 +200,23 @@ impl Generator {
         self.submit_rows(member, trade_date, vec![(trade_id, terms)]);
     }
 
+    /// Lets the parties of `row` hold or release its id, or all their marked ids with each other.
+    fn instruct_id(&mut self, submitter: MemberId, (trade_date, trade_id, terms): &Row) {
+        let id = (*trade_date, TradeId::new(trade_id.as_bytes()).unwrap().compute_key());
+        while self.rng.random_bool(0.3) {
+            let parties = [submitter, terms.counterparty];
+            let [member, counterparty] = self.draw_item(&[parties, [parties[1], parties[0]]]);
+            let is_held = self.rng.random_bool(0.6);
+            let command = match self.rng.random_bool(0.7) {
+                true => Command::SetIdHolds { is_held, ids: vec![id] },
+                false => Command::SetCounterpartyHold { counterparty, is_held },
+            };
+            if member.0 < self.network.member_count {
+                self.send_command(Principal::Member(member), &command);
+            }
+        }
+    }
+
     fn submit_rows(
         &mut self,
         member: MemberId,
@@ -208,6 +225,11 @@ impl Generator {
     ) {
         self.submitted_rows
             .extend(rows.iter().map(|(id, terms)| (member, (trade_date, id.clone(), *terms))));
+        if self.target_rules >= RULES_5
+            && let Some((trade_id, terms)) = rows.first()
+        {
+            self.instruct_id(member, &(trade_date, trade_id.clone(), *terms));
+        }
         if self.rng.random_bool(0.3) {
             rows.extend_from_within(..);
         }

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kairn_protocol::{
-    Agreement, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit, Instruction, IssuerId,
-    MemberId, Outcome, Principal, PublicKey, RULES_4, Receipt, ReferencedDeposit, Rejection,
-    is_valid_deposit_reference,
+    Agreement, AssetAmount, AssetId, BatchAuthorisation, Command, Deposit, Instruction,
+    InstructionResult, IssuerId, MemberId, Outcome, Principal, PublicKey, RULES_4, Receipt,
+    ReferencedDeposit, Rejection, is_valid_deposit_reference,
     limits::{MAX_AMOUNT, MAX_COMMAND_ITEMS},
 };
 
@@ -89,9 +89,11 @@ impl Admission {
                     index,
                 )?)))
             }
-            (Principal::Member(member), command) => {
-                self.execute_member_command(member, command, prepared.request_key.is_some())
-            }
+            (Principal::Member(member), command) => self.execute_member_command(
+                (member, sequence),
+                command,
+                prepared.request_key.is_some(),
+            ),
             (Principal::Operator, command) => self.execute_operator_command(command),
             _ => Err(Rejection::NotPermitted),
         }
@@ -99,7 +101,7 @@ impl Admission {
 
     fn execute_member_command(
         &mut self,
-        member: MemberId,
+        (member, sequence): (MemberId, u64),
         command: Command,
         has_request_key: bool,
     ) -> Result<Action, Rejection> {
@@ -122,6 +124,21 @@ impl Admission {
             }
             Command::ClaimEpoch { node, is_promoted, .. } => {
                 self.set_active_node(member, node, is_promoted);
+                return Ok(decide_done(Effect::None));
+            }
+            Command::SetIdHolds { is_held, ids } => {
+                check_item_count(ids.len())?;
+                let results = ids.into_iter().map(|id| {
+                    let is_applied = self.is_date_accepted(id.0)
+                        && self.marked_ids.set_hold(member, id, sequence, is_held);
+                    if is_applied { InstructionResult::Applied } else { InstructionResult::Skipped }
+                });
+                let receipt = Receipt::Instructions(results.collect());
+                return Ok(Action::Decided(Outcome::Applied(receipt), Effect::None));
+            }
+            Command::SetCounterpartyHold { counterparty, is_held } => {
+                self.directory.check_member(counterparty)?;
+                self.marked_ids.set_counterparty_hold((member, counterparty), sequence, is_held);
                 return Ok(decide_done(Effect::None));
             }
             Command::RequireMatch { trades } => {

@@ -1,52 +1,102 @@
-//! From rules 5: the ids of rejected rows whose rejection also affects a later submission.
+//! From rules 5: the trade ids whose earlier use by a member affects a later submission.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kairn_protocol::{MemberId, TradeDate, TradeId, TradeKey, limits::MAX_MARKED_IDS};
+use kairn_protocol::{MemberId, TradeDate, TradeKey, limits::MAX_MARKED_IDS};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum IdMark {
-    /// The member withdrew it, so no trade of that member can have it.
-    Withdrawn,
-    /// The member resubmitted it after a loss of data, and its counterparty could not hold it yet.
-    NeedsMatch,
-}
+pub(super) type DatedId = (TradeDate, TradeKey);
 
-type MemberMarks = BTreeMap<(TradeDate, TradeKey), IdMark>;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IdMark {
+    /// No trade of the member can have the id.
+    pub is_withdrawn: bool,
+    /// The member resubmitted it after a loss of data, and its counterparty could not hold it yet.
+    pub needs_match: bool,
+    /// The member holds the trade from its acceptance.
+    pub is_held: bool,
+    /// That of the command which created the mark, or last set `is_held`.
+    pub sequence: u64,
+}
 
 /// No member's map is empty, so a network without marks has no section for them in its snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct MarkedIds(BTreeMap<MemberId, Arc<MemberMarks>>);
+pub(super) struct MarkedIds {
+    marks: BTreeMap<MemberId, Arc<BTreeMap<DatedId, IdMark>>>,
+    /// By member and counterparty: the sequence of a `SetCounterpartyHold` that is in force.
+    counterparty_holds: Arc<BTreeMap<(MemberId, MemberId), u64>>,
+}
 
 impl MarkedIds {
     #[inline]
-    pub fn get_mark(
-        &self,
-        member: MemberId,
-        date: TradeDate,
-        trade_id: &TradeId,
-    ) -> Option<IdMark> {
-        self.0.get(&member)?.get(&(date, trade_id.compute_key())).copied()
+    pub fn get_mark(&self, member: MemberId, id: DatedId) -> IdMark {
+        self.marks.get(&member).and_then(|marks| marks.get(&id)).copied().unwrap_or_default()
     }
 
-    /// Does nothing for a further id of a member that has [`MAX_MARKED_IDS`].
-    pub fn insert_mark(
+    /// Returns `None` for a further id of a member that has [`MAX_MARKED_IDS`].
+    pub fn get_or_insert_mark(
         &mut self,
         member: MemberId,
-        date: TradeDate,
-        trade_id: &TradeId,
-        mark: IdMark,
+        id: DatedId,
+        sequence: u64,
+    ) -> Option<&mut IdMark> {
+        let marks = Arc::make_mut(self.marks.entry(member).or_default());
+        (marks.len() < MAX_MARKED_IDS || marks.contains_key(&id))
+            .then(|| marks.entry(id).or_insert(IdMark { sequence, ..IdMark::default() }))
+    }
+
+    /// Returns false if there is no room for the mark, or a higher sequence has set it.
+    pub fn set_hold(
+        &mut self,
+        member: MemberId,
+        id: DatedId,
+        sequence: u64,
+        is_held: bool,
+    ) -> bool {
+        let mark = self.get_or_insert_mark(member, id, sequence);
+        let mark = mark.filter(|mark| mark.sequence <= sequence);
+        mark.map(|mark| (mark.is_held, mark.sequence) = (is_held, sequence)).is_some()
+    }
+
+    /// `parties` are the member and its counterparty.
+    pub fn set_counterparty_hold(
+        &mut self,
+        parties: (MemberId, MemberId),
+        sequence: u64,
+        is_held: bool,
     ) {
-        let marks = Arc::make_mut(self.0.entry(member).or_default());
-        let key = (date, trade_id.compute_key());
-        if marks.len() < MAX_MARKED_IDS || marks.contains_key(&key) {
-            marks.insert(key, mark);
+        let holds = Arc::make_mut(&mut self.counterparty_holds);
+        match is_held {
+            true => holds.insert(parties, sequence),
+            false => holds.remove(&parties),
+        };
+    }
+
+    /// Removes the member's mark of a trade that is now accepted. Returns whether it holds that trade.
+    #[inline]
+    pub fn take_hold(&mut self, parties @ (member, _): (MemberId, MemberId), id: DatedId) -> bool {
+        let Some(marks) = self.marks.get_mut(&member) else { return false };
+        let Some(mark) = marks.get(&id).copied() else { return false };
+        Arc::make_mut(marks).remove(&id);
+        if marks.is_empty() {
+            self.marks.remove(&member);
         }
+        mark.is_held || self.counterparty_holds.get(&parties) > Some(&mark.sequence)
+    }
+
+    /// Returns the ascending dates on which `member` has marked `key`, and not withdrawn it.
+    pub fn list_dates(&self, member: MemberId, key: TradeKey) -> Vec<TradeDate> {
+        let Some(marks) = self.marks.get(&member) else { return Vec::new() };
+        let find_date = |first: u16| {
+            marks.range((TradeDate(first), TradeKey(0))..).next().map(|((date, _), _)| *date)
+        };
+        std::iter::successors(find_date(0), |date| find_date(date.0.checked_add(1)?))
+            .filter(|date| marks.get(&(*date, key)).is_some_and(|mark| !mark.is_withdrawn))
+            .collect()
     }
 
     pub fn remove_dates_before(&mut self, floor: TradeDate) {
-        self.0.retain(|_, marks| {
+        self.marks.retain(|_, marks| {
             if marks.first_key_value().is_some_and(|((date, _), _)| *date < floor) {
                 *marks = Arc::new(Arc::make_mut(marks).split_off(&(floor, TradeKey(0))));
             }

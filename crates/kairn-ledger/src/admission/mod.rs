@@ -222,7 +222,7 @@ impl Admission {
                 Err(Rejection::WithdrawalsBlocked)
             }
             (Payload::Trades(group), Principal::Member(submitter)) => {
-                Ok(self.admit_group(submitter, group, index))
+                Ok(self.admit_group((submitter, sequence), group, index))
             }
             (Payload::Trades(_), _) => Err(Rejection::NotPermitted),
             (Payload::Other(command), _) => self.admit_command(signer, sequence, *command, index),
@@ -340,6 +340,11 @@ impl Admission {
             })
             .filter(|agreement| agreement.limit != Default::default())
             .collect()
+    }
+
+    /// Returns the dates on which `member` has marked the id with `key`, and not withdrawn it.
+    pub fn list_marked_dates(&self, member: MemberId, key: TradeKey) -> Vec<TradeDate> {
+        self.marked_ids.list_dates(member, key)
     }
 
     /// Writes bytes that depend only on the applied entries.

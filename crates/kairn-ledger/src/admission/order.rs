@@ -20,6 +20,7 @@ pub(super) enum Subject {
     Pause,
     Activation,
     Gateway(GatewayId),
+    CounterpartyHold(MemberId),
 }
 
 /// Returns what `command` sets, or nothing if the role of `signer` may not send it.
@@ -30,6 +31,9 @@ fn list_subjects(signer: Principal, command: &Command) -> Vec<Subject> {
             return agreements.iter().map(|it| Subject::Agreement(it.submitter)).collect();
         }
         (Member(_), Command::Revoke { asset }) => Subject::Revocation(*asset),
+        (Member(_), Command::SetCounterpartyHold { counterparty, .. }) => {
+            Subject::CounterpartyHold(*counterparty)
+        }
         (Member(_), Command::ReportFundingEnabled { .. }) => Subject::FundingSwitch,
         (Member(_) | Replica(_), Command::ReportRules { .. }) => Subject::ReportedRules,
         (Recovery(_), Command::RecoverKey { .. }) => Subject::SigningKey,

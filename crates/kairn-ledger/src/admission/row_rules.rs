@@ -5,11 +5,7 @@ use kairn_protocol::{
     TradeNumber, TradeRecord, TradeRejection, TradeTerms, limits::MAX_AMOUNT,
 };
 
-use super::{
-    entry_index::EntryIndex,
-    exposure::Exposure,
-    marked_ids::{IdMark, MarkedIds},
-};
+use super::{entry_index::EntryIndex, exposure::Exposure, marked_ids::MarkedIds};
 use crate::{Directory, prepare::PreparedRow};
 
 /// A row that is not rejected.
@@ -58,9 +54,10 @@ impl RowRules {
             Some(_) => return Err(TradeRejection::ConflictingTerms),
             None => {}
         }
-        let get_mark = |member| marked_ids.get_mark(member, self.trade_date, &row.trade_id);
+        let id = (self.trade_date, index.get_trade_key(row.lookup_index));
+        let get_mark = |member| marked_ids.get_mark(member, id);
         let mark = get_mark(self.submitter);
-        if self.adds_no_trade || mark == Some(IdMark::Withdrawn) {
+        if self.adds_no_trade || mark.is_withdrawn {
             return Err(TradeRejection::Withdrawn);
         }
         if self.rejects_padded_ids && matches!(row.trade_id.as_bytes(), [b' ', ..] | [.., b' ']) {
@@ -72,7 +69,7 @@ impl RowRules {
         let mode =
             exposure.get_limit(terms.counterparty).get_mode().ok_or(TradeRejection::NoAgreement)?;
         exposure.check_limit(terms.counterparty, terms.amount)?;
-        if get_mark(terms.counterparty) == Some(IdMark::Withdrawn) {
+        if get_mark(terms.counterparty).is_withdrawn {
             return Err(TradeRejection::Withdrawn);
         }
         // This is the last rule, so a wrong guess of the counterparty's ids is a trade that it sees.
@@ -81,7 +78,7 @@ impl RowRules {
         {
             return Err(TradeRejection::ConflictingTerms);
         }
-        let requires_match = self.requires_match || mark == Some(IdMark::NeedsMatch);
+        let requires_match = self.requires_match || mark.needs_match;
         Ok(RowVerdict::New(if requires_match { AgreementMode::Matched } else { mode }))
     }
 

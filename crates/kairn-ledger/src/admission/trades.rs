@@ -12,7 +12,7 @@ use super::{
     Admission,
     entry_index::EntryIndex,
     exposure::Exposure,
-    marked_ids::{IdMark, MarkedIds},
+    marked_ids::MarkedIds,
     row_rules::{RowRules, RowVerdict},
 };
 use crate::{
@@ -123,7 +123,7 @@ impl Admission {
         })
     }
 
-    fn is_date_accepted(&self, trade_date: TradeDate) -> bool {
+    pub(super) fn is_date_accepted(&self, trade_date: TradeDate) -> bool {
         (self.retention_floor()..=compute_latest_date(self.get_date())).contains(&trade_date)
     }
 
@@ -142,7 +142,7 @@ impl Admission {
 
     pub(super) fn admit_group(
         &mut self,
-        submitter: MemberId,
+        (submitter, sequence): (MemberId, u64),
         mut group: PreparedGroup,
         index: &mut EntryIndex,
     ) -> Action {
@@ -160,6 +160,7 @@ impl Admission {
             exposure: Arc::make_mut(&mut self.exposures[submitter.to_index()]),
             marked_ids: &mut self.marked_ids,
             index,
+            sequence,
             next_number: first_number,
         };
         for (row_index, row) in (0..).zip(&mut group.rows) {
@@ -252,6 +253,7 @@ struct Submission<'a> {
     exposure: &'a mut Exposure,
     marked_ids: &'a mut MarkedIds,
     index: &'a mut EntryIndex,
+    sequence: u64,
     next_number: TradeNumber,
 }
 
@@ -274,6 +276,10 @@ impl Submission<'_> {
         let record = rules.create_record(self.directory, row, number, self.index);
         self.index.insert_trade(row.lookup_index, record);
         row.is_unmatched = mode == AgreementMode::Matched;
+        let id = (rules.trade_date, self.index.get_trade_key(row.lookup_index));
+        row.is_held_by =
+            [(rules.submitter, terms.counterparty), (terms.counterparty, rules.submitter)]
+                .map(|parties| self.marked_ids.take_hold(parties, id));
         self.next_number.0 += 1;
         Ok(TradeAck::Accepted(number))
     }
@@ -289,14 +295,16 @@ impl Submission<'_> {
     fn mark_id(&mut self, row: &PreparedRow, rejection: TradeRejection) {
         use TradeRejection::{AgreementLimitExceeded, MemberSuspended, NoAgreement, Withdrawn};
         let RowRules { submitter, trade_date, adds_no_trade, requires_match, .. } = self.rules;
-        let mark = match rejection {
-            Withdrawn if adds_no_trade => IdMark::Withdrawn,
-            NoAgreement | AgreementLimitExceeded | MemberSuspended if requires_match => {
-                IdMark::NeedsMatch
-            }
+        let is_withdrawn = match rejection {
+            Withdrawn if adds_no_trade => true,
+            NoAgreement | AgreementLimitExceeded | MemberSuspended if requires_match => false,
             _ => return,
         };
-        self.marked_ids.insert_mark(submitter, trade_date, &row.trade_id, mark);
+        let id = (trade_date, self.index.get_trade_key(row.lookup_index));
+        if let Some(mark) = self.marked_ids.get_or_insert_mark(submitter, id, self.sequence) {
+            mark.is_withdrawn |= is_withdrawn;
+            mark.needs_match |= !is_withdrawn;
+        }
     }
 
     fn find_trade_of_same_parties(&self, row: &PreparedRow) -> Option<TradeNumber> {

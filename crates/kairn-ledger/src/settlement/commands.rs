@@ -242,12 +242,19 @@ impl Settlement {
         collecting.reserve_trades(group.rows.len(), &mut self.spare_list.0);
         let mut changes_matches =
             !acks.exceptions.is_empty() && !self.instructions.unmatched.is_empty();
+        let mut id_holds = Vec::new();
         for (row, ack) in group.rows.iter().zip(acks.iter()) {
             let (Some(row), TradeAck::Accepted(number)) = (row, ack) else { continue };
             let trade = row.terms.to_trade(submitter, number);
             collecting.push(trade, submitter);
             self.accepted_trade_count += 1;
             changes_matches |= row.is_unmatched;
+            if row.is_held_by != [false; 2] {
+                let parties = [submitter, row.terms.counterparty].into_iter().zip(row.is_held_by);
+                id_holds.extend(
+                    parties.filter_map(|(party, is_held)| is_held.then_some((party, number))),
+                );
+            }
             if rules_version >= RULES_4 {
                 for party in [submitter, row.terms.counterparty] {
                     let hasher = get_or_extend(&mut self.trade_hashers, party);
@@ -272,6 +279,14 @@ impl Settlement {
         }
         if changes_matches {
             self.update_matches(submitter, group, acks, events);
+        }
+        for (member, trade) in id_holds {
+            let instruction = Instruction::Hold;
+            let (_, counterparty) = (self.apply_instruction(member, None, trade, instruction))
+                .expect("a party can hold a trade of the collecting batch");
+            events.push(member.into(), &Event::IdHoldApplied { trade });
+            events
+                .push(counterparty.into(), &Event::CounterpartyInstruction { trade, instruction });
         }
     }
 }

@@ -12,6 +12,7 @@ mod fuzz;
 mod governance;
 mod history_epochs;
 mod holds;
+mod id_holds;
 mod identities;
 mod known_issues;
 mod limits;

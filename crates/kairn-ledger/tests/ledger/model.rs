@@ -192,6 +192,7 @@ impl Model {
                 assert_eq!(self.receivers[&trade], member, "a conflict held an own submission");
                 self.holds.insert((trade, member));
             }
+            Event::IdHoldApplied { trade } => _ = self.holds.insert((trade, member)),
             Event::PermissionsReset => {
                 self.is_recovering = true;
                 self.recovering_members.insert(member);

@@ -19,7 +19,7 @@ use super::{
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     recovery::{check_withdrawal, is_recovering},
     state::NETWORK_TIMEOUT,
-    trade_references::withdraw_listed_trade,
+    trade_references::instruct_unaccepted_trade,
     trades::find_trade,
     types::{CommandRequest, CommandResult, FundingSetting, KeyRotation, TradeReference, U64},
 };
@@ -68,12 +68,14 @@ pub(super) async fn execute_command(
         Receipt::Cancellation { is_complete } => {
             CommandResult { is_cancellation_complete: Some(is_complete), ..Default::default() }
         }
-        // See `withdraw_queued_trade`.
-        Receipt::Instructions(_) => CommandResult {
-            is_withdrawn: true,
-            is_cancellation_complete: Some(true),
-            ..Default::default()
-        },
+        // See `instruct_queued_trade`.
+        Receipt::Instructions(_) if matches!(request, CommandRequest::Cancel { .. }) => {
+            CommandResult {
+                is_withdrawn: true,
+                is_cancellation_complete: Some(true),
+                ..Default::default()
+            }
+        }
         _ => CommandResult::default(),
     }))
 }
@@ -143,7 +145,7 @@ async fn execute_once(
         CommandRequest::SetAgreements { .. } => Some(state.agreement_lock.lock().await),
         _ => None,
     };
-    let (command, changes) = match withdraw_queued_trade(state, node, start, request).await? {
+    let (command, changes) = match instruct_queued_trade(state, node, start, request).await? {
         Some(command) => (command, Vec::new()),
         None => resolve_command(state, node, start, request.clone()).await?,
     };
@@ -164,9 +166,9 @@ async fn execute_once(
     })
 }
 
-/// If `request` withdraws a queued trade, returns an instruction without trades. That uses the request's
-/// key, so a repeat gets the same result, and leaves a later submission of the trade alone.
-async fn withdraw_queued_trade(
+/// If `request` applies to a trade that is not accepted, returns an instruction without trades. That uses
+/// the request's key, so a repeat gets the same result, and undoes no later instruction.
+async fn instruct_queued_trade(
     state: &ApiState,
     node: &MemberNode,
     start: RequestStart,
@@ -174,14 +176,18 @@ async fn withdraw_queued_trade(
 ) -> Result<Option<Command>, ApiError> {
     let (instruction, trade_id, trade_date) = match request.clone() {
         CommandRequest::Hold { trade_id, trade_date } => (Instruction::Hold, trade_id, trade_date),
+        CommandRequest::Release { trade_id, trade_date } => {
+            (Instruction::Release, trade_id, trade_date)
+        }
         CommandRequest::Cancel { trade_id, trade_date } => {
             (Instruction::Cancel, trade_id, trade_date)
         }
         _ => return Ok(None),
     };
     let reference = TradeReference { trade_id, trade_date };
-    let is_withdrawn = withdraw_listed_trade(state, node, (instruction, start), reference).await?;
-    Ok(is_withdrawn.then_some(Command::Instruct { instruction, trades: Vec::new() }))
+    let is_applied =
+        instruct_unaccepted_trade(state, node, (instruction, start), reference).await?;
+    Ok(is_applied.then_some(Command::Instruct { instruction, trades: Vec::new() }))
 }
 
 async fn resolve_command(

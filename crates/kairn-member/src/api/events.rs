@@ -213,6 +213,9 @@ fn describe_event(names: &Names, event: &CheckedEvent, views: &mut Vec<EventView
             views.push(EventView::ConflictHeld { trade_number: U64(trade.0) });
             views.push(describe_instruction(trade, Instruction::Hold, true))
         }
+        Event::IdHoldApplied { trade } => {
+            views.push(describe_instruction(trade, Instruction::Hold, true))
+        }
         Event::PauseChanged { is_paused } => views.push(EventView::PauseChanged { is_paused }),
         Event::EpochBegan(epoch) => {
             let (history_epoch, settled_batch) = (U64(epoch.id.0), epoch.last_settled.0);

@@ -3,35 +3,26 @@
 use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State};
-use futures::{StreamExt, TryStreamExt, stream};
-use kairn_client::ClientError;
-use kairn_protocol::{
-    Command, Instruction, InstructionResult, Receipt, TradeNumber, limits::MAX_COMMAND_ITEMS,
-};
-use tokio::time::timeout;
+use kairn_protocol::{Command, Instruction, InstructionResult, TradeNumber};
 
 use super::{
     ApiState,
     error::{ApiError, ApiResult, JsonBody},
     freshness::wait_for_own_commands,
+    instruction_commands::{SKIPPED, Target, TradeResult, send_commands},
     queued_conflicts::{CONFLICT_QUEUED, wait_for_queued_conflicts},
     queued_trades::SelectedTrade,
     recovery::is_recovering,
-    state::NETWORK_TIMEOUT,
     trade_references::{select_counterparty_trades, select_listed_trades},
     types::{InstructionFailure, InstructionKind, InstructionReport, InstructionRequest},
 };
 use crate::{
-    Books, MemberError, MemberNode,
+    Books, MemberNode,
     request_order::{Change, RequestStart, TradeSubject},
 };
 
 pub(super) const MAX_LISTED_TRADES: usize = 100_000;
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
-/// Few, because an authorisation may have to wait for them.
-const MAX_COMMANDS_IN_FLIGHT: usize = 2;
-const SKIPPED: &str =
-    "the trade is settling or has settled, or a later instruction overtook this one";
 
 /// Holds, releases or cancels up to 100,000 listed trades, or all pending trades with one
 /// counterparty. It needs rules 4.
@@ -96,10 +87,13 @@ pub(super) async fn instruct_trades(
     let (mut report, mut references) = (InstructionReport::default(), references.into_iter());
     for selected in selection {
         let reference = references.next();
-        report.withdrawn_count += u64::from(matches!(selected, Ok(SelectedTrade::Queued(_))));
         let result = selected.and_then(|selected| match selected {
             SelectedTrade::Pending(_) => results.next().unwrap_or(Err(SKIPPED)),
-            SelectedTrade::Queued(_) => Ok(InstructionResult::Cancelled),
+            SelectedTrade::Queued(_) if instruction == Instruction::Cancel => {
+                report.withdrawn_count += 1;
+                Ok(InstructionResult::Cancelled)
+            }
+            SelectedTrade::Queued(_) => Ok(InstructionResult::Applied),
         });
         match result {
             Ok(result) => {
@@ -116,8 +110,6 @@ pub(super) async fn instruct_trades(
     }
     Ok(Json(report))
 }
-
-type TradeResult = Result<InstructionResult, &'static str>;
 
 /// Returns one result for each of `numbers`.
 async fn send_instructions(
@@ -136,54 +128,9 @@ async fn send_instructions(
     if instruction == Instruction::Release {
         let trades = Vec::from_iter(targets.iter().flatten().copied());
         let blocked = wait_for_queued_conflicts(node, &trades, start).await?;
-        let is_blocked = |target: &&mut Target| target.is_ok_and(|it| blocked.contains(&it.1));
+        let is_blocked = |target: &&mut Target<_>| target.is_ok_and(|it| blocked.contains(&it.1));
         targets.iter_mut().filter(is_blocked).for_each(|target| *target = Err(CONFLICT_QUEUED));
     }
-    let commands = targets.chunks(MAX_COMMAND_ITEMS).map(|targets| async move {
-        let targets = targets.to_vec();
-        match timeout(NETWORK_TIMEOUT, send_command(node, (instruction, start), targets)).await {
-            Ok(Ok(results)) => Ok(results),
-            Ok(Err(error @ MemberError::RulesTooOld(_))) => Err(error.into()),
-            _ => Err(ApiError::outcome_unknown("some trades have no answer; repeat the request")),
-        }
-    });
-    stream::iter(Vec::from_iter(commands)).buffered(MAX_COMMANDS_IN_FLIGHT).try_concat().await
-}
-
-/// A trade to instruct, or why it gets no instruction.
-type Target = Result<(TradeNumber, TradeSubject), &'static str>;
-
-/// Instructs those of `targets` that no later request has instructed otherwise.
-async fn send_command(
-    node: &MemberNode,
-    (instruction, start): (Instruction, RequestStart),
-    mut targets: Vec<Target>,
-) -> Result<Vec<TradeResult>, MemberError> {
-    let context = node.context();
-    let receipt = loop {
-        let position = context.order.get_position(&start, node.node_epoch())?;
-        let (mut trades, mut changes) = (Vec::new(), Vec::new());
-        for target in &mut targets {
-            let Ok((number, subject)) = *target else { continue };
-            let change = Change::from_instruction(subject, instruction);
-            if context.order.is_superseded(&change, position) {
-                *target = Err(SKIPPED);
-            } else {
-                trades.push(number);
-                changes.push(change);
-            }
-        }
-        let command = Command::Instruct { instruction, trades };
-        match context.execute_back_office_command(command, None, Some((start, changes))).await {
-            Err(MemberError::RequestSuperseded) => {}
-            result => break result?,
-        }
-    };
-    let mut results = match receipt {
-        Receipt::Instructions(results) => results.into_iter(),
-        receipt => return Err(ClientError::InvalidResponse(format!("{receipt:?}")).into()),
-    };
-    let mut take_result =
-        || results.next().filter(|it| *it != InstructionResult::Skipped).ok_or(SKIPPED);
-    Ok(targets.into_iter().map(|target| target.and_then(|_| take_result())).collect())
+    let build_command = move |trades| Command::Instruct { instruction, trades };
+    send_commands(node, (instruction, start), &targets, None, build_command).await
 }

@@ -11,6 +11,8 @@ mod earlier_spelling;
 mod error;
 mod events;
 mod freshness;
+mod id_holds;
+mod instruction_commands;
 mod instructions;
 mod monitoring;
 pub(crate) mod names;

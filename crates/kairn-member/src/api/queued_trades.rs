@@ -1,26 +1,28 @@
 //! Withdraws the queued trades that a cancellation names during a pause. It needs rules 5.
 //!
 //! Such a trade has no number to instruct, and could be accepted and settle right after the pause. The
-//! ledger rejects its row instead, and every later one with its id. That is final, so a hold fails.
+//! ledger rejects its row instead, and every later one with its id. That is final.
 
-use kairn_protocol::{Instruction, RULES_5, TradeNumber};
+use kairn_protocol::{RULES_5, TradeDate, TradeId, TradeNumber};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 
-use super::{error::ApiError, state::NETWORK_TIMEOUT, trade_references::NOT_PENDING};
+use super::{error::ApiError, state::NETWORK_TIMEOUT};
 use crate::{
     Books, MemberNode, NewTrade,
     outbox::{RowId, withdraw_rows},
     request_order::{RequestStart, TradeSubject},
 };
 
-pub(super) const HOLD_OF_QUEUED: &str = "the trade is still queued, so it cannot be held; cancel it, \
-    or stop funding until it is accepted";
+pub(super) const NOT_PENDING: &str = "the member has no such pending trade";
+
+pub(super) type DatedId = (TradeDate, TradeId);
 
 /// What an instruction applies to.
 #[derive(Clone, Copy)]
 pub(super) enum SelectedTrade {
     Pending(TradeNumber),
+    /// A trade that the network has not accepted.
     Queued(TradeSubject),
 }
 
@@ -31,18 +33,15 @@ pub(super) type Selection = Vec<Result<SelectedTrade, &'static str>>;
 pub(super) struct QueuedTrades(Vec<(NewTrade, bool)>);
 
 impl QueuedTrades {
-    /// Returns the rows that satisfy `is_selected`, if `instruction` concerns queued trades now. The books
+    /// Returns the rows that satisfy `is_selected`, if they can be withdrawn now. The books
     /// then have each trade that left the outbox earlier.
     pub async fn find_rows(
         node: &MemberNode,
-        (instruction, start): (Instruction, RequestStart),
+        start: RequestStart,
         is_selected: impl Fn(&NewTrade) -> bool + Send + 'static,
     ) -> Result<Self, ApiError> {
         let context = node.context();
-        if instruction == Instruction::Release
-            || !context.role.get_state().has_rules_4()
-            || node.get_outbox_status().trade_count == 0
-        {
+        if !context.role.get_state().has_rules_4() || node.get_outbox_status().trade_count == 0 {
             return Ok(Self::default());
         }
         let network = node.client().get_network().await?;
@@ -57,14 +56,11 @@ impl QueuedTrades {
                 && order.check_submission([trade.to_subject()].into_iter(), position).is_ok()
         });
         let rows = context.disk.environment.run_blocking(move || rows.collect()).await;
-        let caught_up = timeout(NETWORK_TIMEOUT, context.wait_for_log_end()).await;
-        caught_up
-            .map_err(|_| ApiError::unavailable("the member node is reading its event stream"))??;
-        Ok(Self(rows))
+        wait_for_accepted_trades(node).await.map(|()| Self(rows))
     }
 
-    pub fn iter_trades(&self) -> impl Iterator<Item = NewTrade> {
-        self.0.iter().map(|(trade, _)| *trade)
+    pub fn list_ids(&self) -> Vec<DatedId> {
+        self.0.iter().map(|(trade, _)| (trade.trade_date, trade.trade_id)).collect()
     }
 
     /// Withdraws the queued trades of `selection`. Those that remain `Queued` are withdrawn. The
@@ -72,20 +68,10 @@ impl QueuedTrades {
     pub async fn withdraw_selected(
         self,
         node: &MemberNode,
-        (instruction, start): (Instruction, RequestStart),
+        start: RequestStart,
         selection: &mut Selection,
     ) -> Result<(), ApiError> {
-        if instruction == Instruction::Hold {
-            let queued =
-                selection.iter_mut().filter(|it| matches!(it, Ok(SelectedTrade::Queued(_))));
-            queued.for_each(|selected| *selected = Err(HOLD_OF_QUEUED));
-            return Ok(());
-        }
-        let subjects =
-            FxHashSet::from_iter(selection.iter().filter_map(|selected| match selected {
-                Ok(SelectedTrade::Queued(subject)) => Some(*subject),
-                _ => None,
-            }));
+        let subjects = collect_queued_subjects(selection);
         if subjects.is_empty() {
             return Ok(());
         }
@@ -113,6 +99,21 @@ impl QueuedTrades {
         }
         Ok(())
     }
+}
+
+pub(super) fn collect_queued_subjects(selection: &Selection) -> FxHashSet<TradeSubject> {
+    FxHashSet::from_iter(selection.iter().filter_map(|selected| match selected {
+        Ok(SelectedTrade::Queued(subject)) => Some(*subject),
+        _ => None,
+    }))
+}
+
+/// Waits until the books have each trade that is accepted now.
+pub(super) async fn wait_for_accepted_trades(node: &MemberNode) -> Result<(), ApiError> {
+    let caught_up = timeout(NETWORK_TIMEOUT, node.context().wait_for_log_end()).await;
+    caught_up
+        .map_err(|_| ApiError::unavailable("the member node is reading its event stream"))??;
+    Ok(())
 }
 
 /// Returns the number of each pending trade among `subjects`.

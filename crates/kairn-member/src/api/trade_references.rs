@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use kairn_client::ClientError;
 use kairn_protocol::{
-    Instruction, MemberId, TradeDate, TradeId, TradeNumber, limits::MAX_TRADE_LOOKUPS,
+    Instruction, MemberId, TradeDate, TradeId, TradeNumber,
+    limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
     parse_trade_date,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,33 +14,76 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     ApiState,
     error::ApiError,
-    queued_trades::{HOLD_OF_QUEUED, QueuedTrades, SelectedTrade, Selection, find_numbers},
+    id_holds::{ID_SKIPPED, find_listed_ids, instruct_rejected_rows, instruct_selected_ids},
+    queued_trades::{
+        DatedId, NOT_PENDING, QueuedTrades, SelectedTrade, Selection, collect_queued_subjects,
+        find_numbers, wait_for_accepted_trades,
+    },
     trades::list_retained_dates,
     types::TradeReference,
 };
-use crate::{Books, MemberNode, NewTrade, request_order::RequestStart};
+use crate::{
+    Books, MemberError, MemberNode, NewTrade,
+    request_order::{Change, RequestStart, TradeSubject},
+};
 
-pub(super) const NOT_PENDING: &str = "the member has no such pending trade";
 const AMBIGUOUS: &str = "the id exists on several dates; pass trade_date";
-/// This many of the longest ids fit the 16 KiB that a replica reads of a query.
-const MAX_IDS_PER_QUERY: usize = 256;
 const MAX_CONCURRENT_SEARCHES: usize = 2;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Shorter than a client waits for a response.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns, for each of `references`, its pending trade, or else that of `queued`, or why it has none.
+type ParsedReference = (TradeId, Option<TradeDate>);
+
+/// The trades without a number that an instruction may apply to.
+enum UnacceptedTrades {
+    /// For a cancellation.
+    Rows(QueuedTrades),
+    /// For a hold or a release.
+    Ids(Vec<DatedId>),
+}
+
+impl UnacceptedTrades {
+    async fn find_rows(
+        node: &MemberNode,
+        start: RequestStart,
+        keys: &[ParsedReference],
+    ) -> Result<Self, ApiError> {
+        let trade_ids = FxHashSet::from_iter(keys.iter().map(|(trade_id, _)| *trade_id));
+        let is_listed = move |trade: &NewTrade| trade_ids.contains(&trade.trade_id);
+        QueuedTrades::find_rows(node, start, is_listed).await.map(Self::Rows)
+    }
+
+    fn list_ids(&self) -> Vec<DatedId> {
+        match self {
+            Self::Rows(rows) => rows.list_ids(),
+            Self::Ids(ids) => ids.clone(),
+        }
+    }
+
+    async fn instruct_selected(
+        self,
+        node: &MemberNode,
+        request @ (_, start): (Instruction, RequestStart),
+        selection: &mut Selection,
+    ) -> Result<(), ApiError> {
+        match self {
+            Self::Rows(rows) => rows.withdraw_selected(node, start, selection).await,
+            Self::Ids(ids) => instruct_selected_ids(node, request, ids, selection).await,
+        }
+    }
+}
+
+/// Returns, for each of `keys`, its pending trade, or else that of `queued`, or why it has none.
 ///
 /// An id without a date is ambiguous even if its other trade is final, because the caller may mean
 /// that one. The books have only pending trades, so the network is asked about each other date.
 async fn resolve_references(
     state: &ApiState,
     node: &MemberNode,
-    references: &[TradeReference],
-    queued: &QueuedTrades,
+    keys: Vec<ParsedReference>,
+    queued: Vec<DatedId>,
 ) -> Result<Selection, ApiError> {
-    let queued = Vec::from_iter(queued.iter_trades());
-    let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
     let (mut results, keys) =
         node.read_books(move |books| (find_pending(books, &queued, &keys), keys)).await;
     let undated: Vec<_> = (keys.into_iter().zip(&results).enumerate())
@@ -60,51 +104,85 @@ async fn resolve_references(
     Ok(results.into_iter().map(|result| result.map(|(selected, _)| selected)).collect())
 }
 
-/// Like [`resolve_references`], but it also withdraws the queued trades among them.
+/// Like [`resolve_references`], but it also instructs those that are not accepted.
 pub(super) async fn select_listed_trades(
     state: &ApiState,
     node: &MemberNode,
-    request: (Instruction, RequestStart),
+    request @ (instruction, start): (Instruction, RequestStart),
     references: &[TradeReference],
 ) -> Result<Selection, ApiError> {
-    let trade_ids = FxHashSet::from_iter(references.iter().map(|it| it.trade_id.clone()));
-    let is_listed = move |trade: &NewTrade| trade_ids.contains(trade.trade_id.as_str());
-    let queued = QueuedTrades::find_rows(node, request, is_listed).await?;
-    let mut selection = resolve_references(state, node, references, &queued).await?;
-    queued.withdraw_selected(node, request, &mut selection).await?;
+    let keys = references.iter().map(parse_reference).collect::<Result<Vec<_>, _>>()?;
+    let (unaccepted, keys) = if instruction == Instruction::Cancel {
+        (UnacceptedTrades::find_rows(node, start, &keys).await?, keys)
+    } else {
+        let (results, keys) =
+            node.read_books(move |books| (find_pending(books, &[], &keys), keys)).await;
+        let has_unknown_trade = results.iter().any(Result::is_err);
+        let open = keys.iter().zip(results).filter(|(key, it)| key.1.is_none() || it.is_err());
+        let trade_ids = open.map(|(key, _)| key.0).collect();
+        let ids = find_listed_ids(node, trade_ids).await?;
+        if has_unknown_trade {
+            // It may have left the outbox just before the search.
+            wait_for_accepted_trades(node).await?;
+        }
+        (UnacceptedTrades::Ids(ids), keys)
+    };
+    let mut selection = resolve_references(state, node, keys, unaccepted.list_ids()).await?;
+    unaccepted.instruct_selected(node, request, &mut selection).await?;
     Ok(selection)
 }
 
-/// Withdraws the trade of `reference` if it is queued. Returns whether it did.
-pub(super) async fn withdraw_listed_trade(
+/// Instructs the trade of `reference` if it is not accepted. Returns whether it did.
+pub(super) async fn instruct_unaccepted_trade(
     state: &ApiState,
     node: &MemberNode,
-    request: (Instruction, RequestStart),
+    request @ (instruction, start): (Instruction, RequestStart),
     reference: TradeReference,
 ) -> Result<bool, ApiError> {
-    let trade_id = reference.trade_id.clone();
-    let is_listed = move |trade: &NewTrade| trade.trade_id.as_str() == trade_id;
-    let queued = QueuedTrades::find_rows(node, request, is_listed).await?;
-    if queued.iter_trades().next().is_none() {
+    // The search for an accepted trade reports an invalid reference.
+    let Ok(key @ (trade_id, trade_date)) = parse_reference(&reference) else { return Ok(false) };
+    let unaccepted = match trade_date {
+        _ if instruction == Instruction::Cancel => {
+            UnacceptedTrades::find_rows(node, start, &[key]).await?
+        }
+        Some(date) if node.client().get_trade(date, trade_id).await?.is_some() => return Ok(false),
+        _ => UnacceptedTrades::Ids(find_listed_ids(node, vec![trade_id]).await?),
+    };
+    let ids = unaccepted.list_ids();
+    if ids.is_empty() {
         return Ok(false);
     }
-    let mut selection = resolve_references(state, node, &[reference], &queued).await?;
-    queued.withdraw_selected(node, request, &mut selection).await?;
+    let mut selection = resolve_references(state, node, vec![key], ids).await?;
+    let subjects = collect_queued_subjects(&selection);
+    unaccepted.instruct_selected(node, request, &mut selection).await?;
     match selection[0] {
-        Err(cause @ (AMBIGUOUS | HOLD_OF_QUEUED)) => Err(ApiError::invalid(cause)),
+        Err(AMBIGUOUS) => Err(ApiError::invalid(AMBIGUOUS)),
+        Err(ID_SKIPPED) => {
+            let position = state.order.get_position(&start, node.node_epoch())?;
+            let mut changes = subjects.iter().map(|it| Change::from_instruction(*it, instruction));
+            Err(match changes.any(|change| state.order.is_superseded(&change, position)) {
+                true => MemberError::RequestSuperseded.into(),
+                false => ApiError::rejected(ID_SKIPPED),
+            })
+        }
         selected => Ok(matches!(selected, Ok(SelectedTrade::Queued(_)))),
     }
 }
 
-/// Returns the trades with `counterparty`, and withdraws the queued ones.
+/// Returns the trades with `counterparty`, and instructs those that are not accepted.
 pub(super) async fn select_counterparty_trades(
     node: &MemberNode,
-    request: (Instruction, RequestStart),
+    request @ (instruction, start): (Instruction, RequestStart),
     counterparty: MemberId,
 ) -> Result<Selection, ApiError> {
-    let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
-    let queued = QueuedTrades::find_rows(node, request, is_selected).await?;
-    let mut subjects = FxHashSet::from_iter(queued.iter_trades().map(NewTrade::to_subject));
+    let unaccepted = if instruction == Instruction::Cancel {
+        let is_selected = move |trade: &NewTrade| trade.terms.counterparty == counterparty;
+        UnacceptedTrades::Rows(QueuedTrades::find_rows(node, start, is_selected).await?)
+    } else {
+        UnacceptedTrades::Ids(instruct_rejected_rows(node, request, counterparty).await?)
+    };
+    let ids = unaccepted.list_ids().into_iter();
+    let mut subjects = FxHashSet::from_iter(ids.map(|(date, id)| TradeSubject::new(date, &id)));
     let select = move |books: &Books| {
         if !subjects.is_empty() {
             let pending = find_numbers(books, &subjects);
@@ -117,11 +195,11 @@ pub(super) async fn select_counterparty_trades(
         pending.chain(subjects.into_iter().map(SelectedTrade::Queued)).map(Ok).collect()
     };
     let mut selection = node.read_books(select).await;
-    queued.withdraw_selected(node, request, &mut selection).await?;
+    unaccepted.instruct_selected(node, request, &mut selection).await?;
     Ok(selection)
 }
 
-fn parse_reference(reference: &TradeReference) -> Result<(TradeId, Option<TradeDate>), ApiError> {
+fn parse_reference(reference: &TradeReference) -> Result<ParsedReference, ApiError> {
     let TradeReference { trade_id, trade_date } = reference;
     let invalid_id = || ApiError::invalid(format!("trade_id {trade_id:?} is not a trade id"));
     let trade_date = trade_date.as_deref().map(parse_trade_date).transpose();
@@ -134,15 +212,15 @@ fn parse_reference(reference: &TradeReference) -> Result<(TradeId, Option<TradeD
 /// Finds all of `keys` in one pass over the pending trades.
 fn find_pending(
     books: &Books,
-    queued: &[NewTrade],
-    keys: &[(TradeId, Option<TradeDate>)],
+    queued: &[DatedId],
+    keys: &[ParsedReference],
 ) -> Vec<Result<(SelectedTrade, TradeDate), &'static str>> {
     let mut results: FxHashMap<_, _> = keys.iter().map(|key| (*key, Err(NOT_PENDING))).collect();
     let pending = books.iter_pending(TradeNumber(0)).map(|pending| pending.trade);
     let pending = pending.map(|it| (it.trade_id, it.trade_date, SelectedTrade::Pending(it.number)));
     let queued = queued
         .iter()
-        .map(|it| (it.trade_id, it.trade_date, SelectedTrade::Queued(it.to_subject())));
+        .map(|(date, id)| (*id, *date, SelectedTrade::Queued(TradeSubject::new(*date, id))));
     for (trade_id, trade_date, selected) in pending.chain(queued) {
         for key_date in [Some(trade_date), None] {
             if let Some(result) = results.get_mut(&(trade_id, key_date)) {

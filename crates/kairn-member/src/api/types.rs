@@ -461,7 +461,7 @@ pub struct InstructionReport {
     pub applied_count: u64,
     /// The applied cancellations to which both parties have now agreed.
     pub cancelled_count: u64,
-    /// The applied holds or cancellations that withdrew a queued trade. Such a cancellation is complete.
+    /// The applied cancellations that withdrew a queued trade. Such a cancellation is complete.
     #[serde(default)]
     pub withdrawn_count: u64,
     /// With `counterparty`, these trades are settling or have just settled.

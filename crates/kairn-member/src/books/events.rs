@@ -83,6 +83,10 @@ impl Books {
             Event::ConflictHeld { trade } => {
                 self.add_change(AccountChange::ConflictHeld(trade))?;
             }
+            Event::IdHoldApplied { trade } => {
+                let instruction = Instruction::Hold;
+                self.add_change(AccountChange::Instructed { trade, instruction, is_own: true })?;
+            }
             Event::MatchChanged { trades, is_matched } => {
                 trades
                     .into_iter()

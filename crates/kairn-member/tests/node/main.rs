@@ -10,6 +10,7 @@ mod fixture;
 mod freshness;
 mod funding;
 mod gateways;
+mod id_holds;
 mod known_outbox_issues;
 mod lost_disk;
 mod matching;

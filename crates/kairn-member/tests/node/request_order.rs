@@ -16,7 +16,7 @@ pub fn create_request(member: &MemberProcess, method: Method, path: &str) -> Req
 }
 
 /// Returns a request with the order token of this moment, for the caller to send later.
-async fn begin_request(member: &MemberProcess, path: &str, body: Value) -> RequestBuilder {
+pub async fn begin_request(member: &MemberProcess, path: &str, body: Value) -> RequestBuilder {
     let (_, response) = send_request(create_request(member, Method::GET, "order-token")).await;
     let token = response["order_token"].as_str().unwrap_or_default();
     let method = if path == "funding" { Method::PUT } else { Method::POST };
@@ -24,23 +24,23 @@ async fn begin_request(member: &MemberProcess, path: &str, body: Value) -> Reque
     request.header("Idempotency-Key", rand::random::<u64>()).json(&body)
 }
 
-async fn send_request(request: RequestBuilder) -> (StatusCode, Value) {
+pub async fn send_request(request: RequestBuilder) -> (StatusCode, Value) {
     let response = request.send().await.unwrap();
     (response.status(), response.json().await.unwrap())
 }
 
-async fn confirm_request(member: &MemberProcess, path: &str, body: Value) -> Value {
+pub async fn confirm_request(member: &MemberProcess, path: &str, body: Value) -> Value {
     let (status, body) = send_request(begin_request(member, path, body).await).await;
     assert_eq!(status, StatusCode::OK, "{body}");
     body
 }
 
-async fn assert_refused(request: RequestBuilder, expected_code: &str) {
+pub async fn assert_refused(request: RequestBuilder, expected_code: &str) {
     let (status, body) = send_request(request).await;
     assert_eq!((status, &body["code"]), (StatusCode::CONFLICT, &json!(expected_code)), "{body}");
 }
 
-async fn is_held(member: &MemberProcess, trade_id: &str) -> bool {
+pub async fn is_held(member: &MemberProcess, trade_id: &str) -> bool {
     member.api.get_projection(None).await.unwrap();
     member.api.get_trade(trade_id, None).await.unwrap().pending.unwrap().is_held
 }
@@ -352,16 +352,24 @@ async fn delayed_key_rotation_does_not_replace_a_later_key() {
 }
 
 /// Pauses a network whose batch is full with `ACCEPTED`. Returns the buyer, which has queued `trade_ids`.
-async fn queue_during_pause(fixture: &ProcessFixture, trade_ids: &[String]) -> MemberProcess {
+pub async fn queue_during_pause(fixture: &ProcessFixture, trade_ids: &[String]) -> MemberProcess {
     let buyer = MemberProcess::start(fixture.create_config(BUYER)).await;
+    fill_paused_batch(fixture, &buyer, trade_ids).await;
+    buyer
+}
+
+pub async fn fill_paused_batch(
+    fixture: &ProcessFixture,
+    buyer: &MemberProcess,
+    trade_ids: &[String],
+) {
     let parameters =
         Parameters { max_batch_trades: 1, ..fixture.network.genesis.parameters.clone() };
     for command in [Command::SetParameters(parameters), Command::SetPaused { is_paused: true }] {
         fixture.connect("operator").execute(&command).await.unwrap();
     }
     buyer.api.submit_trades(&[fixture.create_trade("ACCEPTED", 1)]).await.unwrap();
-    queue_trades(fixture, &buyer, trade_ids).await;
-    buyer
+    queue_trades(fixture, buyer, trade_ids).await;
 }
 
 async fn queue_trades(fixture: &ProcessFixture, member: &MemberProcess, trade_ids: &[String]) {
@@ -382,7 +390,7 @@ async fn bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades() 
     };
     let trades = ["T0", "T4999", "ACCEPTED", "UNKNOWN"].map(|id| json!({ "trade_id": id }));
     let listed = json!({ "instruction": "hold", "trades": trades });
-    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [1, 0, 3]);
+    assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [3, 0, 1]);
     assert!(is_held(&buyer, "ACCEPTED").await);
     let listed = json!({ "instruction": "cancel", "trades": trades });
     assert_eq!(get_counts(confirm_request(&buyer, "instructions", listed).await), [3, 2, 1]);

@@ -6,7 +6,7 @@ use kairn_ledger::{find_member_trade, find_request_index};
 use kairn_protocol::{
     Answer, BatchId, BatchView, Digest, Identity, MemberId, NodeView, Principal, Query, RULES_4,
     ReplicaSetView, RequestView, StatementView, TradeDate, TradeId, TradeView,
-    limits::MAX_TRADE_LOOKUPS,
+    limits::{MAX_IDS_PER_QUERY, MAX_TRADE_LOOKUPS},
 };
 use tonic::Status;
 
@@ -46,6 +46,9 @@ pub(super) async fn answer_query(access: &Access, query: Query) -> Result<Answer
         }
         Query::TradeDates { trade_ids, trade_dates } => {
             Answer::TradeDates(find_trade_dates(access, trade_ids, trade_dates).await?)
+        }
+        Query::MarkedDates { trade_ids } => {
+            Answer::MarkedDates(find_marked_dates(access, trade_ids).await?)
         }
         Query::Gateways => Answer::Gateways(access.node.relay.list_gateways()),
         Query::Problems => {
@@ -222,14 +225,38 @@ async fn find_request(access: &Access, key: Digest) -> Result<Option<RequestView
         .map(Some)
 }
 
+fn get_searching_member(access: &Access) -> Result<MemberId, Status> {
+    match access.principal {
+        Principal::Member(member) => Ok(member),
+        _ => Err(Status::permission_denied("only a member may search for its trades")),
+    }
+}
+
+async fn find_marked_dates(
+    access: &Access,
+    trade_ids: Vec<TradeId>,
+) -> Result<Vec<Vec<TradeDate>>, Status> {
+    let member = get_searching_member(access)?;
+    if trade_ids.len() > MAX_IDS_PER_QUERY {
+        return Err(to_invalid_argument(format!(
+            "trade_ids has more than {MAX_IDS_PER_QUERY} items"
+        )));
+    }
+    access.synchronize_admission().await?;
+    let search = move |node: &Node| {
+        let keys = Vec::from_iter(trade_ids.iter().map(TradeId::compute_key));
+        let admission = node.admission.lock();
+        keys.into_iter().map(|key| admission.list_marked_dates(member, key)).collect()
+    };
+    Ok(access.run_read(search).await)
+}
+
 async fn find_trade_dates(
     access: &Access,
     trade_ids: Vec<TradeId>,
     trade_dates: Vec<TradeDate>,
 ) -> Result<Vec<Vec<TradeDate>>, Status> {
-    let Principal::Member(member) = access.principal else {
-        return Err(Status::permission_denied("only a member may search for its trades"));
-    };
+    let member = get_searching_member(access)?;
     if trade_ids.len().saturating_mul(trade_dates.len().max(1)) > MAX_TRADE_LOOKUPS {
         let message = format!("trade_ids and trade_dates form more than {MAX_TRADE_LOOKUPS} pairs");
         return Err(to_invalid_argument(message));

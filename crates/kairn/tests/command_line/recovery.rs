@@ -125,12 +125,24 @@ fn queue_trade_during_pause() -> Workspace {
 }
 
 #[test]
-#[should_panic(expected = "known issue F36")]
 fn a_trade_that_exceeds_a_paused_batch_can_be_held() {
-    let output = queue_trade_during_pause().run_command(&format!("hold T2 --as {BUYER}"));
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(!message.contains("cannot be held"), "known issue F36: {message}");
-    assert!(output.status.success(), "{message}");
+    let workspace = queue_trade_during_pause();
+    assert!(workspace.get_text(&format!("hold T2 --as {BUYER}")).contains("T2 is held"));
+    workspace.get_text("operator resume");
+    workspace.start_batches();
+    workspace.wait_until("batch 3", |batch| !batch["certificate"].is_null());
+    workspace
+        .wait_until(&format!("pending --as {BUYER}"), |page| page.to_string().contains("own_hold"));
+    workspace.get_text("audit");
+}
+
+#[test]
+fn a_file_with_terms_holds_and_releases_a_queued_trade() {
+    let workspace = queue_trade_during_pause();
+    for action in ["hold", "release"] {
+        let report = workspace.get_json(&format!("{action} --file purchases.csv --as {BUYER}"));
+        assert_eq!([&report["applied_count"], &report["withdrawn_count"]], [1, 0], "{report}");
+    }
 }
 
 #[test]

@@ -244,6 +244,7 @@ impl Replay {
                 self.check_order(&Command::Hold { trade }, &Outcome::Applied(Receipt::Done));
                 self.apply_instruction(trade, Instruction::Hold, OWN);
             }
+            Event::IdHoldApplied { trade } => self.apply_instruction(trade, Instruction::Hold, OWN),
             // The member's own agreements and submissions say whether a trade waits for it.
             Event::MatchChanged { trades, is_matched } => {
                 for number in trades {

@@ -75,11 +75,8 @@ pub async fn read_instruction_file(
     let (file, node) = (InputFile::load(path)?, client.get_status().await?);
     let trade_ids = check_skipped_rows(client, &file).await?;
     let has_terms = file.has_trade_terms::<ReferenceRow>(args, &node.currency)?;
-    let pending = if has_terms {
-        fetch_unsettled_trades(client, instruction, &trade_ids).await?
-    } else {
-        HashMap::new()
-    };
+    let pending =
+        if has_terms { fetch_unsettled_trades(client, &trade_ids).await? } else { HashMap::new() };
     let parse_row = move |row: Row| {
         let (trade_id, trade_date) = parse_reference(row, default_date)?;
         let mut trades = (pending.get(trade_id.as_str()).into_iter().flatten())
@@ -151,17 +148,13 @@ async fn check_skipped_rows(
     Ok(trade_ids)
 }
 
-/// Returns the pending trades with `trade_ids`, and the queued ones that `instruction` concerns.
+/// Returns the pending and the queued trades with `trade_ids`.
 async fn fetch_unsettled_trades(
     client: &ApiClient,
-    instruction: InstructionKind,
     trade_ids: &HashSet<String>,
 ) -> Result<HashMap<String, Vec<TradeRequest>>, ApiClientError> {
     // In this order, a trade that is accepted meanwhile is in one of the lists.
-    let queued = match instruction {
-        InstructionKind::Release => Vec::new(),
-        _ => client.list_queued().await?.trades,
-    };
+    let queued = client.list_queued().await?.trades;
     let mut trades = fetch_pending_trades(client, trade_ids).await?;
     for trade in queued.into_iter().filter(|trade| trade_ids.contains(&trade.trade_id)) {
         let same_id_trades = trades.entry(trade.trade_id.clone()).or_default();

@@ -1,0 +1,85 @@
+//! The trade ids that a member withdrew, held or got rejected before any trade of it had them.
+
+use std::collections::BTreeMap;
+
+use kairn_protocol::{
+    InstructionResult, MemberId, Receipt, TradeDate, TradeId, TradeKey, limits::MAX_MARKED_IDS,
+};
+
+use crate::Auditor;
+
+type DatedId = (TradeDate, TradeKey);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    pub(crate) is_withdrawn: bool,
+    pub(crate) was_rejected_in_recovery: bool,
+    is_held: bool,
+    sequence: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct MarkedIds {
+    by_member: BTreeMap<MemberId, BTreeMap<DatedId, Mark>>,
+    /// By member and counterparty. The marks with a lower sequence are held.
+    hold_limits: BTreeMap<(MemberId, MemberId), u64>,
+}
+
+impl MarkedIds {
+    pub(crate) fn forget_dates_before(&mut self, floor: TradeDate) {
+        self.by_member.values_mut().for_each(|ids| *ids = ids.split_off(&(floor, TradeKey(0))));
+        self.by_member.retain(|_, ids| !ids.is_empty());
+    }
+
+    #[inline]
+    pub(crate) fn find_mark(&self, member: MemberId, id: (TradeDate, &TradeId)) -> Option<Mark> {
+        self.by_member.get(&member)?.get(&(id.0, id.1.compute_key())).copied()
+    }
+
+    /// `origin` is the member and the sequence of its command. Returns `None` if it has no room.
+    pub(crate) fn mark_id(&mut self, origin: (MemberId, u64), id: DatedId) -> Option<&mut Mark> {
+        let ids = self.by_member.entry(origin.0).or_default();
+        if ids.len() >= MAX_MARKED_IDS {
+            return ids.get_mut(&id);
+        }
+        Some(ids.entry(id).or_insert(Mark { sequence: origin.1, ..Mark::default() }))
+    }
+
+    /// Ends a mark of the first of `parties`, and returns whether the accepted trade gets its hold.
+    #[inline]
+    pub(crate) fn end_mark(
+        &mut self,
+        parties: (MemberId, MemberId),
+        (date, trade_id): (TradeDate, &TradeId),
+    ) -> bool {
+        let ids = self.by_member.get_mut(&parties.0);
+        ids.and_then(|ids| ids.remove(&(date, trade_id.compute_key()))).is_some_and(|mark| {
+            mark.is_held || self.hold_limits.get(&parties).is_some_and(|it| mark.sequence < *it)
+        })
+    }
+
+    pub(crate) fn set_hold_limit(&mut self, parties: (MemberId, MemberId), sequence: u64) {
+        self.hold_limits.insert(parties, sequence);
+    }
+}
+
+impl Auditor {
+    pub(crate) fn replay_id_holds(
+        &mut self,
+        origin @ (_, sequence): (MemberId, u64),
+        ids: &[DatedId],
+        is_held: bool,
+    ) -> Receipt {
+        let results = ids.iter().map(|&id| {
+            if self.clock.is_date_in_window(id.0)
+                && let Some(mark) = self.intake.marked_ids.mark_id(origin, id)
+                && sequence >= mark.sequence
+            {
+                *mark = Mark { is_held, sequence, ..*mark };
+                return InstructionResult::Applied;
+            }
+            InstructionResult::Skipped
+        });
+        Receipt::Instructions(results.collect())
+    }
+}
