@@ -1,6 +1,6 @@
 # F196: a backup from before the new replica votes tolerates no lost replica, and gives no warning
 
-Status: open
+Status: fixed
 
 A model testing the fix of [F155](bug-F155-backup-keeps-old-signers.md) found it. That fix is incomplete.
 
@@ -14,8 +14,14 @@ The signers follow the directory, whether or not the new replica votes.
 
 The wait can also be skipped. `Query::Problems` may go to the new replica if the backup's `network.toml` does not list it, and a replica that does not serve reports no problem of the signers. That affected 1 or 2 of the concurrent backups in each of 4 runs.
 
-**Proposed fix.** Wait, and then warn, also while the voters in the leader's status differ from the directory's replicas. Treat the problem `not_serving` as no answer.
+**Fix.** The restore counts the learner (`kairn-consensus/src/forced_promotion.rs`). If the loss has been accepted, and `lost_replicas` leaves no majority of the voters, but one of the voters and learners together, the remaining replica with the best log
+appends that membership itself. It does so once all the remaining ones have stored the new epoch, and they keep their permission until then, so a crash at any point can be repeated. Without the entry, no leader could ever be elected in that state.
 
-**Why it is open.** That would only warn, and was not built. The runbook now has the operator take the backup again once the new replica serves. Such a backup needs the keys of both its voters.
+The backup asks every replica for its problems if the first one does not serve.
 
-**Test.** `test_backup_is_restored_with_a_majority_of_the_keys` in `tests/known_issues` is expected to fail.
+**Rejected.** Failing the backup: every earlier backup needs the same keys, and has less data. Promoting a replica before it runs: a restart of either voter would wait for it.
+Adding the entry in `kairn restore`: without a new epoch, its log id could be that of another entry on a surviving disk.
+
+**Limit.** The signers must have changed before the backup ([F155](bug-F155-backup-keeps-old-signers.md)). Without an accepted loss nothing is promoted, so a running network of two voters still needs both until the third has joined.
+
+**Tests.** `restore_counts_the_learners_at_any_order_of_starts_and_power_losses`, and `test_backup_from_before_the_new_replica_votes_settles_with_a_majority_of_the_keys`. The race with a replica that does not serve has no test.

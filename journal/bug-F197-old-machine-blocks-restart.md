@@ -1,6 +1,6 @@
 # F197: after a restore on other machines, a waiting old machine blocks a restart of all replicas
 
-Status: open
+Status: fixed
 
 A model testing the fixes of [F122](bug-F122-old-machine-stops-moved-replica.md) and [F161](bug-F161-replayed-address-stops-moved-replica.md) found it. They are incomplete.
 
@@ -10,10 +10,14 @@ They served only once the old machine was stopped, and no message names it. `doc
 This exceeds the limit of F122, in which the moved process exits and its next start succeeds. Nothing is lost. It repeated in 4 of 4 runs. The control, without the old machine, passes.
 
 **Cause.** The first `PeerTable::update_directory` (`kairn-replica/src/peer/table.rs`) takes the snapshot's address. The old process answers `Health` there as rejoining, and `locate_missing_peers` leaves it only for a process that has rejoined;
-after a restart of all replicas there is none. By the code, its poll responses are refused, because its generation is below the stored one, and it cannot move above that, because it calls the peers' old addresses.
+after a restart of all replicas there is none. It calls its peers' old addresses, so it cannot verify them, and its reports do not count. The peers in turn verify the moved process at the old address. The first start after the restore is blocked in the same way.
 
-**Proposed fix.** Treat a peer whose responses the fence refuses as silent, so that the search accepts a rejoining process at another address.
+**Fix.** If a rejoining process has given a starting replica no report that counts for 3 s, the replica changes to the address in its `network.toml`, provided that a process answers there.
 
-**Not attempted yet.**
+**Rejected.** Changing to any other address: two peers could alternate indefinitely, and could leave the moved replica for its old machine. Changing without the 3 s: an outdated file would then break a start that works.
 
-**Test.** `test_waiting_old_machine_does_not_block_a_restart_of_all_replicas` in `tests/known_issues` is expected to fail.
+**Limit.** An old process that has run since before the restore counts as rejoined, and is not left. Step 1 of the runbook stops it.
+
+**Cost.** Such a start takes about 4 s.
+
+**Test.** `test_waiting_old_machine_does_not_block_a_start_of_all_replicas`.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import httpx
 import pytest
-from local_network import LocalNetwork
+from local_network import LocalNetwork, check_equal
 from msgspec.structs import asdict
 
 import kairn
@@ -56,6 +56,41 @@ class Network(LocalNetwork):
             self.run_command("restore", backup_name, *options)
         self.start_nodes(*self.replicas)
         self.wait_for_replicas(len(self.replicas))
+
+    def read_address(self, node):
+        return tomllib.loads(self.get_config_path(node).read_text())["listen_address"]
+
+    def read_log(self, node):
+        return self.get_config_path(node).with_name("node.log").read_text()
+
+    def wait_for_log(self, node, text, offset=0):
+        def check_log():
+            check_equal(f"whether {node} logs {text!r}", text in self.read_log(node)[offset:], True)
+
+        self.wait_for_check(check_log)
+
+    def register_address(self, replica_id, node):
+        """Send the address in the configuration of `node` to the ledger."""
+        key_path = self.get_config_path(node).with_name("key.pem")
+        key = self.run_command("key", "show", key_path)["public_key"]
+        address = self.read_address(node)
+        options = [f"--id={replica_id}", f"--public-key={key}", f"--address={address}"]
+        self.wait_for_check(lambda: self.run_command("operator", "add-replica", *options))
+
+    def restore_on_other_ports(self, backup_name):
+        """Restore a stopped copy of each replica, as on other machines, and return those nodes."""
+        network_file = self.directory / "network/network.toml"
+        network_file.write_text(shift_ports(network_file.read_text()))
+        nodes = [replica + "-new" for replica in self.replicas]
+        for source, node in zip(self.replicas, nodes, strict=True):
+            path = self.get_config_path(node)
+            ignored = shutil.ignore_patterns("data*", "node.log")
+            shutil.copytree(self.get_config_path(source).parent, path.parent, ignore=ignored)
+            path.write_text(shift_ports(path.read_text()))
+            self.set_option(node, "snapshot_interval_batches", "1000")
+            shutil.copy(network_file, path.parent)
+            self.run_command("restore", backup_name, "--config", path, "--allow-lost-majority")
+        return nodes
 
     def get_data_directory(self, node):
         return self.get_config_path(node).with_name("data")

@@ -3,37 +3,73 @@
 import re
 import shutil
 
+from local_network import check_equal
 
-def replace_third_replica(network):
+
+def replace_third_replica(network, *flags):
     key = network.run_command("keygen", "network/replicas/4")["public_key"]
     text = network.get_config_path("replicas/3").read_text().replace("id = 3", "id = 4")
     text = re.sub(r'(?m)(?<=:)\d+(?="$)', lambda it: str(int(it[0]) + 15), text)
     network.get_config_path("replicas/4").write_text(text)
     address = re.search('listen_address = "(.*)"', text)[1]
     options = ["--id=4", f"--public-key={key}", f"--address={address}"]
-    network.run_command("operator", "replace-replica", 3, *options)
+    network.run_command("operator", "replace-replica", 3, *options, *flags)
     network.crash_nodes("replicas/3")
     network.run_command("operator", "export-network", "network/network.toml")
     for replica in ("replicas/2", "replicas/4"):
         target = network.get_config_path(replica).parent
         shutil.copy(network.directory / "network/network.toml", target)
+
+
+def start_new_replica(network):
     network.start_nodes("replicas/4")
     network.wait_for_replicas(3)
 
 
-def test_backup_after_a_replacement_settles_with_a_majority_of_the_keys(network):
-    network.run_command("operator", "parameters", "--batch-interval-ms=5000")
-    network.wait_for_batches(1)
-    replace_third_replica(network)
-    network.run_command("backup", "backup")
-
+def check_restore_without_the_first_replica(network):
     network.kill_nodes()
     for replica in ("replicas/2", "replicas/4"):
         network.set_option(replica, "lost_replicas", "[1, 3]")
-        shutil.rmtree(network.get_data_directory(replica))
+        shutil.rmtree(network.get_data_directory(replica), ignore_errors=True)
         options = ["--config", network.get_config_path(replica), "--allow-lost-majority"]
         network.run_command("restore", "backup", *options)
         network.start_nodes(replica)
     network.wait_for_replicas(2)
     network.run_command("operator", "resume")
     network.wait_for_batches(2)
+
+
+def test_backup_after_a_replacement_settles_with_a_majority_of_the_keys(network):
+    network.run_command("operator", "parameters", "--batch-interval-ms=5000")
+    network.wait_for_batches(1)
+    replace_third_replica(network)
+    start_new_replica(network)
+    network.run_command("backup", "backup")
+    check_restore_without_the_first_replica(network)
+
+
+def test_backup_from_before_the_new_replica_votes_settles_with_a_majority_of_the_keys(network):
+    replace_third_replica(network)
+    network.run_command("backup", "backup")
+    check_restore_without_the_first_replica(network)
+    network.run_command("audit", "--as", "auditor")
+
+
+def test_backup_warns_if_its_signers_have_no_majority(network):
+    network.run_command("operator", "pause")
+    replace_third_replica(network, "--force")
+    start_new_replica(network)
+    network.wait_for_check(
+        lambda: check_equal(
+            "voters", [it["voters"] for it in network.list_statuses()], [[1, 2, 4]] * 3
+        )
+    )
+    network.crash_nodes("replicas/1")
+    network.wait_for_check(
+        lambda: check_equal(
+            "outage", "only 1 of them can sign" in network.read_output("status"), True
+        )
+    )
+    result = network.run_process("backup", "backup")
+    assert result.returncode == 0, result.stderr
+    assert "needs the keys of a majority of the former replicas" in result.stderr

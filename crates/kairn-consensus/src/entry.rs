@@ -53,9 +53,13 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn from_genesis(voters: BTreeSet<ReplicaId>) -> Self {
+        Self::from_voters(LogId::GENESIS, voters)
+    }
+
+    pub fn from_voters(log_id: LogId, voters: BTreeSet<ReplicaId>) -> Self {
         let membership = Membership { voter_sets: vec![voters], learners: BTreeSet::new() };
         let kind = EntryKind::Membership(Arc::new(membership));
-        Self { header: EntryHeader { log_id: LogId::GENESIS, kind }, payload: Bytes::new() }
+        Self { header: EntryHeader { log_id, kind }, payload: Bytes::new() }
     }
 
     pub fn encode_record(&self) -> Vec<u8> {

@@ -43,6 +43,11 @@ pub enum FatalError {
          data directory away, keep it as evidence, and start again"
     )]
     AbandonedHistory { index: u64 },
+    #[error(
+        "this replica's vote is from a restore that the serving replicas lack, such as a rehearsal; move \
+         the data directory away, and start again"
+    )]
+    AbandonedEpoch,
     #[error("{}", Blocker::Forked(*witness))]
     Forked { witness: ReplicaId },
     #[error(

@@ -129,6 +129,14 @@ impl Consensus {
         self.node.is_member(replica)
     }
 
+    /// Returns whether this replica is rejoining, and has had no report that counts from `peer` for `duration`.
+    /// A process that answers gives none while it cannot verify this one at its address.
+    pub fn is_waiting_for_report(&self, peer: ReplicaId, duration: Duration) -> bool {
+        let start = self.node.poll_failure_times.lock().get(&peer).copied();
+        start.is_some_and(|start| start.elapsed() >= duration)
+            && !self.node.rejoin.lock().is_rejoined()
+    }
+
     /// Returns whether this replica is the only voter of the log's newest membership, or of the genesis.
     pub fn is_sole_voter(&self) -> bool {
         self.node.is_sole_voter()

@@ -27,6 +27,7 @@ mod entry;
 mod error;
 mod failover;
 mod fence;
+mod forced_promotion;
 mod handle;
 mod incarnation;
 mod learner_check;

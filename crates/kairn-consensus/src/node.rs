@@ -1,6 +1,9 @@
 //! The state that the tasks of one replica share.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
@@ -64,6 +67,8 @@ pub(crate) struct Node {
     pub lagging_replicas: Mutex<BTreeSet<ReplicaId>>,
     /// The callers that are being polled at their address.
     pub pending_verifications: Mutex<BTreeSet<ReplicaId>>,
+    /// Since when Rejoin's polls of each peer have given no report that counts.
+    pub poll_failure_times: Mutex<BTreeMap<ReplicaId, Instant>>,
     pub last_proposal_time: Mutex<Option<Instant>>,
     pub proposals: mpsc::Sender<PendingProposal>,
     pub reads: mpsc::Sender<PendingRead>,

@@ -9,12 +9,13 @@ use std::{
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use kairn_coordinator::rejoin::{Blocker, Floors, LogId, PollOutcome, Report};
 use kairn_protocol::ReplicaId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use crate::{
     entry::{Entry, PAGE_BYTES, get_next_index},
     error::FatalError,
+    forced_promotion::promote_learners,
     node::Node,
     poll::{build_report, request_report},
     raft::{Raft, wait_for_raft_error},
@@ -50,10 +51,7 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
             }
         }
         if node.rejoin.lock().has_accepted_loss() {
-            // Another replica may have chosen a later epoch during the copy, and would begin it too.
-            for report in Poller::new(node).poll_peers().await.values() {
-                node.log.raise_vote(report.vote).await?;
-            }
+            prepare_new_epoch(node).await?;
         }
         set_blocker(node, "catching up with the leader".to_owned());
         let raft = node.start_raft().await?;
@@ -65,6 +63,23 @@ pub(crate) async fn rejoin_cluster(node: &Node) -> Result<Raft, FatalError> {
         }
         node.stop_raft().await;
         node.log.flush().await?;
+    }
+}
+
+/// Returns once the replicas that remain after an accepted loss can elect a leader, if they ever can.
+async fn prepare_new_epoch(node: &Node) -> io::Result<()> {
+    loop {
+        let reports = Poller::new(node).poll_peers().await;
+        // Another replica may have chosen a later epoch during the copy, and would begin it too.
+        for report in reports.values() {
+            node.log.raise_vote(report.vote).await?;
+        }
+        let pending_ids = promote_learners(node, &reports).await?;
+        if pending_ids.is_empty() {
+            return Ok(());
+        }
+        set_blocker(node, format!("waiting until replicas {pending_ids:?} accept the loss too"));
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -92,6 +107,9 @@ async fn acquire_floors(node: &Node) -> Result<PollOutcome, FatalError> {
             // The leader has only now committed that entry, so no log of its history is past it.
             if let Some(last) = node.log.lock_view().get_last().filter(|last| *last >= floors.log) {
                 return Err(FatalError::AbandonedHistory { index: last.index });
+            }
+            if floors.is_before_epoch_of(node.log.get_vote()) {
+                return Err(FatalError::AbandonedEpoch);
             }
             node.rejoin.lock().handle_floors(floors);
             Ok(NOTHING_TO_WRITE)
@@ -208,7 +226,13 @@ impl<'a> Poller<'a> {
 
     async fn poll_peers(&self) -> BTreeMap<ReplicaId, Report> {
         let polls = self.list_peers().into_iter().map(|peer| async move {
-            let (report, is_fenced) = request_report(self.node, peer).await.ok()?;
+            let result = request_report(self.node, peer).await;
+            if matches!(result, Ok((_, true))) {
+                self.node.poll_failure_times.lock().remove(&peer);
+            } else {
+                self.node.poll_failure_times.lock().entry(peer).or_insert_with(Instant::now);
+            }
+            let (report, is_fenced) = result.ok()?;
             self.known_replicas.lock().extend(report.voter_sets.iter().flatten());
             is_fenced.then_some((peer, report))
         });

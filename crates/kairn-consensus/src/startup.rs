@@ -101,6 +101,7 @@ impl Consensus {
             closed_streams: watch::Sender::default(),
             lagging_replicas: Mutex::default(),
             pending_verifications: Mutex::default(),
+            poll_failure_times: Mutex::default(),
             last_proposal_time: Mutex::default(),
             proposals,
             reads,

@@ -142,6 +142,14 @@ pub struct Floors {
     pub log: LogId,
 }
 
+impl Floors {
+    /// Returns whether `vote` is of a later history epoch. A replica with such a vote must not take a
+    /// leader's floors: it would depose that leader, and move a cluster that has lost nothing into its epoch.
+    pub fn is_before_epoch_of(&self, vote: Ballot) -> bool {
+        compute_epoch(self.vote.term) < compute_epoch(vote.term)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RejoinConfig {
     pub replica_id: ReplicaId,
@@ -322,7 +330,17 @@ impl Rejoin {
         let is_new_cluster = log_floor == LogId::GENESIS
             && self.config.lost_replicas.is_empty()
             && !reports.values().any(|report| report.has_abandoned_log);
-        let mut vote = sources.values().map(|it| it.vote).fold(log_floor.ballot, Ballot::max);
+        let (&voter_id, voter) =
+            sources.iter().max_by_key(|(_, report)| report.vote).expect("own report exists");
+        let mut vote = voter.vote.max(log_floor.ballot);
+        // Until an epoch has a log, only the loss of a majority justifies a vote in it.
+        let log_epoch = best.get_log_epoch();
+        if compute_epoch(vote.term) > log_epoch
+            && self.floors.is_none_or(|floors| floors.is_before_epoch_of(vote))
+            && voter_sets.iter().all(|voters| is_half_intact(voters, log_epoch, &sources))
+        {
+            return Err(Blocker::RivalEpochs(voter_id));
+        }
         if !is_new_cluster
             && !self.has_accepted_loss
             && let Err(blocker) =
@@ -361,6 +379,18 @@ impl Rejoin {
     pub fn reaches_log_floor(&self, log_id: Option<LogId>) -> bool {
         self.floors.is_some_and(|floors| log_id >= Some(floors.log))
     }
+}
+
+/// Returns whether at least half of `voters` are intact, and have no vote after `epoch`. Then no majority
+/// has lost its disks since: each of those would still say so, or have rejoined in a later epoch.
+fn is_half_intact(
+    voters: &BTreeSet<ReplicaId>,
+    epoch: u64,
+    reports: &BTreeMap<ReplicaId, &Report>,
+) -> bool {
+    let is_intact =
+        |id: &&ReplicaId| reports.get(id).is_some_and(|it| it.is_intact_before(epoch + 1));
+    2 * voters.iter().filter(is_intact).count() >= voters.len()
 }
 
 /// Fails if so many of `voters` have lost their disks that they could have been a whole quorum.

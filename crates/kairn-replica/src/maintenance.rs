@@ -18,6 +18,8 @@ use crate::{
 
 const OWNER_FORMAT: Format = Format { magic: *b"KAIRNOWN", version: 1 };
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
+/// A starting peer needs less than this to find this replica at one of its addresses.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Records which replica of which network owns the data directory, and refuses another's.
 pub(crate) fn check_directory_owner(
@@ -78,6 +80,7 @@ pub(crate) async fn monitor_health(node: Arc<Node>) -> Result<(), ReplicaError> 
 pub(crate) async fn locate_silent_peers(node: Arc<Node>) -> Result<(), ReplicaError> {
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
-        node.peers.locate_missing_peers().await;
+        let is_blocking = |id| node.consensus.is_waiting_for_report(id, REPORT_TIMEOUT);
+        node.peers.locate_missing_peers(is_blocking).await;
     }
 }

@@ -493,6 +493,37 @@ async fn disk_of_a_rehearsed_restore_does_not_replace_the_history_of_an_intact_m
 }
 
 #[tokio::test(start_paused = true)]
+async fn vote_of_a_rehearsal_without_a_leader_begins_no_epoch() {
+    for restarted_ids in [&[][..], &[1], &[1, 2]] {
+        let mut cluster = Cluster::launch(3).await;
+        cluster.take_snapshot(1);
+        let mut rehearsal = Cluster::new(3, 2);
+        rehearsal.lock_machine(3).snapshot = cluster.lock_machine(1).snapshot.clone();
+        rehearsal.get_replica(3).config.lost_replicas = to_replica_ids(1..=2);
+        restart_with_permission(&mut rehearsal, [3]).await;
+        wait_until("the copy has rejoined", || rehearsal.get_status(3).is_rejoined).await;
+        cluster.replace_disk(3, rehearsal.copy_disk(3)).await;
+        cluster.write(3).await;
+        for &id in restarted_ids {
+            cluster.cut_power(id).await;
+        }
+        cluster.start_all(restarted_ids.iter().copied().chain([3])).await;
+        if restarted_ids.is_empty() {
+            let error = wait_for_fatal_error(cluster.get_consensus(3)).await;
+            assert_eq!(error, FatalError::AbandonedEpoch);
+        } else {
+            cluster.check_no_commit().await;
+            assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("log of replica 3"));
+        }
+        cluster.erase_disk(3).await;
+        cluster.start(3).await;
+        cluster.write(1).await;
+        cluster.check_convergence().await;
+        assert_eq!(compute_epoch(cluster.get_status(1).term), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn generations_on_the_disk_of_a_rehearsal_keep_no_replica_from_rejoining() {
     let mut cluster = Cluster::launch(3).await;
     cluster.take_snapshot(1);
@@ -535,6 +566,79 @@ async fn two_disks_from_before_a_restore_do_not_replace_the_restored_history() {
         }
         cluster.write(1).await;
         cluster.check_convergence().await;
+    }
+}
+
+/// Returns a stopped cluster with the voters 1 to `voter_count`, and a snapshot in which the others up to
+/// `replica_count` are learners.
+async fn back_up_with_learners(voter_count: u64, replica_count: u64) -> (Cluster, SnapshotPoint) {
+    let mut cluster = Cluster::launch(voter_count).await;
+    let leader = cluster.get_consensus(cluster.wait_for_leader().await).clone();
+    let change = leader.set_membership(to_replica_ids(1..=replica_count));
+    tokio::time::timeout(Duration::from_secs(1), change).await.unwrap_err();
+    cluster.take_snapshot(1);
+    for id in 1..=voter_count {
+        cluster.kill(id).await;
+    }
+    let backup = cluster.lock_machine(1).snapshot.clone().unwrap();
+    (cluster, backup)
+}
+
+/// Restores `backup` on `ids`, which declare the others up to `replica_count` lost.
+async fn restore_only(
+    cluster: &mut Cluster,
+    backup: &SnapshotPoint,
+    ids: &[u64],
+    replica_count: u64,
+) {
+    for &id in ids {
+        cluster.erase_disk(id).await;
+        cluster.lock_machine(id).snapshot = Some(backup.clone());
+        cluster.allow_lost_majority(id);
+        cluster.get_replica(id).config.lost_replicas =
+            to_replica_ids((1..=replica_count).filter(|id| !ids.contains(id)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_counts_the_learners_at_any_order_of_starts_and_power_losses() {
+    for (voter_count, replica_count, ids) in
+        [(2, 3, &[2, 3][..]), (2, 3, &[3, 2]), (4, 5, &[3, 4, 5]), (3, 5, &[5, 4, 3])]
+    {
+        let power_losses = (0..60).step_by(3).chain([200, 400]).map(|it| (0, Some(it)));
+        for (interval_ms, delay_ms) in power_losses.chain([0, 5, 3_000].map(|it| (it, None))) {
+            let (mut cluster, backup) = back_up_with_learners(voter_count, replica_count).await;
+            restore_only(&mut cluster, &backup, ids, replica_count).await;
+            for &id in ids {
+                cluster.start(id).await;
+                sleep_ms(interval_ms).await;
+            }
+            if let Some(delay_ms) = delay_ms {
+                sleep_ms(delay_ms).await;
+                for &id in ids {
+                    cluster.cut_power(id).await;
+                }
+                cluster.start_all(ids.iter().copied()).await;
+            }
+            cluster.write(1).await;
+            cluster.check_convergence().await;
+            assert_eq!(cluster.get_status(ids[0]).voters, to_replica_ids(1..=replica_count));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_promotes_no_learner_if_the_voters_suffice_or_no_majority_remains() {
+    for (ids, has_majority) in [(&[1, 2][..], true), (&[3, 4], false)] {
+        let (mut cluster, backup) = back_up_with_learners(3, 5).await;
+        restore_only(&mut cluster, &backup, ids, 5).await;
+        cluster.start_all(ids.iter().copied()).await;
+        if has_majority {
+            cluster.write(1).await
+        } else {
+            cluster.check_no_commit().await
+        }
+        assert_eq!(cluster.get_status(ids[0]).learners, to_replica_ids(4..=5));
     }
 }
 

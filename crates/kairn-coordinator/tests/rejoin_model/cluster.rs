@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use kairn_coordinator::{
     generations::Generations,
-    rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report},
+    rejoin::{Ballot, Floors, LogId, Rejoin, RejoinConfig, Report, compute_epoch},
 };
 use kairn_protocol::ReplicaId;
 
@@ -29,6 +29,8 @@ pub enum Mutation {
     /// restores the old record together with the old disk.
     TrustLocalRecord,
     NoFence,
+    /// A replica accepts a leader's floors whatever the epoch of its own vote.
+    NoLeaderEpochCheck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub enum Disk {
     /// The disk as it was in the initial state.
     Old,
     Empty,
+    /// [`Self::Old`], on which a rehearsed restore has stored a vote in a later epoch.
+    Rehearsed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,9 @@ pub struct Replica {
     /// `None` until a replica has had two processes, before which it refuses no message.
     generations: Option<Box<Generations>>,
     is_stopped: bool,
+    /// Only [`Cluster::lose_majority`] sets it.
+    has_lost_disk: bool,
+    is_lost_majority_allowed: bool,
     /// `None` once rejoined.
     pub recovery: Option<Box<Recovery>>,
 }
@@ -119,6 +126,7 @@ pub struct Cluster {
 }
 
 const FIRST_BALLOT: Ballot = Ballot { term: 1, candidate: ReplicaId(1) };
+const REHEARSAL_EPOCH: u64 = 2_000_000_000;
 
 fn to_replica_id(id: usize) -> ReplicaId {
     ReplicaId(id as u64 + 1)
@@ -148,6 +156,8 @@ impl Replica {
             incarnation: 0,
             generations: None,
             is_stopped: false,
+            has_lost_disk: false,
+            is_lost_majority_allowed: false,
             recovery: None,
         }
     }
@@ -184,6 +194,33 @@ impl Cluster {
             committed: Log::new(),
             promised_lengths: vec![0; replica_count],
             has_conflicting_commit: false,
+        }
+    }
+
+    /// Restarts every replica with the permission to lose a majority, and only the first with its disk.
+    pub fn lose_majority(&mut self) {
+        self.append_entry(0);
+        for id in 0..self.replicas.len() {
+            self.replicas[id].has_lost_disk = id > 0;
+            self.replicas[id].is_lost_majority_allowed = true;
+            self.restart(id, if id > 0 { Disk::Empty } else { Disk::Current });
+        }
+    }
+
+    /// Returns the latest history epoch in which a leader has appended an entry that some log has.
+    pub fn get_log_epoch(&self) -> u64 {
+        let ballots = self.replicas.iter().flat_map(|replica| &replica.log);
+        ballots.map(|ballot| compute_epoch(ballot.term)).max().unwrap_or(0)
+    }
+
+    /// Empties the disk of each waiting replica whose vote is in a later epoch than every log, as the
+    /// operator is told to.
+    pub fn remove_rival_disks(&mut self) {
+        for id in 0..self.replicas.len() {
+            let replica = &self.replicas[id];
+            if !replica.has_floors() && compute_epoch(replica.vote.term) > self.get_log_epoch() {
+                self.restart(id, Disk::Empty);
+            }
         }
     }
 
@@ -239,7 +276,13 @@ impl Cluster {
             }
             Step::ReceiveFloors(id) => {
                 let (log, _) = self.get_recovery(id).requested_entry.unwrap();
-                self.get_recovery(id).rejoin.handle_floors(Floors { vote: log.ballot, log });
+                let floors = Floors { vote: log.ballot, log };
+                if floors.is_before_epoch_of(self.replicas[id].vote)
+                    && self.mutation != Some(Mutation::NoLeaderEpochCheck)
+                {
+                    return;
+                }
+                self.get_recovery(id).rejoin.handle_floors(floors);
                 self.get_recovery(id).reports.clear();
                 self.persist_vote_floor(id);
             }
@@ -380,17 +423,25 @@ impl Cluster {
     }
 
     fn restart(&mut self, id: usize, disk: Disk) {
-        let rejoin = Rejoin::new(RejoinConfig {
+        let mut rejoin = Rejoin::new(RejoinConfig {
             replica_id: to_replica_id(id),
             genesis_voters: (0..self.replicas.len()).map(to_replica_id).collect(),
             ..RejoinConfig::default()
         });
         let replica = &mut self.replicas[id];
+        if replica.is_lost_majority_allowed {
+            // Each replica reads another time, and so proposes another epoch.
+            rejoin.allow_lost_majority(1000 * (REHEARSAL_EPOCH + id as u64));
+        }
         match disk {
             Disk::Current => {}
             Disk::Truncated => _ = replica.log.pop(),
             Disk::Old => (replica.vote, replica.log) = (FIRST_BALLOT, Replica::new().log),
             Disk::Empty => (replica.vote, replica.log) = (Ballot::default(), Log::new()),
+            Disk::Rehearsed => {
+                (replica.vote, replica.log) =
+                    (Ballot::from_epoch(REHEARSAL_EPOCH), Replica::new().log)
+            }
         }
         replica.role = Role::Follower;
         replica.incarnation += 1;
@@ -401,7 +452,7 @@ impl Cluster {
         replica.recovery = (!is_trusted).then(|| Box::new(recovery));
     }
 
-    /// No disk is reported as lost, so the refusal for a lost majority never hides a failure.
+    /// No restart reports its disk as lost, so the refusal for a lost majority never hides a failure.
     fn build_report(&self, id: usize) -> Report {
         let replica = &self.replicas[id];
         let supporters =
@@ -411,7 +462,7 @@ impl Cluster {
             vote: replica.vote,
             last_log_id: replica.get_last_log_id(),
             voter_sets: Vec::new(),
-            has_lost_disk: false,
+            has_lost_disk: replica.has_lost_disk,
             has_abandoned_log: false,
             is_active_leader: matches!(replica.role, Role::Leader(_))
                 && supporters.count() > self.replicas.len() / 2,
@@ -499,6 +550,7 @@ impl Cluster {
         recovery.rejoin.handle_flush(get_last_log_id(&replica.log));
         if recovery.rejoin.is_rejoined() || is_floor_ignored {
             replica.recovery = None;
+            (replica.has_lost_disk, replica.is_lost_majority_allowed) = (false, false);
         }
     }
 }

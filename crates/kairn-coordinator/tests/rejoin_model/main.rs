@@ -4,21 +4,28 @@
 mod cluster;
 
 use cluster::{Cluster, Disk, Mutation, Role, Step};
+use kairn_coordinator::rejoin::{Ballot, compute_epoch};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Property};
 
 const AGREEMENT: &str = "no two leaders commit different entries at one index";
 const PROMISES: &str = "a rejoined replica holds the committed entries that it acknowledged";
 const PROGRESS: &str = "the cluster commits again once faults stop";
+const FIRST_EPOCH: &str = "no replica rejoins in a later epoch unless a majority of disks is lost";
 
 #[derive(Clone, Copy, Debug)]
 struct RejoinModel {
     replica_count: usize,
+    /// Counted from the start of each history epoch.
     max_term: u64,
     /// No proposal makes a log longer. A new leader's blank entry may.
     max_log_length: usize,
     max_restart_count: u8,
     /// The only restart leaves the old process running.
     has_two_processes: bool,
+    /// The disks on which a single replica may restart.
+    disks: &'static [Disk],
+    /// The initial state is that of [`Cluster::lose_majority`].
+    has_lost_majority: bool,
     mutation: Option<Mutation>,
 }
 
@@ -28,18 +35,33 @@ const ONE_RESTART: RejoinModel = RejoinModel {
     max_log_length: 3,
     max_restart_count: 1,
     has_two_processes: false,
+    disks: &[Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty],
+    has_lost_majority: false,
     mutation: None,
 };
 const TWO_RESTARTS: RejoinModel =
     RejoinModel { max_term: 1, max_log_length: 2, max_restart_count: 2, ..ONE_RESTART };
 const TWO_PROCESSES: RejoinModel = RejoinModel { has_two_processes: true, ..ONE_RESTART };
+const REHEARSAL: RejoinModel =
+    RejoinModel { disks: &[Disk::Current, Disk::Rehearsed], ..TWO_RESTARTS };
+const LOST_MAJORITY: RejoinModel = RejoinModel {
+    max_term: 1,
+    max_log_length: 2,
+    disks: &[Disk::Current],
+    has_lost_majority: true,
+    ..ONE_RESTART
+};
 
 impl Model for RejoinModel {
     type State = Cluster;
     type Action = Step;
 
     fn init_states(&self) -> Vec<Cluster> {
-        vec![Cluster::new(self.replica_count, self.mutation)]
+        let mut cluster = Cluster::new(self.replica_count, self.mutation);
+        if self.has_lost_majority {
+            cluster.lose_majority();
+        }
+        vec![cluster]
     }
 
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
@@ -53,15 +75,19 @@ impl Model for RejoinModel {
         steps.extend(cluster.other_process.is_some().then_some(Step::SwapProcesses));
         for (id, replica) in cluster.replicas.iter().enumerate() {
             let peers = || cluster.iter_peers(id);
-            let disks = [Disk::Current, Disk::Truncated, Disk::Old, Disk::Empty];
-            steps.extend(disks.into_iter().filter(|_| may_restart).map(|disk| restart(id, disk)));
+            // A second such disk would be a lost majority.
+            let is_allowed = |disk: &&Disk| **disk != Disk::Rehearsed || cluster.restart_count == 0;
+            let disks = self.disks.iter().filter(|disk| may_restart && is_allowed(disk));
+            steps.extend(disks.map(|&disk| restart(id, disk)));
             steps.extend(may_propose(id).then_some(Step::Propose(id)));
             match (&replica.role, &replica.recovery) {
                 (Role::Leader(_), _) => {
                     steps.extend(peers().map(|peer| Step::Replicate { leader: id, peer }))
                 }
                 (role, None) => {
-                    steps.extend((replica.vote.term < self.max_term).then_some(Step::Campaign(id)));
+                    let first_term = Ballot::from_epoch(compute_epoch(replica.vote.term)).term;
+                    let may_campaign = replica.vote.term < first_term + self.max_term;
+                    steps.extend(may_campaign.then_some(Step::Campaign(id)));
                     let voters = peers().filter(|_| *role != Role::Follower);
                     steps.extend(voters.map(|peer| Step::RequestVote { candidate: id, peer }));
                 }
@@ -99,7 +125,18 @@ impl Model for RejoinModel {
         vec![
             agreement,
             Property::always(PROMISES, |_, cluster: &Cluster| cluster.are_promises_kept()),
-            Property::always(PROGRESS, |_, cluster: &Cluster| can_commit(cluster.clone())),
+            Property::always(PROGRESS, |model: &Self, cluster: &Cluster| {
+                let mut cluster = cluster.clone();
+                // A recovery from a lost majority needs no operator before it has had a leader.
+                if !model.has_lost_majority || cluster.get_log_epoch() > 0 {
+                    cluster.remove_rival_disks();
+                }
+                can_commit(cluster)
+            }),
+            Property::always(FIRST_EPOCH, |model: &Self, cluster: &Cluster| {
+                let mut replicas = cluster.replicas.iter().filter(|it| it.has_floors());
+                model.has_lost_majority || replicas.all(|it| compute_epoch(it.vote.term) == 0)
+            }),
         ]
     }
 }
@@ -241,6 +278,30 @@ fn without_the_log_copy_the_cluster_stalls() {
 #[test]
 fn with_a_trusted_local_record_leaders_commit_different_entries() {
     check_violation(ONE_RESTART, Mutation::TrustLocalRecord, AGREEMENT);
+}
+
+#[test]
+fn vote_of_a_rehearsal_begins_no_epoch() {
+    check_exhaustively(REHEARSAL);
+}
+
+#[test]
+fn without_the_check_of_the_leaders_epoch_a_rehearsal_begins_one() {
+    check_violation(REHEARSAL, Mutation::NoLeaderEpochCheck, FIRST_EPOCH);
+}
+
+#[test]
+fn recovery_from_a_lost_majority_is_not_taken_for_a_rehearsal() {
+    check_exhaustively(LOST_MAJORITY);
+    let model = RejoinModel {
+        replica_count: 5,
+        max_term: 2,
+        max_log_length: 5,
+        max_restart_count: 3,
+        ..LOST_MAJORITY
+    };
+    let checker = model.checker().target_state_count(100_000);
+    checker.spawn_simulation(1, stateright::UniformChooser).join().assert_properties();
 }
 
 #[test]

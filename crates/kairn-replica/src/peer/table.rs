@@ -37,6 +37,15 @@ fn has_rejoined(health: &PeerHealth) -> bool {
     health.status.role != ReplicaRole::Rejoining
 }
 
+/// The processes for which a search leaves the address in use.
+#[derive(Clone, Copy)]
+enum Search {
+    Any,
+    Rejoined,
+    /// Also a rejoining one at the address of the network file.
+    RejoinedOrConfigured,
+}
+
 pub(crate) struct PeerTable {
     own_id: ReplicaId,
     connector: Arc<dyn Connector>,
@@ -221,19 +230,24 @@ impl PeerTable {
     /// machine of a moved replica may answer too, and consensus would take it for the replica.
     pub async fn locate_rejoined_peers(&self) {
         let searches =
-            self.list_peers().into_iter().map(|id| self.locate_replica(id, has_rejoined));
+            self.list_peers().into_iter().map(|id| self.locate_replica(id, Search::Rejoined));
         tokio::time::timeout(SEARCH_TIMEOUT, future::join_all(searches)).await.ok();
     }
 
     /// Looks at the other addresses of each peer that did not answer the last poll as one that has rejoined.
     /// A rejoining process is left only for one that has rejoined, or for the current directory's address.
-    pub async fn locate_missing_peers(&self) {
+    /// If it `is_blocking` Rejoin, it may be on an old machine that cannot reach this one, so the network
+    /// file's address is tried too.
+    pub async fn locate_missing_peers(&self, is_blocking: impl Fn(ReplicaId) -> bool) {
         let (reports, is_current) = (self.list_health(), self.state.read().is_directory_current);
         let searches = self.list_peers().into_iter().filter_map(|id| {
             match reports.iter().find(|report| report.status.replica == id) {
                 Some(report) if has_rejoined(report) && !self.has_missed_move(id) => None,
-                Some(_) if !is_current => Some(self.locate_replica(id, has_rejoined)),
-                _ => Some(self.locate_replica(id, |_| true)),
+                Some(_) if !is_current && is_blocking(id) => {
+                    Some(self.locate_replica(id, Search::RejoinedOrConfigured))
+                }
+                Some(_) if !is_current => Some(self.locate_replica(id, Search::Rejoined)),
+                _ => Some(self.locate_replica(id, Search::Any)),
             }
         });
         future::join_all(searches).await;
@@ -251,13 +265,20 @@ impl PeerTable {
             })
     }
 
-    /// Changes to another address of replica `id` if the replica answers there, with a health that
-    /// `is_acceptable`. TLS pins its key.
-    async fn locate_replica(&self, id: ReplicaId, is_acceptable: fn(&PeerHealth) -> bool) {
+    /// Changes to another address of replica `id` if the replica answers there, with a process that
+    /// `search` accepts. TLS pins its key.
+    async fn locate_replica(&self, id: ReplicaId, search: Search) {
         let probe = async |PeerEndpoint { address, key }| {
             let channel = self.connector.create_channel(&address, key);
             let health: PeerHealth = send_request(channel, id, &PeerRequest::Health).await.ok()?;
-            (health.status.replica == id && is_acceptable(&health)).then_some(address)
+            let is_configured =
+                self.configured.iter().any(|it| it.id == id && it.address == address);
+            let is_accepted = match search {
+                Search::Any => true,
+                Search::Rejoined => has_rejoined(&health),
+                Search::RejoinedOrConfigured => has_rejoined(&health) || is_configured,
+            };
+            (health.status.replica == id && is_accepted).then_some(address)
         };
         let probes: FuturesUnordered<_> =
             self.list_other_endpoints(id).into_iter().map(probe).collect();

@@ -9,7 +9,7 @@ use anyhow::bail;
 use kairn_api::{Connector, NetworkConfig, TlsConnector};
 use kairn_client::Client;
 use kairn_platform::Environment;
-use kairn_protocol::{Answer, BatchId, Genesis, Query, ReplicaId};
+use kairn_protocol::{Answer, BatchId, Genesis, Problem, Query, ReplicaId};
 use kairn_replica::{
     ReplicaConfig,
     backup::{BackupSummary, allow_lost_majority, create_backup, restore_backup, verify_backup},
@@ -17,6 +17,7 @@ use kairn_replica::{
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::status::query_replicas;
 use crate::{
     output::{Output, format_fields, format_time},
     progress::Progress,
@@ -122,8 +123,8 @@ async fn copy_from_any_replica(
 /// with the former signers only if no batch settles in time.
 async fn wait_for_current_signers(client: &Client) {
     let deadline = Instant::now() + SIGNER_CHANGE_TIMEOUT;
-    while let Ok(Answer::Problems(problems)) = client.query(&Query::Problems).await
-        && problems.iter().any(|problem| problem.code == "signers_changing")
+    while let problems = fetch_problems(client).await
+        && has_problem(&problems, ["signers_changing", "no_signer_majority"])
     {
         if problems.iter().any(|problem| problem.is_outage) || Instant::now() >= deadline {
             eprintln!(
@@ -133,6 +134,23 @@ async fn wait_for_current_signers(client: &Client) {
             return;
         }
         sleep(SIGNER_POLL_INTERVAL).await;
+    }
+}
+
+fn has_problem(problems: &[Problem], codes: [&str; 2]) -> bool {
+    problems.iter().any(|problem| codes.contains(&&*problem.code))
+}
+
+/// Asks every replica only if the first does not serve, and so reports nothing about the signers.
+async fn fetch_problems(client: &Client) -> Vec<Problem> {
+    match client.query(&Query::Problems).await {
+        Ok(Answer::Problems(problems))
+            if has_problem(&problems, ["not_serving", "no_majority"]) =>
+        {
+            query_replicas(client, client.list_replicas()).await.problems
+        }
+        Ok(Answer::Problems(problems)) => problems,
+        _ => Vec::new(),
     }
 }
 

@@ -2,9 +2,7 @@
 
 import re
 import shutil
-import time
 
-from known_issue import check_promise, mark_known_issue
 from running_network import shift_ports
 
 COPY = "replicas/3-copy"
@@ -22,23 +20,21 @@ def rehearse_restore(network):
     target.write_text("lost_replicas = [1, 2]\n" + re.sub("(?m)^lost_replicas.*", "", config))
     network.run_command("restore", "backup", "--config", target, "--allow-lost-majority")
     network.start_nodes(COPY)
-    time.sleep(2)
+    network.wait_for_log(COPY, "consensus status changed")
     network.crash_nodes(COPY)
     target.write_text(config)
 
 
-@mark_known_issue("F189", is_race=True)
 def test_vote_of_a_rehearsal_does_not_begin_an_epoch_in_the_running_network(network):
     rehearse_restore(network)
     network.stop_node("replicas/3")
-    path = network.get_config_path(COPY)
-    address = re.search('listen_address = "(.*)"', path.read_text())[1]
-    key = network.run_command("key", "show", path.with_name("key.pem"))["public_key"]
-    options = ["--id=3", f"--public-key={key}", f"--address={address}"]
-    network.wait_for_check(lambda: network.run_command("operator", "add-replica", *options))
+    network.register_address(3, COPY)
     network.run_command("operator", "export-network", "network/network.toml")
-    shutil.copy(network.directory / "network/network.toml", path.parent)
+    shutil.copy(network.directory / "network/network.toml", network.get_config_path(COPY).parent)
     network.start_nodes(COPY)
-    time.sleep(5)
-    output = network.read_output("status")
-    check_promise("history epoch  0," in output, output)
+    network.wait_for_failure(COPY, "from a restore that the serving replicas lack")
+    shutil.rmtree(network.get_data_directory(COPY))
+    network.start_nodes(COPY)
+    network.wait_for_replicas(3)
+    assert "history epoch  0," in network.read_output("status")
+    network.wait_for_batches(1)
