@@ -22,12 +22,13 @@ mod verdict;
 
 use std::{
     borrow::Cow,
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kairn_protocol::*;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
@@ -53,6 +54,8 @@ pub(crate) struct Checker<'a> {
     /// Of the batches that every stream holds, from batch 1.
     reports: Vec<BatchReport>,
     trades: TradeIndex,
+    /// Each trade for which the member that received it has sent a row with other terms.
+    disputed_trades: Mutex<HashSet<(MemberId, TradeNumber)>>,
 }
 
 impl<'a> Checker<'a> {
@@ -105,6 +108,7 @@ impl<'a> Checker<'a> {
             reports,
             trades,
             lost_members: BTreeSet::new(),
+            disputed_trades: Mutex::default(),
         })
     }
 

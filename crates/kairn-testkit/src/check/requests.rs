@@ -27,6 +27,8 @@ struct Requests<'a> {
     batch_cash_limit: Option<u64>,
     daily_cash_limit: Option<u64>,
     holds_trades: bool,
+    /// See [`Checker::disputed_trades`].
+    disputed_trades: HashSet<TradeNumber>,
     /// The requests to stop funding and to resume it, less those recorded.
     switch_surpluses: [i64; 2],
 }
@@ -56,6 +58,12 @@ impl Checker<'_> {
             let related = self.trades.find_trades(trade_date, trade_id);
             let mut related = related.filter(|trade| trade.has_party([member, terms.counterparty]));
             let same = related.clone().find(|trade| trade.has_terms(member, *terms));
+            if same.is_none() {
+                let received = related
+                    .clone()
+                    .filter(|it| it.has_party([member; 2]) && it.get_submitter() != member);
+                received.for_each(|it| _ = self.disputed_trades.lock().insert((member, it.number)));
+            }
 
             let (ack, mut acknowledged_us) = (acks.get(row).copied(), None);
             let is_consistent = match ack {
@@ -232,6 +240,9 @@ impl Checker<'_> {
         for &Deposit { member, asset, amount } in deposits {
             requests.entry(member).or_default().deposits.push(AssetAmount { asset, amount });
         }
+        for &(member, number) in &*self.disputed_trades.lock() {
+            requests.entry(member).or_default().disputed_trades.insert(number);
+        }
         for (member, history) in (0..).map(MemberId).zip(&self.histories) {
             verdict.subject = format!("member {member}");
             let is_lost = self.lost_members.contains(&member);
@@ -277,7 +288,17 @@ impl<'a> Requests<'a> {
                 | Command::SetAgreements(_)
                     if self.holds_trades && !has_key => {}
                 // A node sends this by itself while a conflicting row is queued.
-                Command::Instruct { instruction: Instruction::Hold, .. } if !has_key => {}
+                Command::Instruct { instruction: Instruction::Hold, trades } if !has_key => {
+                    verdict.add_count("queued_conflict_holds", 1);
+                    let is_disputed = !trades.is_empty()
+                        && (is_lost || trades.iter().all(|it| self.disputed_trades.contains(it)));
+                    check!(
+                        verdict,
+                        CommandsOnce,
+                        is_disputed,
+                        "{command:?} has no conflicting row"
+                    );
+                }
                 Command::AuthoriseBatch(_) | Command::ReportFundingEnabled { .. } if is_lost => {}
                 Command::AuthoriseBatch(granted) => {
                     let checksum = compute_checksum(&(granted.cash_cap, &granted.delivery_caps));

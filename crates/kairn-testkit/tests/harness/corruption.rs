@@ -228,6 +228,28 @@ fn every_check_fails_for_some_corruption() {
 }
 
 #[test]
+fn hold_that_a_node_sends_by_itself_needs_a_conflicting_row() {
+    let RunResult { mut records, evidence, verdict, .. } =
+        check_faults(1, 16, async |cluster, _| {
+            let parameters = &cluster.monitor.endpoint.network.genesis.parameters;
+            // The workload sets the parameters too.
+            for max_pending_trades in [1; 30].into_iter().chain([parameters.max_pending_trades]) {
+                let parameters = Parameters { max_pending_trades, ..parameters.clone() };
+                cluster.authorities.execute_command(Command::SetParameters(parameters)).await?;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            Ok(())
+        });
+    assert!(verdict.counts.contains_key("queued_conflict_holds"), "{verdict}");
+    records.retain(|record| {
+        !matches!(&record.exchange, Exchange::Trades { answer: Ok(acks), .. }
+            if acks.iter().any(|ack| matches!(ack, TradeAck::Rejected(_))))
+    });
+    let verdict = check_records(&evidence.genesis, evidence.member_count, &records, 0).unwrap();
+    assert!(verdict.to_string().contains("has no conflicting row"), "{verdict}");
+}
+
+#[test]
 fn lost_record_hides_no_violation() {
     const LOST: MemberId = MemberId(1);
     let RunResult { mut records, evidence, .. } = record_correct_run();
