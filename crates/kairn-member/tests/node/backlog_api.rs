@@ -1,6 +1,6 @@
 //! What the back office sees of a backlog, and of an outbox that the network does not drain.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kairn_api::{TlsConnector, load_key, load_secret};
 use kairn_member::{
@@ -12,6 +12,9 @@ use kairn_protocol::Command;
 use reqwest::{StatusCode, header::RETRY_AFTER};
 
 use crate::{fixture::*, process_fixture::*};
+
+/// Such a start reads millions of rows, and a busy host gives it a fraction of a core.
+const FULL_OUTBOX_START_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Reads the events after `cursor` up to a call with `expected_count` carried trades. Returns its
 /// positions, and the cursor of its page's end.
@@ -92,7 +95,8 @@ async fn trades_beyond_the_quota_are_queued_with_the_reason_until_the_outbox_ans
     buyer.api.submit_trades(&[unpayable]).await.unwrap();
     let config = buyer.stop().await;
     fill_outbox(&fixture, &config).await;
-    let buyer = MemberProcess::start(config).await;
+    let buyer = MemberProcess::spawn(config).await;
+    buyer.wait_until_ready_within(FULL_OUTBOX_START_TIMEOUT).await;
 
     let api = buyer.config.api.as_ref().unwrap();
     let token = load_secret(&api.token_file).unwrap();

@@ -199,8 +199,15 @@ pub fn create_trades(submitter: MemberId, indexes: std::ops::Range<u64>) -> Vec<
 }
 
 /// Runs `future`, which must finish within a minute.
-pub async fn await_bounded<T>(future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(60), future).await.expect("timed out")
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[track_caller]
+pub fn await_bounded<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let caller = std::panic::Location::caller();
+    async move {
+        let result = tokio::time::timeout(WAIT_TIMEOUT, future).await;
+        result.unwrap_or_else(|_| panic!("the wait at {caller} timed out"))
+    }
 }
 
 pub async fn submit_trades(node: &MemberNode, indexes: std::ops::Range<u64>) -> Vec<TradeAck> {

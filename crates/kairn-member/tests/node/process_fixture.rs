@@ -1,7 +1,7 @@
 //! One replica and two members with their APIs, on loopback sockets and real files.
 
 use std::{
-    net::SocketAddr,
+    net::{SocketAddr, TcpListener, UdpSocket},
     sync::{
         Arc,
         atomic::{AtomicU16, AtomicU64, Ordering},
@@ -56,11 +56,15 @@ impl MemberProcess {
     }
 
     pub async fn wait_until_ready(&self) {
-        wait_until(async || {
+        self.wait_until_ready_within(WAIT_TIMEOUT).await
+    }
+
+    pub async fn wait_until_ready_within(&self, timeout: Duration) {
+        let readiness = poll_until(async || {
             assert!(!self.task.is_finished(), "the member node failed");
             self.api.get_status().await.ok()?.is_ready.then_some(())
-        })
-        .await
+        });
+        tokio::time::timeout(timeout, readiness).await.expect("the member node is not ready")
     }
 
     pub async fn stop(self) -> MemberConfig {
@@ -213,23 +217,32 @@ impl Drop for ProcessFixture {
 }
 
 /// Each call has its own port below the ephemeral range, so that no other socket takes it first.
+/// The UDP port of the same number stays bound, so that a concurrent test process skips it too.
 pub fn find_free_address() -> SocketAddr {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(30_100);
     let ports = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed));
     let mut addresses = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    addresses.find(|address| std::net::TcpListener::bind(address).is_ok()).unwrap()
+    let reserve_address = |address| {
+        let reservation = UdpSocket::bind(address).ok()?;
+        TcpListener::bind(address).ok()?;
+        std::mem::forget(reservation);
+        Some(address)
+    };
+    addresses.find_map(reserve_address).unwrap()
 }
 
-pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
-    await_bounded(async {
-        loop {
-            match check().await {
-                Some(value) => return value,
-                None => tokio::time::sleep(Duration::from_millis(20)).await,
-            }
+async fn poll_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    loop {
+        match check().await {
+            Some(value) => return value,
+            None => tokio::time::sleep(Duration::from_millis(20)).await,
         }
-    })
-    .await
+    }
+}
+
+#[track_caller]
+pub fn wait_until<T>(check: impl AsyncFnMut() -> Option<T>) -> impl Future<Output = T> {
+    await_bounded(poll_until(check))
 }
 
 pub async fn wait_for_state(api: &ApiClient, trade_id: &str, state: TradeState) -> TradeDetails {

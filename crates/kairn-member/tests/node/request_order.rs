@@ -401,6 +401,32 @@ async fn bulk_instruction_during_a_pause_withdraws_signed_and_unsigned_trades() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_or_delayed_instruction_does_not_withdraw_a_later_submission() {
+    let (fixture, trade_ids) = (ProcessFixture::start_today().await, ["T".to_owned()]);
+    // The refused trades fill the window, so each later row stays queued.
+    let refused_ids = Vec::from_iter((0..4096).map(|index| format!("F{index}")));
+    let buyer = queue_during_pause(&fixture, &refused_ids).await;
+    queue_trades(&fixture, &buyer, &trade_ids).await;
+    let begin_instruction = async |action| {
+        begin_request(&buyer, "commands", json!({ "action": action, "trade_id": "T" })).await
+    };
+    let cancellation = begin_instruction("cancel").await;
+    let delayed = [begin_instruction("hold").await, begin_instruction("cancel").await];
+    for _ in 0..2 {
+        let (_, result) = send_request(cancellation.try_clone().unwrap()).await;
+        assert_eq!(result["is_withdrawn"], true, "{result}");
+        queue_trades(&fixture, &buyer, &trade_ids).await;
+    }
+    for request in delayed {
+        let (status, body) = send_request(request).await;
+        assert_eq!(status, StatusCode::NOT_FOUND, "{body}");
+    }
+    let (_, result) = send_request(cancellation).await;
+    assert_eq!(result["is_withdrawn"], true, "{result}");
+    assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 4097);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn repeated_submission_of_a_withdrawn_trade_is_rejected() {
     let fixture = ProcessFixture::start_today().await;
     let buyer = queue_during_pause(&fixture, &["T".to_owned()]).await;

@@ -111,7 +111,9 @@ fn check_mutated_proofs(statement: &DailyStatement, genesis: &Genesis) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn statements_of_two_dates_join_and_verify_offline() {
     let today = TradeDate::from_time_ms(kairn_platform::Environment::from_system().get_time_ms());
-    let fixture = ProcessFixture::start(today.to_time_ms() + DAY_MS - 4000).await;
+    // The first date lasts until its trade has settled, however long the start takes.
+    let (start, remaining_ms) = (std::time::Instant::now(), 600_000);
+    let fixture = ProcessFixture::start(today.to_time_ms() + DAY_MS - remaining_ms).await;
     let (buyer, seller) = fixture.start_members().await;
     let (api, genesis) = (&buyer.api, &fixture.network.genesis);
     let [first_date, second_date] = [today, TradeDate(today.0 + 1)].map(|date| date.to_string());
@@ -119,6 +121,8 @@ async fn statements_of_two_dates_join_and_verify_offline() {
     let trades = [fixture.create_trade("first", 10), fixture.create_trade(formula, 1 << 62)];
     seller.api.submit_trades(&trades).await.unwrap();
     wait_for_state(api, "first", TradeState::Settled).await;
+    let offset_ms = remaining_ms - 1000 - start.elapsed().as_millis() as u64;
+    fixture.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     wait_until(async || api.get_statement(&second_date).await.ok()).await;
     api.execute_command(&CommandRequest::Withdraw { asset: "EUR".to_owned(), amount: U64(3) }, "w")
         .await
