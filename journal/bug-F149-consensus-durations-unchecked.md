@@ -10,4 +10,4 @@ A model testing the configuration files found that `election_timeout_ms` = 2^63 
 and held 52 elections in 30 s at 350 ms. `min_prefault_bytes` is at most 2^40; a value above the machine's memory still gets the process killed.
 `slow_disk_timeout_ms` is only slept for, which cannot overflow. `member.toml` and `gateway.toml` have no durations, and the ledger checks the parameters of `network.toml`.
 
-**Test.** `consensus_durations_out_of_range_are_refused`.
+**Test.** `consensus_durations_out_of_range_are_refused` and `min_prefault_bytes_out_of_range_is_refused`.

@@ -10,17 +10,14 @@ from local_network import check_equal
 from running_network import KAIRN, Network, shift_ports
 
 
-def register_addresses(network, check=True):
+def register_addresses(network):
     """Send the address in each replica's own file to the ledger."""
     for replica_id, replica in enumerate(network.replicas, start=1):
         path = network.get_config_path(replica)
         address = re.search('listen_address = "(.*)"', path.read_text())[1]
         key = network.run_command("key", "show", path.with_name("key.pem"))["public_key"]
         options = [f"--id={replica_id}", f"--public-key={key}", f"--address={address}"]
-        result = network.run_process("operator", "add-replica", *options, "--force")
-        if result.returncode != 0:
-            assert not check, result.stderr
-            return
+        network.run_command("operator", "add-replica", *options, "--force")
 
 
 def list_ledger_addresses(network):
@@ -63,9 +60,10 @@ def test_client_of_a_restored_copy_does_not_use_the_running_network(network, res
     network.start_nodes(*network.replicas)
     network.wait_for_replicas(len(network.replicas))
     addresses = list_ledger_addresses(network)
-    # A copy that reaches the running network may stop, so the commands may fail.
-    register_addresses(restored_copy, check=False)
+    assert list_ledger_addresses(restored_copy) == addresses
+    register_addresses(restored_copy)
     assert list_ledger_addresses(network) == addresses
+    assert set(list_ledger_addresses(restored_copy)).isdisjoint(addresses)
 
 
 def test_projection_is_current_while_a_follower_is_silent(network):

@@ -146,6 +146,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn call_of_a_restored_copy_before_the_floors_does_not_replace_the_running_peers() {
+        let [first, second, own_id] = [1, 2, 3].map(ReplicaId);
+        let start_process = |id, time_ms| Generations::new(id, [].into(), time_ms, 0);
+        // Replica 1 has restarted since the copies began, and replica 2 has not.
+        let running = [(first, start_process(first, 30)), (second, start_process(second, 10))];
+        let mut copies = [first, second].map(|id| start_process(id, 20));
+        copies.iter_mut().for_each(|copy| copy.enter_epoch(7));
+        let [first_copy, second_copy] = &mut copies;
+        first_copy.merge(second, second_copy.get_vector()).unwrap();
+        let mut previous = start_process(own_id, 10);
+        running.iter().for_each(|(id, peer)| previous.merge(*id, peer.get_vector()).unwrap());
+
+        let mut own = Generations::new(own_id, previous.get_vector().clone(), 40, 1);
+        own.merge(first, first_copy.get_vector()).unwrap();
+        assert!(own.accept_floors(own.get_own()));
+        assert!(running.iter().all(|(id, peer)| own.is_current(*id, peer.get_vector())));
+        assert!(!own.is_current(first, first_copy.get_vector()));
+        // A generation above the known one must first answer at the replica's address.
+        assert!(own.get_vector()[&second] < second_copy.get_own());
+    }
+
+    #[test]
     fn later_epoch_is_passed_on_only_after_the_own_vote_and_fences_from_then_on() {
         let [own_id, sender, third] = [1, 2, 3].map(ReplicaId);
         let start_process = |id, time_ms| {

@@ -209,6 +209,14 @@ mod tests {
     }
 
     #[test]
+    fn min_prefault_bytes_out_of_range_is_refused() {
+        let mut config = ReplicaConfig::new(1, "n", "k", "d", "127.0.0.1:7400");
+        config.tuning.min_prefault_bytes = (1 << 40) + 1;
+        let error = config.validate().unwrap_err();
+        assert!(error.starts_with("tuning.min_prefault_bytes is"), "{error}");
+    }
+
+    #[test]
     fn consensus_durations_out_of_range_are_refused() {
         let largest = i64::MAX as u64;
         for (heartbeat_interval_ms, election_timeout_ms, key) in [

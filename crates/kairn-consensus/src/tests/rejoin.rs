@@ -450,11 +450,20 @@ async fn abandoned_epoch_does_not_replace_the_only_remaining_copy_of_the_restore
         cluster.check_no_commit().await;
         assert!(cluster.get_status(1).rejoin_blocker.unwrap().contains("missed a restore"));
 
-        cluster.erase_disk(2).await;
         cluster.erase_disk(3).await;
         cluster.allow_lost_majority(3);
         cluster.start(3).await;
         restart_with_permission(&mut cluster, [1].into_iter().chain(damage.map(|_| 2))).await;
+        if matches!(damage, Some(Damage::OldDisk)) {
+            // The reports are those of a rehearsal's disk on 1 beside the only real copy on 2.
+            cluster.check_no_commit().await;
+            for id in 1..=3 {
+                let blocker = cluster.get_status(id).rejoin_blocker.unwrap();
+                assert!(blocker.contains("the log of replica 1 is from a restore"), "{blocker}");
+            }
+            cluster.erase_disk(2).await;
+            restart_with_permission(&mut cluster, [2]).await;
+        }
         cluster.write(1).await;
         cluster.check_convergence().await;
     }

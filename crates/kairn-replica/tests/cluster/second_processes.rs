@@ -1,5 +1,7 @@
 //! Processes that have a replica's key, on other machines than the one that serves.
 
+use std::time::Duration;
+
 use kairn_protocol::*;
 use kairn_replica::{backup::allow_lost_majority, testing::*};
 
@@ -25,6 +27,20 @@ fn set_port(cluster: &mut MemoryCluster, id: ReplicaId, port: u16) -> ReplicaInf
     let replica = cluster.config.replicas.iter_mut().find(|it| it.id == id).unwrap();
     replica.address = address;
     replica.clone()
+}
+
+fn restore_on_other_machines(cluster: &MemoryCluster) -> MemoryCluster {
+    let mut copies = copy_machines(cluster);
+    for id in REPLICAS {
+        set_port(&mut copies, id, 7500);
+        let machine = copies.get_machine(id);
+        if id != REPLICAS[0] {
+            machine.disk = kairn_platform::MemoryFileSystem::new(id.0);
+        }
+        let (disk, config) = (machine.disk.clone(), machine.config.clone());
+        allow_lost_majority(&copies.create_environment(&disk), &config).unwrap();
+    }
+    copies
 }
 
 async fn move_replica(fixture: &mut Fixture, id: ReplicaId, port: u16) {
@@ -112,17 +128,31 @@ async fn restore_on_other_machines_does_not_change_the_running_network() {
         if is_address_in_snapshot {
             wait_for_snapshots(&mut fixture).await;
         }
-        let mut copies = copy_machines(&fixture.cluster);
-        for id in REPLICAS {
-            set_port(&mut copies, id, 7500);
-            let machine = copies.get_machine(id);
-            if id != REPLICAS[0] {
-                machine.disk = kairn_platform::MemoryFileSystem::new(id.0);
-            }
-            let (disk, config) = (machine.disk.clone(), machine.config.clone());
-            allow_lost_majority(&copies.create_environment(&disk), &config).unwrap();
-        }
+        let mut copies = restore_on_other_machines(&fixture.cluster);
         copies.start_all();
+        check_all_serve_in_first_epoch(&mut fixture).await;
+    }
+}
+
+/// The first restart raises that replica's generation above its copy's, whose calls then need no verification.
+#[tokio::test(start_paused = true)]
+async fn replica_that_restarts_during_a_rehearsal_still_refuses_the_copies() {
+    for restarted in [REPLICAS[0], REPLICAS[1]] {
+        let mut fixture = Fixture::start_network(RULES_VERSION, 3).await;
+        fixture.operator.execute(&Command::SetPaused { is_paused: true }).await.unwrap();
+        move_replica(&mut fixture, REPLICAS[2], 7401).await;
+        let mut copies = restore_on_other_machines(&fixture.cluster);
+        copies.start_all();
+        sleep_ms(3_000).await;
+        copies.kill_replica(REPLICAS[2]);
+        sleep_ms(2_000).await;
+        for id in [restarted, REPLICAS[2], restarted] {
+            fixture.cluster.kill_replica(id);
+            // The copies' calls arrive before the floors.
+            fixture.cluster.network.set_default_delay(Duration::ZERO..=Duration::from_millis(100));
+            fixture.cluster.start_replica(id);
+            sleep_ms(3_000).await;
+        }
         check_all_serve_in_first_epoch(&mut fixture).await;
     }
 }
