@@ -27,9 +27,16 @@ Second readers found these in the fixes of 0.6.0 and in the records of 0.5.0. No
 - **W3.** The test on real processes again needs members, trades and batches in both groups. It cannot be deterministic there: a member rightly leaves a follower that lags, and the
   scheduler decides which does. So it takes the first of up to 20 runs that has members on both followers, and every run must be consistent.
   `fault_record_separates_the_members_of_a_killed_follower_from_the_others` is the deterministic form, in simulated time.
+  Six runs at a load average over 100 each had 12 to 20 members in both groups at the first attempt. Waiting inside the fault for both groups was rejected: the load ends meanwhile, so it is no more deterministic.
 - **`*.rejected` in the promise check.** It ignored every file with that suffix. The former rule, that no abandoned chunk remains, cannot hold, because a replica must keep them as evidence.
   Each must now be there exactly once, in `history`, under its batch's name. The check then removes the new chunks of those batches, restarts the replica, and repeats both audits and
   the search. Two replicas rejoined and passed, one after a purge, in a run with `snapshot_interval_batches = 30`. With 5, on a busy machine, all three that returned had a later snapshot, and stopped.
+- **A delayed instruction and a withdrawn trade.** The fix of F159 dropped that test, because the ledger now rejects the later submission at once. Behind a full window the row still waits, so
+  `repeated_or_delayed_instruction_does_not_withdraw_a_later_submission` has the former assertions again. It fails without the order check in `QueuedTrades::find_rows`.
+- **The last step of F115's test.** The fix of F160 made it erase replica 2 in every case, which hid what happens without that. An empty or absent replica 2 again needs no such step. With an image from before
+  every restore the replicas must wait, because their reports are those of a rehearsal's disk beside the only real copy. The test asserts that wait and its message before it erases the disk.
+- **A restored copy's client (F148).** The test ignored failed commands, and a client that turns to the running network fails, with `signed before a loss of data`. Each command must now succeed and change
+  the copy's ledger. That fails with a client that prefers a ledger's address that answers, and passed in 16 of 16 runs without it, four of them after a stall of all the copies.
 
 ## Tests that had never failed
 
@@ -48,6 +55,14 @@ Each part of a fix was undone by itself.
 | F64 | Too many runs cause a rewrite. | failed |
 | F64 | A larger setting causes a rewrite. | **Passed**, because the other cause followed. The test now counts the files after one insertion, and failed. |
 | F103 | A rejoining replica ranks lowest. | failed |
+| F117 | The ledger accepts the activation; `SetParameters` follows the active rules; the command checks first. | failed, for each |
+| F134 | The exhaustive pass | The test of all subsets failed. |
+| F135 | `status` has the rules; it warns. | failed, for each |
+| F141, F146, F162, F177, F194 | The whole fix | failed, for each |
+| F149 | The ranges of the two durations | failed, for each |
+| F149 | The range of `min_prefault_bytes` | No test reached that. `min_prefault_bytes_out_of_range_is_refused` failed. |
+| F163 | A count after other words; a named approval | failed, for each |
+| F174 | No message makes a process enter an epoch. | It had no test of its own. Both new ones failed. |
 
 ## Tests that failed once on a busy machine
 
@@ -55,16 +70,24 @@ Only the second failure left a message. Six or eight copies of each test then ra
 
 | test | cause | change |
 |---|---|---|
-| `bench_settles_everything_while_old_history_is_read` | It failed in 4 of 6 such runs. The fault reads from one replica with one attempt, so any election or slow quorum read ended the run. | The fault retries, and reports how often. It lasts until a statement has been read. In the simulation it must need no retry. |
+| `bench_settles_everything_while_old_history_is_read` | It failed in 4 of 6 such runs. The fault reads from one replica with one attempt, so any election or slow quorum read ended the run. | The fault retries, and reports how often. Each retry needs a further term, so a replica that fails a read outside an election ends the run, as before. That passed in 6 of 6 such runs. It lasts until a statement has been read. In the simulation it must need no retry. |
 | `the_operator_maintains_the_directory...` | It required a refusal within the 2 s for which `status` waits, as documented. | It repeats the command while no replica has answered. Any other message fails. |
 | `a_backup_of_abandoned_trades_is_not_replaced...` | **Not reproduced**, in 36 runs on four shared cores. It started the members before the restored replicas served, against the runbook, so [a second epoch](bug-F138-one-recovery-begins-two-epochs.md) could stop them. | Every test that restores a cluster now waits. |
+| Four tests of `kairn-member` | Two test processes chose the same free ports for their members. With six at once, 11 of 18 tests failed so. | A bound UDP port reserves each, as in the harness. None of 18 failed. |
+| `statements_of_two_dates...` | Its first trade had to settle within 4 s of the start, before midnight. That failed in 16 of 16 runs on one core, beside a busy disk. | The clock moves to a second before midnight once the trade has settled. None of 16 failed. |
+| `trades_beyond_the_quota...` | The start on an outbox of 4.9 million rows took over 60 s, in 3 of 3 runs on one busy core. No promise bounds that time. | That one wait has 600 s. |
+| `token_keeps_its_position...`, `batch_is_in_the_statement...` | Apart from the ports, they failed only in one run on one core, in which other processes' syncs took about 10 s. | None. They passed in 16 of 16 such runs without that stall. A timeout now names its wait. |
 
 On one core at the lowest priority, replicas lose their majority for over 10 s, and any command of any test can time out. That was left as it is.
 
 ## Planted defects
 
-Every planted defect is caught by some run. The 200 random seeds now miss `postponement-lost` and `unsealed-page-accepted`, which the runs with only their own fault catch, so the script fails.
-Their margins were thin, and restoring W6 drew a new set of seeds.
+The 200 random seeds once missed `postponement-lost` and `unsealed-page-accepted`. No protection masked either: the faults rarely met their conditions, and any change of timing draws a new set of seeds.
+
+| defect | why it was rare | change | of 200 seeds |
+|---|---|---|---|
+| `postponement-lost` | The command must be in the log at the close, and not yet applied, which lasts a few milliseconds. 16 runs of that fault alone caught it 4 times in over 400 injections, and the random seeds have 126. | The fault slows the logs' syncs around the close. | 16 catch it. |
+| `unsealed-page-accepted` | It was one of eight forgeries under `Lie`, it needs a page with events, and a member leaves a gateway at the first forgery. | The misbehavior `Omit` does only that. | 6 catch it. |
 
 `no-rejoin` once escaped the run with only `old-disk`.
 
@@ -73,6 +96,7 @@ Only 3 of 600 seeds caught the rest, so about one set of 200 in three would miss
 
 ## Two gaps of the harness
 
-Five of 4,000 new seeds, from 31000000, failed. In four, a member node held a trade for a queued, conflicting row, which the checker took for a command that nobody had requested. It now applies that hold,
-and accepts it if it has no idempotency key. It does not check that the conflicting row existed, because a lost disk can take that row. In the fifth, a restore lost the probe member's only `ReportRules`, so the
-activation was rejected for ever. The harness now repeats that report.
+Five of 4,000 new seeds, from 31000000, failed. In four, a member node held a trade for a queued, conflicting row, which the checker took for a command that nobody had requested. It now applies that hold.
+At first it accepted any such hold without an idempotency key, so a node could have held any trade unnoticed. Now the record must show that the member sent other terms for each of those trades; the harness
+keeps that record whatever happens to the node's disk. `hold_that_a_node_sends_by_itself_needs_a_conflicting_row` reaches the hold through a quota, which no seed sets. In the fifth, a restore lost the probe member's only `ReportRules`, so the
+activation was rejected for ever. The harness now repeats that report. It does so only for the probe member, whose node is a standby, so a node that omitted its own report would still fail the run.

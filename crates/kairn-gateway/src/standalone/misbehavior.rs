@@ -30,6 +30,9 @@ pub enum Misbehavior {
     Repeat,
     /// Sends the replicas forged commands, and the members forged replies and pages.
     Lie,
+    /// Removes the events and the seal of pages. A member leaves a gateway at its first forgery, which
+    /// under [`Self::Lie`] is rarely this one.
+    Omit,
 }
 
 fn draw_misbehavior(gateway: &Gateway) -> (Misbehavior, u64) {
@@ -51,7 +54,7 @@ fn flip_last_bit(bytes: &mut Bytes) {
 pub(super) async fn distort_commands(gateway: &Gateway, commands: &mut Vec<BundledCommand>) {
     let (misbehavior, number) = draw_misbehavior(gateway);
     match misbehavior {
-        Misbehavior::None => {}
+        Misbehavior::None | Misbehavior::Omit => {}
         Misbehavior::Delay => delay_message(number).await,
         Misbehavior::Drop => commands.clear(),
         // The intake sends the removed command again, after later ones.
@@ -93,6 +96,8 @@ fn forge_command(gateway: &Gateway, mut forged: BundledCommand, number: u64) -> 
 pub(super) trait Forgeable: Clone + Send + 'static {
     /// `previous` is an earlier message of the same stream.
     fn forge_message(&mut self, previous: Option<&Self>, number: u64);
+
+    fn omit_events(&mut self) {}
 }
 
 impl Forgeable for SubmitResponse {
@@ -125,6 +130,12 @@ impl Forgeable for EventPage {
             _ => flip_last_bit(&mut self.frames),
         }
     }
+
+    fn omit_events(&mut self) {
+        if !self.frames.is_empty() {
+            (self.frames, self.seal) = (Bytes::new(), None);
+        }
+    }
 }
 
 pub(super) fn distort_stream<T: Forgeable>(
@@ -153,6 +164,7 @@ pub(super) fn distort_stream<T: Forgeable>(
             (Misbehavior::Reorder, _) => *held = Some(batch.remove(0)),
             (Misbehavior::Repeat, _) => batch.extend(previous.clone()),
             (Misbehavior::Lie, number) => batch[0].forge_message(previous.as_ref(), number),
+            (Misbehavior::Omit, _) => batch[0].omit_events(),
         }
         *previous = Some(message);
         Some((batch.into_iter().map(Ok).collect(), state))

@@ -171,7 +171,7 @@ async fn member_moves_to_an_added_gateway_and_leaves_a_drained_one() {
 #[tokio::test(start_paused = true)]
 async fn faulty_gateway_makes_no_member_miss_a_funding_call() {
     use Misbehavior::*;
-    for misbehavior in [Delay, Drop, Reorder, Repeat, Lie] {
+    for misbehavior in [Delay, Drop, Reorder, Repeat, Lie, Omit] {
         let network = Network::start(&[1; 3]).await;
         let TradeAck::Accepted(trade) = submit_trades(&network.seller, 0..1).await[0] else {
             panic!()

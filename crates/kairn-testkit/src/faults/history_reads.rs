@@ -5,16 +5,17 @@ use std::{cell::Cell, convert::Infallible, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use kairn_client::{Client, ClientError};
-use kairn_protocol::{BatchId, MemberId};
+use kairn_protocol::{BatchId, MemberId, ReplicaStatus};
 
 use super::{Fault, context::format_replicas, schedule::HISTORY_READ_BATCHES};
-use crate::clock::{Poller, sleep_ms};
+use crate::clock::Poller;
 
 /// The first members, of which one is a workload's dealer, read beside the auditor.
 const READER_COUNT: usize = 4;
 /// How much longer than planned the reads may go on without any statement.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL_MS: u64 = 100;
+/// The time after a failed read within which a replica must report a later term.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn read_old_history(fault: &Fault<'_>) -> Result<String> {
     let (mut replicas, counts) = (fault.shuffle_replicas(true).await?, ReadCounts::default());
@@ -25,7 +26,7 @@ pub async fn read_old_history(fault: &Fault<'_>) -> Result<String> {
         let members = fault.group.members.iter().take(READER_COUNT);
         let members = members.map(|it| (it.id, it.endpoint.create_client().with_replica(*replica)));
         let auditor = fault.monitor.endpoint.create_client().with_replica(*replica);
-        read_history_with_retries(auditor, members.collect(), &counts)
+        read_history_with_retries(fault, auditor, members.collect(), &counts)
     });
     let duration = Duration::from_millis(HISTORY_READ_BATCHES * fault.get_batch_interval_ms());
     let start = tokio::time::Instant::now();
@@ -59,19 +60,28 @@ struct ReadCounts {
     retry_count: Cell<usize>,
 }
 
-/// A client of one replica makes one attempt, which fails during any election.
+/// A client of one replica makes one attempt, which fails during any election. So each retry needs a
+/// further term, and any other failure ends the run.
 async fn read_history_with_retries(
+    fault: &Fault<'_>,
     auditor: Client,
     members: Vec<(MemberId, Client)>,
     counts: &ReadCounts,
 ) -> Result<Infallible> {
     loop {
+        let term = fault.monitor.wait_for_leader().await?.term;
+        fault.monitor.wait_until_healthy().await?;
         let Err(error) = read_history(&auditor, &members, counts).await;
         if !matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. })) {
             return Err(error);
         }
+        let has_later_term = |status: &ReplicaStatus| status.term > term;
+        let election =
+            fault.monitor.wait_for_any("a term begins", ELECTION_TIMEOUT, has_later_term);
+        if election.await.is_err() {
+            return Err(error.context(format!("a read failed in term {term}, without an election")));
+        }
         counts.retry_count.update(|count| count + 1);
-        sleep_ms(RETRY_INTERVAL_MS).await;
     }
 }
 

@@ -90,10 +90,11 @@ pub(super) async fn inject_fault(simulation: &Simulation, fault: &Fault<'_>) -> 
             fault.strike_members(strike).await?;
         }
         FaultKind::FaultyGateway => {
-            use Misbehavior::{Delay, Drop, Lie, Reorder, Repeat};
+            use Misbehavior::{Delay, Drop, Lie, Omit, Reorder, Repeat};
             let strike = async |gateways: &mut [GatewayInfo]| {
                 let sender = simulation.gateways.borrow()[&gateways[0].id].misbehavior.clone();
-                let misbehavior = random.choose_item([Delay, Drop, Reorder, Repeat, Lie, Lie]);
+                let misbehavior =
+                    random.choose_item([Delay, Drop, Reorder, Repeat, Lie, Lie, Omit]);
                 tracing::info!(?misbehavior);
                 fault.counts.borrow_mut().add_count(&format!("misbehavior.{misbehavior:?}"), 1);
                 sender.send_replace(misbehavior);

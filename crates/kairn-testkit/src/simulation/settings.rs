@@ -50,9 +50,9 @@ impl Settings {
             if rules_version >= RULES_4 { random.choose_item([0, 0, 1, 2, 3]) } else { 0 };
         fault_kinds.retain(|kind| gateway_count > 0 || !kind.needs_gateways());
         fault_kinds.truncate(random.draw_from(2..=fault_kinds.len()));
-        // This one kind has five misbehaviors, and a member leaves a gateway at its first forgery.
+        // This one kind has six misbehaviors, and a member leaves a gateway at its first forgery.
         if fault_kinds.contains(&FaultKind::FaultyGateway) {
-            fault_kinds.extend([FaultKind::FaultyGateway; 4]);
+            fault_kinds.extend([FaultKind::FaultyGateway; 5]);
         }
         Self {
             workload: WorkloadSpec {

@@ -21,7 +21,8 @@ fn promises_hold_under_every_kind_of_fault() {
         rejected.AgreementLimitExceeded rejected.ConflictingTerms rejected.ConflictingTermsHeld \
         rejected.DateOutsideWindow replica_exits.InjectedCrash replica_exits.Diverged \
         replica_exits.Disk replicas_replaced member_disk_errors refusals rules_activated \
-        misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie";
+        misbehavior.Delay misbehavior.Drop misbehavior.Reorder misbehavior.Repeat misbehavior.Lie \
+        misbehavior.Omit";
     for name in faults.chain(outcomes.split_whitespace().map(String::from)) {
         assert!(summary.counts.get(&name) > Some(&0), "no seed reached {name}");
     }
