@@ -1,6 +1,6 @@
 # F186: an unrelated shortfall hides the one that F175 added
 
-Status: open
+Status: fixed (rules 5)
 
 A model testing the fix of [F175](bug-F175-no-shortfall-when-both-are-short.md) found it. That fix is incomplete. Its journal file names the case as a cost, but the manuals do not. It only delays trades.
 
@@ -13,9 +13,14 @@ With enough cash and `batch_cash_limit = 50` instead, the purchase waits with `o
 **Cause.** `list_shortfalls` (`kairn-member/src/api/shortfalls.rs`) and `may_lack_receipt` in `Exposures::compute` (`api/projection.rs`) leave receipts out only if the books have no shortfall in any asset.
 The fallback also subtracts only the balance, and not the lesser of balance and cap.
 
-**Proposed fix.** Decide for each asset: if a trade waits for the member's own cover of an asset in which the books show no shortfall, count that asset's debits without the receipts of rolled trades.
+**Fix.** The member can tell the cases apart, one instrument at a time. If its remaining cover pays for some purchases and sales of an instrument together, and they rolled, a counterparty is short too.
+No receipt of that instrument's trades then counts, whatever other shortfalls there are (`has_covered_chain` in `books/rolled_trades.rs`). Sets across instruments need no test: if one is covered, so is its part in some instrument.
+The amounts and the reasons now use the cap too, so the purchase under `batch_cash_limit = 50` has a shortfall of 50 and `own_not_authorised`.
 
-**Why it is open.** That fix would overstate an ordinary case: a purchase that waits only for the proceeds of a sale whose securities the member lacks. The two cases differ only in the counterparty's cover, which the node cannot see.
-Only the ledger could tell, by naming both short parties of a carried trade. That was not built.
+**Rejected.** Deciding by asset, which overstates a purchase that waits only for the proceeds of a sale without securities. Naming both short parties in the ledger, which watches only one position of a carried trade.
+Using the test under rules 4: the seeded test showed 604 in place of 466, because there a covered chain can wait behind another trade. So rules 4, and networks without readmission, keep F175's rule.
 
-**Test.** `test_purchase_that_rolls_for_own_cash_has_a_shortfall` in `tests/known_issues` is expected to fail.
+**Cost.** The amount is an upper bound for such an instrument, also if the ledger's search ran out of steps. The test tries all trades together, every set of the four oldest purchases and sales, and 49 more of each singly.
+A sale for which both parties are short, and which is in no covered chain, still counts with its proceeds until the member has the securities: nothing in the stream shows that. The manual says so.
+
+**Tests.** `test_purchase_that_rolls_for_own_cash_has_a_shortfall`, with another instrument's sale or purchase. `shortfalls_count_no_receipt_of_a_chain_that_waits_for_a_counterparty_too` compares 600 seeded histories with an exhaustive search, and with the batches after a deposit.

@@ -16,4 +16,6 @@ It breaks C9 and C13 for as long as the reads go on, and showed in 2 of 2 runs. 
 
 **Cost.** Those two cases still scan on each read.
 
-**Test.** `only_the_short_party_has_uncovered_trades` (kairn-member) covers the condition. No test asserts the time; the finder's script passes with the fix.
+[F211](bug-F211-shortfall-ignores-later-withholding.md) replaced that with one cached scan, outside the books' lock.
+
+**Test.** `version_changes_only_with_the_inputs_of_the_shortfalls` (kairn-member) covers the cache's key. No test asserts the time; the finder's script passes with the fix.

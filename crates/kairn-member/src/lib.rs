@@ -41,8 +41,9 @@ mod signers;
 mod statement;
 
 pub use books::{
-    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint, Movement,
-    PartyInstructions, PendingTrade, SettledBatch, TradeInstructions, TradeOutcome,
+    BatchTrades, BookedTrade, Books, BooksError, BooksUpdate, CallState, Checkpoint,
+    CurrentShortfalls, Movement, NetworkConditions, PartyInstructions, PendingTrade, RolledTrades,
+    RolledTradesVersion, SettledBatch, TradeInstructions, TradeOutcome,
 };
 pub use config::{ApiConfig, MemberConfig};
 pub use confirmed_page::read_confirmed_page;

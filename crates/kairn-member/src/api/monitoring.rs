@@ -14,7 +14,7 @@ use super::{
     error::ApiError,
     freshness::{is_node_ready, wait_for_network},
     problems::list_problems,
-    shortfalls::list_shortfalls,
+    shortfalls::read_shortfalls,
     types::NetworkState,
 };
 
@@ -59,6 +59,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
         start_times.get_or_create(&[("reason", outage.code)]).set(start_seconds as i64);
     }
     registry.register("outage_start_time_seconds", "When each current outage began", start_times);
+    let shortfalls = read_shortfalls(&state, &node).await;
     let books = node.context().books.read().await;
     let gauges = [
         ("ready", "1 while the books are current", u64::from(is_ready)),
@@ -72,7 +73,7 @@ pub(super) async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<Re
         (
             "short_assets",
             "Assets with a shortfall in the last batch",
-            list_shortfalls(&node, &books).len() as u64,
+            shortfalls.amounts.len() as u64,
         ),
     ];
     drop(books);

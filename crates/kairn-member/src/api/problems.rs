@@ -8,7 +8,7 @@ use std::{
 use kairn_client::SubmitDelay;
 use kairn_protocol::Problem;
 
-use super::{ApiState, shortfalls::list_shortfalls, state::NetworkProbe, types::NetworkState};
+use super::{ApiState, shortfalls::read_shortfalls, state::NetworkProbe, types::NetworkState};
 use crate::{Delay, MemberNode, NodeRole};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,9 +57,9 @@ pub(super) async fn list_problems(
 }
 
 async fn update_node_problems(state: &ApiState, node: &MemberNode) -> Vec<Problem> {
+    let is_uncovered = !read_shortfalls(state, node).await.amounts.is_empty();
     let books = node.context().books.read().await;
-    let (is_suspended, is_uncovered) =
-        (books.is_suspended(), !list_shortfalls(node, &books).is_empty());
+    let is_suspended = books.is_suspended();
     let has_policy = state.funding.batch_cash_limit.is_some();
     let is_unfunded = !(has_policy && node.is_funding_enabled())
         && books.compute_holdings().iter().all(|holding| holding.standing_cap == 0);

@@ -15,9 +15,10 @@ use super::{
     ApiState,
     error::{ApiResult, Query},
     names::{Names, find_withholding},
+    shortfalls::read_shortfalls,
     types::{I128, LimitKind, LimitView, ProjectedAsset, Projection, U64, U128},
 };
-use crate::{Books, FundingPolicy, MemberNode};
+use crate::{Books, CurrentShortfalls, FundingPolicy, MemberNode};
 
 /// Trades of different stages do not offset each other in the worst case.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -95,7 +96,13 @@ struct Exposures {
 }
 
 impl Exposures {
-    fn compute(books: &Books, directory: &Directory, member: MemberId, date: TradeDate) -> Self {
+    fn compute(
+        books: &Books,
+        directory: &Directory,
+        member: MemberId,
+        date: TradeDate,
+        shortfalls: &CurrentShortfalls,
+    ) -> Self {
         let calls = books.list_calls();
         let batch_id = BatchId(books.get_first_unsettled_batch().0 + calls.len() as u64);
         let limits = books.list_agreements().into_iter();
@@ -134,9 +141,8 @@ impl Exposures {
             exposures.trade_count += u64::from(withholding.is_none() && call_index.is_none());
             let is_uncovered =
                 pending.roll_reason.is_some_and(RollReason::is_counterparty_shortage);
-            // See `list_shortfalls`.
-            let may_lack_receipt = books.shortfalls().is_empty()
-                && pending.roll_reason.is_some_and(RollReason::is_own_shortage);
+            let may_lack_receipt = pending.roll_reason.is_some_and(RollReason::is_own_shortage)
+                && shortfalls.blocked_instruments.contains(&terms.instrument);
             let sign = if terms.side == Side::Buy { 1 } else { -1 };
             for (asset, net) in [
                 (AssetId::CASH, -sign * i128::from(terms.amount)),
@@ -268,7 +274,9 @@ async fn read_exposures(state: &ApiState, node: &MemberNode) -> (Exposures, Opti
     let (close_ms, time_ms) = (probe.next_close_ms, node.context().disk.environment.get_time_ms());
     // After a missed close, such as in a pause, the trades settle under the limit of the present date.
     let date = TradeDate::from_time_ms(close_ms.unwrap_or(0).max(time_ms));
-    let compute = move |books: &Books| Exposures::compute(books, &probe.directory, member, date);
+    let shortfalls = read_shortfalls(state, node).await;
+    let compute =
+        move |books: &Books| Exposures::compute(books, &probe.directory, member, date, &shortfalls);
     (node.read_books(compute).await, close_ms)
 }
 

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::{
     error::ApiError, freshness::are_books_readable, names::Names, padded_ids::PaddedIds,
-    responses::ResponseLimit, types::NetworkState,
+    responses::ResponseLimit, shortfalls::ShortfallCache, types::NetworkState,
 };
 use crate::{
     FundingPolicy, MemberError, MemberNode,
@@ -64,6 +64,7 @@ pub(crate) struct ApiState {
     pub(super) bulk_responses: ResponseLimit,
     /// Serialises the changes of agreements, each of which reads the modes that the last one set.
     pub(super) agreement_lock: tokio::sync::Mutex<()>,
+    pub(super) shortfalls: ShortfallCache,
     /// When the last probe ended, and its result. It is held during a probe.
     last_probe: tokio::sync::Mutex<Option<(Instant, NetworkProbe)>>,
 }
@@ -91,6 +92,7 @@ impl ApiState {
             read_responses: ResponseLimit::new(MAX_READ_RESPONSES),
             bulk_responses: ResponseLimit::new(MAX_BULK_RESPONSES),
             agreement_lock: Default::default(),
+            shortfalls: Default::default(),
             last_probe: Default::default(),
         })
     }

@@ -17,11 +17,11 @@ use super::{
     error::{ApiError, ApiResult, Query},
     names::{InstructedTrade, Names},
     responses::stream_named_items,
-    shortfalls::list_shortfalls,
+    shortfalls::compute_shortfalls,
     statements::{read_archive, wait_for_archive},
     types::{PendingPage, TradeDetails, TradeState, U64},
 };
-use crate::{Books, MemberNode, PendingTrade};
+use crate::{Books, CurrentShortfalls, MemberNode, PendingTrade};
 
 const DEFAULT_PAGE_TRADES: usize = 1000;
 /// A page with more trades counts as a bulk response.
@@ -161,9 +161,15 @@ pub(super) async fn get_trade(
         })??;
     }
     let number = found.number;
-    let read =
-        move |books: &Books| books.find_pending(number).map(|it| add_instructions(books, it));
-    let pending = node.read_books(read).await;
+    let read = move |books: &Books| {
+        let pending = books.find_pending(number)?;
+        Some((add_instructions(books, pending), books.share_rolled_trades()))
+    };
+    let mut pending = None;
+    if let Some((mut instructed, rolled)) = node.read_books(read).await {
+        compute_shortfalls(&state, &node, rolled).await.update_reason(&mut instructed.pending);
+        pending = Some(instructed);
+    }
     // One replica gave `found.status`. The books are certified, so they overrule it.
     let (status, final_batch) = match (found.status, &pending) {
         (TradeStatus::Pending, _) | (_, Some(_)) => (TradeState::Pending, None),
@@ -240,16 +246,17 @@ async fn stream_pending(
     let node = state.get_ready_node()?;
     // It refreshes the suspensions.
     state.probe_network(&node).await;
-    let owner = node.clone();
     let page = node.read_books(move |books| {
         let mut pending = books.iter_pending(after);
         let trades: Vec<_> =
             pending.by_ref().take(limit).map(|pending| add_instructions(books, pending)).collect();
         let next = pending.next().and(trades.last()).map(|last| U64(last.pending.trade.number.0));
-        (trades, next, books.count_pending(), list_shortfalls(&owner, books))
+        (trades, next, books.count_pending(), books.share_rolled_trades())
     });
-    let (trades, next, total_count, shortfalls) = page.await;
-    let describe = |names: &Names, shortfalls: &Vec<_>| names.describe_shortfalls(shortfalls);
+    let (mut trades, next, total_count, rolled) = page.await;
+    let shortfalls = compute_shortfalls(&state, &node, rolled).await;
+    trades.iter_mut().for_each(|it| shortfalls.update_reason(&mut it.pending));
+    let describe = |names: &Names, it: &CurrentShortfalls| names.describe_shortfalls(&it.amounts);
     let shortfalls = state.convert(&node, shortfalls, describe).await?;
     let page = PendingPage { trades: Vec::new(), next, total_count, shortfalls };
     stream_named_items(state, node, page, trades, Names::describe_pending).await

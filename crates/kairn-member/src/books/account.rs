@@ -48,6 +48,16 @@ pub struct TradeInstructions {
     pub counterparty: PartyInstructions,
 }
 
+impl TradeInstructions {
+    /// Returns whether the trade is held or cancelled.
+    pub(super) fn is_withheld(self) -> bool {
+        let Self { own, counterparty } = self;
+        own.is_held
+            || counterparty.is_held
+            || (own.is_cancel_requested && counterparty.is_cancel_requested)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum AccountChange {
     Admitted(PublicKey),

@@ -1,6 +1,9 @@
 //! The member's rolled trades, and their nets. A batch reads only the trades that it lists.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use kairn_protocol::{BacklogSummary, BatchId, FundingCall, RollReason, TradeNumber};
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,10 @@ impl Backlog {
 
     pub(super) fn iter_tables(&self) -> impl Iterator<Item = &TradeTable> {
         self.0.values().map(|table| &**table)
+    }
+
+    pub(super) fn downgrade_tables(&self) -> Weak<BTreeMap<BatchId, Arc<TradeTable>>> {
+        Arc::downgrade(&self.0)
     }
 
     pub fn get_table(&self, batch_id: BatchId) -> Option<&TradeTable> {

@@ -117,6 +117,7 @@ impl Books {
             }
             // The checkpoint already holds the outcome of the batches that froze before its cursor.
             Event::Settled(certified) => {
+                self.settled_rules_version = certified.certificate.result.rules_version;
                 if certified.certificate.result.batch_id > self.checkpoint.settled_batch {
                     self.settle_batch(log_index, *certified, observer, update)?;
                 }
@@ -277,7 +278,9 @@ impl Books {
                 let authorisation = self.account.authorisations.get(&batch_id);
                 batch.authorised_cash = authorisation.map(|authorisation| authorisation.cash_cap);
             }
-            _ if self.account.deferred_effects.contains_key(&batch_id) => {}
+            _ if self.account.deferred_effects.contains_key(&batch_id) => {
+                self.restore_cover(batch_id)
+            }
             _ => return Err(BooksError::UnexpectedBatch(batch_id)),
         }
         self.add_change(AccountChange::FundingClosed(batch_id))

@@ -24,6 +24,7 @@ mod matching;
 mod net;
 mod outcomes;
 mod requests;
+mod rolled_trades;
 mod settlement;
 mod shortfalls;
 mod trade_table;
@@ -41,12 +42,13 @@ pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::Format1Checkpoint;
 pub use error::BooksError;
 use kairn_protocol::{
-    AssetId, BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis,
-    LogIndex, MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
+    BatchId, BlockHasher, Certificate, CertifiedStatement, Digest, FundingCall, Genesis, LogIndex,
+    MemberId, RecordedCommand, RequestKey, TradeDate, TradeNumber,
 };
 pub(crate) use net::add_positions;
 pub use outcomes::{BatchTrades, SettledBatch, TradeOutcome};
 pub(crate) use requests::{FinishedRequest, to_final_result};
+pub use rolled_trades::{CurrentShortfalls, NetworkConditions, RolledTrades, RolledTradesVersion};
 use serde::{Deserialize, Serialize};
 pub use trade_table::{BookedTrade, PendingTrade};
 pub(crate) use verification::sum_transfers;
@@ -57,6 +59,7 @@ use self::{
     backlog::BacklogNets,
     carried_record::CarriedRecorder,
     net::{Net, NetTotals},
+    shortfalls::BatchCover,
     trade_table::TradeTable,
 };
 
@@ -85,12 +88,22 @@ struct FrozenBatch {
     authorised_cash: Option<u64>,
 }
 
+impl FrozenBatch {
+    /// Returns the sum of the member's payments in the batch, before receipts.
+    fn sum_gross_cash(&self) -> u128 {
+        self.period.net.gross_payments() + self.earlier.gross_payments
+    }
+}
+
 #[derive(Debug)]
 pub struct Books {
     checkpoint: Checkpoint,
     backlog_nets: BacklogNets,
-    /// The shortfalls of all rolled trades. It is empty until a batch has settled in this process.
-    exclusion_shortfalls: Vec<(AssetId, u128)>,
+    /// The cover of the last settled batch that says something about the rolled trades. After a
+    /// restart, it is that of the checkpoint's batch.
+    last_cover: Option<Arc<BatchCover>>,
+    /// The rules of the last statement in the stream.
+    settled_rules_version: u32,
     carried_recorder: CarriedRecorder,
     cursor: LogIndex,
     /// The unsettled batches, oldest first.
@@ -152,7 +165,8 @@ impl Books {
         checkpoint.undo_tail();
         Self {
             backlog_nets: checkpoint.backlog.compute_nets(),
-            exclusion_shortfalls: Vec::new(),
+            last_cover: None,
+            settled_rules_version: 0,
             carried_recorder: CarriedRecorder::default(),
             cursor: checkpoint.cursor,
             frozen: VecDeque::new(),

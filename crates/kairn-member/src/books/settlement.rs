@@ -67,7 +67,9 @@ impl Books {
         checkpoint.settled_digest = verified.digest;
         if let Some(shortfalls) = verified.shortfalls {
             (checkpoint.shortfalls, checkpoint.extension.shortage_reasons) = shortfalls;
-            self.exclusion_shortfalls = verified.exclusion_shortfalls;
+        }
+        if let Some(cover) = verified.cover {
+            self.last_cover = Some(cover.into());
         }
         checkpoint.signers.advance(&certified.certificate);
         update.days.extend(verified.opening);

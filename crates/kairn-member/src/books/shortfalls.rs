@@ -2,13 +2,13 @@
 //! trades that it lists, so the books compute it.
 
 use kairn_protocol::{
-    AssetId, BatchAuthorisation, BatchId, FundingCall, Position, RollReason, Side, TradeNumber,
-    limits::MAX_BATCHES_IN_FLIGHT,
+    AssetId, BatchAuthorisation, BatchId, FundingCall, Position, RollReason, Side, TradeDate,
+    TradeNumber, limits::MAX_BATCHES_IN_FLIGHT,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Account, Books, FrozenBatch, Net, NetTotals, PendingTrade, TradeLocation, TradeTable,
+    Account, Amounts, Books, FrozenBatch, Net, NetTotals, PendingTrade, TradeLocation, TradeTable,
     add_positions, outcomes::Outcomes,
 };
 
@@ -49,42 +49,114 @@ pub(super) fn get_batch_cap(authorisation: Option<&BatchAuthorisation>, asset: A
     }
 }
 
-/// `account` is at the close of funding of a batch that settled the net `settled`, and after which the
-/// trades with the net `uncovered` wait for the member's cover.
-pub(super) fn compute_shortfalls(
-    account: &Account,
-    authorisation: Option<&BatchAuthorisation>,
-    settled: &[Position],
-    uncovered: &[Position],
-) -> Shortfalls {
-    if uncovered.is_empty() {
-        return Default::default();
-    }
-    let mut shortfalls = Vec::new();
-    // For cash and for instruments, if any is short: whether a balance is too small.
-    let mut lacks_balance = [None; 2];
-    for Position { asset, net } in add_positions(settled, 1, uncovered) {
-        let debit = net.min(0).unsigned_abs();
-        let cap =
-            get_batch_cap(authorisation, asset).saturating_add(account.standing_caps.get(asset));
-        let balance = account.balances.get(asset);
-        if debit > cap.min(balance).into() {
-            shortfalls.push((asset, debit - u128::from(cap.min(balance))));
-            *lacks_balance[usize::from(asset != AssetId::CASH)].get_or_insert(false) |=
-                debit > balance.into();
+/// The member's cover at the close of funding of a settled batch.
+#[derive(Debug)]
+pub(super) struct BatchCover {
+    pub batch_id: BatchId,
+    pub date: TradeDate,
+    /// Whether the batch is known to have had the trades that rolled before it.
+    pub has_backlog: bool,
+    /// The net of the trades that settled.
+    settled: Vec<Position>,
+    balances: Amounts,
+    standing_caps: Amounts,
+    authorisation: Option<BatchAuthorisation>,
+    is_funding_enabled: bool,
+    /// Whether the funding policy may have authorised no more only because the batch needed no more.
+    has_trimmed_cash_cap: bool,
+}
+
+impl BatchCover {
+    /// `account` is at the batch's close of funding. After a restart, the books no longer have `batch`.
+    pub fn new(
+        account: &Account,
+        (batch_id, date): (BatchId, TradeDate),
+        batch: Option<&FrozenBatch>,
+        settled: Vec<Position>,
+    ) -> Self {
+        let authorisation = account.authorisations.get(&batch_id).cloned();
+        let cash_cap = u128::from(get_batch_cap(authorisation.as_ref(), AssetId::CASH));
+        Self {
+            batch_id,
+            date,
+            has_backlog: batch.is_some_and(|it| {
+                it.account.is_some() || it.call.carried.is_some() || !it.call.retried.is_empty()
+            }),
+            settled,
+            balances: account.balances.clone(),
+            standing_caps: account.standing_caps.clone(),
+            authorisation,
+            is_funding_enabled: account.is_funding_enabled,
+            has_trimmed_cash_cap: account.extension.automatic_batches.contains(&batch_id)
+                && batch.is_none_or(|it| it.sum_gross_cash() == cash_cap),
         }
     }
-    let refine_reason = |reason, lacks_balance| match lacks_balance {
-        None | Some(true) => reason,
-        _ if authorisation.is_none() && account.is_funding_enabled => RollReason::OwnNoAnswer,
-        _ => RollReason::OwnNotAuthorised,
-    };
-    let [for_cash, for_securities] = lacks_balance;
-    let reasons = ShortageReasons {
-        cash: refine_reason(RollReason::OwnCash, for_cash.or(for_securities)),
-        securities: refine_reason(RollReason::OwnSecurities, for_securities.or(for_cash)),
-    };
-    (shortfalls, Some(reasons))
+
+    pub fn is_authorised(&self) -> bool {
+        self.authorisation.is_some() || !self.standing_caps.is_empty()
+    }
+
+    pub fn get_batch_cap(&self, asset: AssetId) -> u64 {
+        get_batch_cap(self.authorisation.as_ref(), asset)
+    }
+
+    fn get_cover(&self, asset: AssetId, batch_cap: u64) -> u64 {
+        batch_cap.saturating_add(self.standing_caps.get(asset)).min(self.balances.get(asset))
+    }
+
+    fn get_settled_net(&self, asset: AssetId) -> i128 {
+        let index = self.settled.binary_search_by_key(&asset, |position| position.asset);
+        index.map_or(0, |index| self.settled[index].net)
+    }
+
+    /// Returns what the batch could have debited beyond the trades that settled.
+    pub fn compute_remaining_cover(&self, asset: AssetId) -> i128 {
+        i128::from(self.get_cover(asset, self.get_batch_cap(asset))) + self.get_settled_net(asset)
+    }
+
+    /// Returns the cash cap that the batch would have had with every rolled trade in it.
+    /// `daily_cash_paid` includes the batch.
+    pub fn choose_cash_cap(
+        &self,
+        daily_cash_paid: u64,
+        decide_cash_cap: impl FnOnce(u64) -> Option<u64>,
+    ) -> u64 {
+        let debit = u64::try_from(-self.get_settled_net(AssetId::CASH)).unwrap_or(0);
+        let policy_cap = decide_cash_cap(daily_cash_paid.saturating_sub(debit));
+        let policy_cap = policy_cap.filter(|_| self.has_trimmed_cash_cap).unwrap_or(0);
+        self.get_batch_cap(AssetId::CASH).max(policy_cap)
+    }
+
+    /// Returns what the trades with the net `uncovered` lacked, under the batch cap `cash_cap`.
+    pub fn compute_shortfalls(&self, cash_cap: u64, uncovered: &[Position]) -> Shortfalls {
+        if uncovered.is_empty() {
+            return Default::default();
+        }
+        let mut shortfalls = Vec::new();
+        // For cash and for instruments, if any is short: whether a balance is too small.
+        let mut lacks_balance = [None; 2];
+        for Position { asset, net } in add_positions(&self.settled, 1, uncovered) {
+            let debit = net.min(0).unsigned_abs();
+            let cap = if asset == AssetId::CASH { cash_cap } else { self.get_batch_cap(asset) };
+            let cover = u128::from(self.get_cover(asset, cap));
+            if debit > cover {
+                shortfalls.push((asset, debit - cover));
+                *lacks_balance[usize::from(asset != AssetId::CASH)].get_or_insert(false) |=
+                    debit > self.balances.get(asset).into();
+            }
+        }
+        let refine_reason = |reason, lacks_balance| match lacks_balance {
+            None | Some(true) => reason,
+            _ if self.authorisation.is_none() && self.is_funding_enabled => RollReason::OwnNoAnswer,
+            _ => RollReason::OwnNotAuthorised,
+        };
+        let [for_cash, for_securities] = lacks_balance;
+        let reasons = ShortageReasons {
+            cash: refine_reason(RollReason::OwnCash, for_cash.or(for_securities)),
+            securities: refine_reason(RollReason::OwnSecurities, for_securities.or(for_cash)),
+        };
+        (shortfalls, Some(reasons))
+    }
 }
 
 pub(super) fn is_shortage(reason: RollReason) -> bool {
@@ -126,6 +198,18 @@ impl CarryChanges {
 /// A trade keeps the reason of its last roll while it is held or suspended, but then needs no cover.
 /// So these count only the trades that a batch carries, or that are about to join one.
 impl Books {
+    /// Rebuilds the cover of the checkpoint's batch, when the stream repeats its close of funding.
+    pub(super) fn restore_cover(&mut self, batch_id: BatchId) {
+        let Some(effects) = self.account.deferred_effects.get(&batch_id) else { return };
+        let settled = effects.balances.iter().map(|it| Position {
+            asset: it.asset,
+            net: i128::from(it.amount) - i128::from(self.account.balances.get(it.asset)),
+        });
+        let batch = (batch_id, self.checkpoint.date);
+        self.last_cover =
+            Some(BatchCover::new(&self.account, batch, None, settled.collect()).into());
+    }
+
     /// Returns the net of the carried trades that wait for the member's cover after a batch.
     pub(super) fn net_carried_uncovered(
         &self,
@@ -158,18 +242,17 @@ impl Books {
         uncovered.add_totals(-1, &removed.compute_totals())
     }
 
-    /// Returns the net of the trades that rolled too recently to be carried, for a reason that
-    /// `is_counted` accepts. `account` is at the close of funding of `batch`.
+    /// Returns the net of the trades that rolled for the member's cover too recently to be carried.
+    /// `account` is at the close of funding of `batch`.
     pub(super) fn net_uncarried_uncovered(
         &self,
         batch: &FrozenBatch,
         changes: &CarryChanges,
         outcomes: &Outcomes,
         account: &Account,
-        is_counted: fn(RollReason) -> bool,
     ) -> NetTotals {
         let mut net = Net::default();
-        for (index, _) in outcomes.new_rolled.iter().filter(|it| is_counted(it.1)) {
+        for (index, _) in outcomes.new_rolled.iter().filter(|it| it.1.is_own_shortage()) {
             net.add_trade(batch.period.trades.get_terms(*index));
         }
         let batch_id = batch.call.batch_id.0;
@@ -177,16 +260,15 @@ impl Books {
             (batch_id.saturating_sub(MAX_UNCARRIED_BATCHES)..batch_id).map(BatchId);
         for table in recent_batches.filter_map(|it| self.checkpoint.backlog.get_table(it)) {
             let is_withheld = |index| {
-                account.instructions.get(&table.get_number(index)).is_some_and(|it| {
-                    it.own.is_held
-                        || it.counterparty.is_held
-                        || (it.own.is_cancel_requested && it.counterparty.is_cancel_requested)
-                })
+                account
+                    .instructions
+                    .get(&table.get_number(index))
+                    .is_some_and(|it| it.is_withheld())
             };
             for index in table.iter_indexes(|state| !state.is_unmatched()) {
                 // A trade that this batch withdraws is withheld, for example by a suspension.
                 if !table.is_carried(index)
-                    && table.get_roll_reason(index).is_some_and(is_counted)
+                    && is_own_shortage(table.get_roll_reason(index))
                     && !changes.is_carried(table, index)
                     && !account.is_suspended
                     && !is_withheld(index)

@@ -8,13 +8,13 @@ use kairn_protocol::{
 };
 
 use super::{
-    Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net, NetTotals,
+    Account, AccountChange, Books, BooksError, DayOpening, FrozenBatch, Movement, Net,
     TradeLocation, TradeTable,
     account::BatchEffects,
     add_positions,
     backlog::BacklogNets,
     outcomes::{Outcomes, TradeOutcome},
-    shortfalls::{CarryChanges, Shortfalls, compute_shortfalls, get_batch_cap, is_shortage},
+    shortfalls::{BatchCover, CarryChanges, Shortfalls, get_batch_cap},
 };
 
 /// A smaller backlog is stored with every date, so that the date's files depend on no others.
@@ -64,8 +64,8 @@ pub(super) struct VerifiedBatch {
     pub backlog_nets: BacklogNets,
     /// `None` if those of the previous batch still apply.
     pub shortfalls: Option<Shortfalls>,
-    /// See [`Books::list_shortfalls_without_readmission`].
-    pub exclusion_shortfalls: Vec<(AssetId, u128)>,
+    /// `None` if that of an earlier batch still applies.
+    pub cover: Option<BatchCover>,
     /// The account at the batch's freeze, for the checkpoint.
     pub frozen_account: Account,
     /// The account at the end of the tail.
@@ -137,27 +137,18 @@ impl Books {
         // A batch that froze before the previous one settled says nothing about its rolled trades.
         let has_earlier_trades = !outcomes.earlier.is_empty() || batch.call.carried.is_some();
         let is_informative = has_earlier_trades || !statement.shortfalls.is_empty();
-        let mut exclusion_shortfalls = Vec::new();
+        let date = TradeDate::from_time_ms(result.close_time_ms);
+        let cover = BatchCover::new(&account, (batch_id, date), Some(batch), nets.clone());
         let shortfalls = if result.rules_version >= RULES_4 {
-            let add_uncarried = |carried: &NetTotals, is_counted| {
-                let uncarried =
-                    self.net_uncarried_uncovered(batch, &changes, &outcomes, &account, is_counted);
-                carried.add_totals(1, &uncarried).positions
-            };
-            let uncovered = add_uncarried(&backlog_nets.uncovered, RollReason::is_own_shortage);
-            let authorisation = account.authorisations.get(&batch_id);
-            if !uncovered.is_empty() {
-                let rolled = add_uncarried(&backlog_nets.carried, is_shortage);
-                (exclusion_shortfalls, _) =
-                    compute_shortfalls(&account, authorisation, &nets, &rolled);
-            }
+            let uncarried = self.net_uncarried_uncovered(batch, &changes, &outcomes, &account);
+            let uncovered = backlog_nets.uncovered.add_totals(1, &uncarried).positions;
             (is_informative || uncovered.is_empty())
-                .then(|| compute_shortfalls(&account, authorisation, &nets, &uncovered))
+                .then(|| cover.compute_shortfalls(cover.get_batch_cap(AssetId::CASH), &uncovered))
         } else {
             is_informative.then(|| (statement.shortfalls.clone(), None))
         };
+        let cover = (shortfalls.is_some() || cover.has_backlog).then_some(cover);
 
-        let date = TradeDate::from_time_ms(result.close_time_ms);
         let is_new_day =
             date != self.checkpoint.date || self.checkpoint.settled_batch == BatchId(0);
         let opening = is_new_day.then(|| self.open_day(date, batch_id, &account)).transpose()?;
@@ -179,7 +170,7 @@ impl Books {
             cash_paid,
             backlog_nets,
             shortfalls,
-            exclusion_shortfalls,
+            cover,
             frozen_account,
             account,
             movements,

@@ -97,25 +97,9 @@ impl Books {
     }
 
     /// Returns the further cover per asset that the last batch with rolled or retried trades
-    /// needed.
+    /// needed. [`Self::share_rolled_trades`] also follows later holds, and counterparties' suspensions.
     pub fn shortfalls(&self) -> &[(AssetId, u128)] {
         &self.checkpoint.shortfalls
-    }
-
-    /// Returns whether a carried trade waits for the member's own cover. It reads no trade.
-    pub fn has_uncovered_trades(&self) -> bool {
-        self.backlog_nets.uncovered.trade_count > 0
-    }
-
-    /// Without readmission, one uncovered position rolls every trade of the member, and a trade whose
-    /// reason names the counterparty counts in that position too.
-    pub(crate) fn list_shortfalls_without_readmission(&self) -> Vec<(AssetId, u128)> {
-        let mut amounts = BTreeMap::<_, u128>::new();
-        for (asset, amount) in self.shortfalls().iter().chain(&self.exclusion_shortfalls) {
-            let entry = amounts.entry(*asset).or_default();
-            *entry = (*entry).max(*amount);
-        }
-        amounts.into_iter().collect()
     }
 
     /// Returns the sum of the net cash debits of the settled batches of `date`.
@@ -153,7 +137,7 @@ impl Books {
                 call: batch.full_call.clone(),
                 call_digest: batch.call_digest,
                 date,
-                gross_cash: batch.period.net.gross_payments() + batch.earlier.gross_payments,
+                gross_cash: batch.sum_gross_cash(),
                 is_open: batch.is_open,
                 authorised_cash: open_authorisation
                     .map(|item| item.cash_cap)

@@ -1,6 +1,7 @@
 //! The books against the real ledger, with honest and with tampered streams.
 
 mod agreement;
+mod current_shortfalls;
 mod mutations;
 mod network;
 mod rules_4;

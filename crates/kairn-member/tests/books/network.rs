@@ -18,6 +18,7 @@ pub fn iter_members() -> impl Iterator<Item = MemberId> {
     (0..MEMBER_COUNT).map(MemberId)
 }
 
+#[derive(Clone)]
 pub struct Network {
     pub genesis: Genesis,
     pub ledger: Ledger,

@@ -10,39 +10,39 @@ use crate::{
     rules_4::generate_history,
 };
 
-const BUYER: MemberId = MemberId(0);
-const SELLER: MemberId = MemberId(1);
+pub const BUYER: MemberId = MemberId(0);
+pub const SELLER: MemberId = MemberId(1);
 
-fn freeze_and_authorise(network: &mut Network) {
+pub fn freeze_and_authorise(network: &mut Network) {
     network.freeze();
     iter_members().for_each(|member| network.authorise_batch(member, MAX_AMOUNT, Vec::new()));
 }
 
-fn settle_batch(network: &mut Network) {
+pub fn settle_batch(network: &mut Network) {
     network.close_funding();
     network.settle();
 }
 
-fn run_batch(network: &mut Network) {
+pub fn run_batch(network: &mut Network) {
     freeze_and_authorise(network);
     settle_batch(network);
 }
 
-fn read_books(network: &Network, member: MemberId) -> Books {
+pub fn read_books(network: &Network, member: MemberId) -> Books {
     let mut books = Books::new(&network.genesis, member);
     read_stream(&mut books, &network.streams[member.to_index()], None).unwrap();
     books
 }
 
 /// The buyer has 100 in cash.
-fn create_network() -> Network {
+pub fn create_network() -> Network {
     let mut network = Network::new(Parameters::default());
     network.deposit(BUYER, AssetId::CASH, 100);
     network.deposit(SELLER, AssetId(1), 10);
     network
 }
 
-fn submit_purchase(network: &mut Network, amount: u64) -> TradeNumber {
+pub fn submit_purchase(network: &mut Network, amount: u64) -> TradeNumber {
     let (side, instrument) = (Side::Buy, AssetId(1));
     let terms = TradeTerms { side, counterparty: SELLER, instrument, quantity: 1, amount };
     network.submit_trade(BUYER, terms).unwrap()
@@ -67,17 +67,6 @@ fn held_trade_leaves_the_shortfall_whether_or_not_a_batch_has_carried_it() {
 }
 
 #[test]
-fn only_the_short_party_has_uncovered_trades() {
-    let mut network = create_network();
-    submit_purchase(&mut network, 150);
-    (0..2).for_each(|_| run_batch(&mut network));
-    assert_eq!(
-        [BUYER, SELLER].map(|it| read_books(&network, it).has_uncovered_trades()),
-        [true, false]
-    );
-}
-
-#[test]
 fn shortfall_includes_the_trades_of_a_batch_that_was_in_flight_at_the_freeze() {
     let mut network = create_network();
     for amount in [150, 200] {
@@ -89,7 +78,11 @@ fn shortfall_includes_the_trades_of_a_batch_that_was_in_flight_at_the_freeze() {
 }
 
 /// Nets the trades that wait only for the member's cover, and compares that with its balances.
-fn compute_expected(network: &Network, member: MemberId, books: &Books) -> Vec<(AssetId, u128)> {
+pub fn compute_expected(
+    network: &Network,
+    member: MemberId,
+    books: &Books,
+) -> Vec<(AssetId, u128)> {
     let mut balances: BTreeMap<_, _> =
         books.compute_holdings().iter().map(|it| (it.asset, i128::from(it.balance))).collect();
     let suspended: Vec<_> =

@@ -1,0 +1,267 @@
+//! The shortfalls of the rolled trades that can settle now. Holds and suspensions also change between
+//! batches, and the stream has no counterparty's suspension, so no statement can give these.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
+};
+
+use kairn_protocol::{
+    AssetId, BatchId, MemberId, Position, RULES_4, RULES_5, RollReason, Side, TradeNumber,
+    TradeTerms,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Backlog, Books, Net, PendingTrade, TradeInstructions, TradeTable,
+    shortfalls::{BatchCover, ShortageReasons, is_shortage},
+};
+
+/// The search for a covered chain tries this many sets of an instrument's purchases, and of its sales.
+const MAX_TRADE_SETS: usize = 64;
+/// Those are every set of the four oldest trades, and then single trades.
+const MAX_COMBINED_SETS: usize = (1 << 4) - 1;
+
+type Instructions = BTreeMap<TradeNumber, TradeInstructions>;
+
+/// What only the directory says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NetworkConditions {
+    pub suspended_members: BTreeSet<MemberId>,
+    pub is_readmission_enabled: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct CurrentShortfalls {
+    /// The further cover that each asset needs, in ascending order of asset.
+    pub amounts: Vec<(AssetId, u128)>,
+    /// The instruments in which a trade that waits for the member's cover lacks its counterparty's too.
+    /// `amounts` counts no receipt of their trades.
+    pub blocked_instruments: BTreeSet<AssetId>,
+    reasons: Option<ShortageReasons>,
+}
+
+impl CurrentShortfalls {
+    /// Makes the reason of `pending` say whether these shortfalls are of a balance or of a cap.
+    pub fn update_reason(&self, pending: &mut PendingTrade) {
+        self.reasons.inspect(|reasons| reasons.update_reason(pending));
+    }
+}
+
+/// A snapshot of the books that shares their data, so that a scan of it does not delay them.
+#[derive(Debug)]
+pub struct RolledTrades {
+    member: MemberId,
+    backlog: Backlog,
+    instructions: Arc<Instructions>,
+    cover: Option<Arc<BatchCover>>,
+    /// The net cash debits of the date of `cover`.
+    daily_cash_paid: u64,
+    rules_version: u32,
+    has_batch_shortfall: bool,
+}
+
+/// Identifies the data of a [`RolledTrades`]: [`Arc::make_mut`] moves a value that has a [`Weak`].
+#[derive(Debug)]
+pub struct RolledTradesVersion {
+    backlog: Weak<BTreeMap<BatchId, Arc<TradeTable>>>,
+    instructions: Weak<Instructions>,
+    cover: Weak<BatchCover>,
+    rules_version: u32,
+}
+
+impl PartialEq for RolledTradesVersion {
+    fn eq(&self, other: &Self) -> bool {
+        self.backlog.ptr_eq(&other.backlog)
+            && self.instructions.ptr_eq(&other.instructions)
+            && self.cover.ptr_eq(&other.cover)
+            && self.rules_version == other.rules_version
+    }
+}
+
+impl Books {
+    /// It reads no trade.
+    pub fn share_rolled_trades(&self) -> RolledTrades {
+        let cover = self.last_cover.clone();
+        RolledTrades {
+            member: self.checkpoint.member,
+            backlog: self.checkpoint.backlog.clone(),
+            instructions: self.account.instructions.clone(),
+            daily_cash_paid: cover.as_ref().map_or(0, |it| self.get_daily_cash_paid(it.date)),
+            cover,
+            rules_version: self.settled_rules_version,
+            has_batch_shortfall: !self.shortfalls().is_empty(),
+        }
+    }
+}
+
+/// The member's credits in cash and in the instrument, which are negative for debits.
+#[derive(Clone, Copy, Default)]
+struct Credits {
+    cash: i128,
+    quantity: i128,
+}
+
+impl Credits {
+    fn from_terms(terms: &TradeTerms) -> Self {
+        let sign = if terms.side == Side::Buy { 1 } else { -1 };
+        Self { cash: -sign * i128::from(terms.amount), quantity: sign * i128::from(terms.quantity) }
+    }
+
+    fn add_credits(self, other: Self) -> Self {
+        Self { cash: self.cash + other.cash, quantity: self.quantity + other.quantity }
+    }
+}
+
+/// The trades of one instrument that wait for the member's cover.
+#[derive(Default)]
+struct InstrumentTrades {
+    /// The sums of the purchases, and of the sales.
+    totals: [Credits; 2],
+    /// The net of the trades that a batch has tried together.
+    tried_net: Credits,
+    /// The sums of some sets of those purchases, and of those sales.
+    tried_sets: [Vec<Credits>; 2],
+}
+
+impl InstrumentTrades {
+    fn add_trade(&mut self, terms: &TradeTerms, is_tried: bool) {
+        let (index, credits) = (usize::from(terms.side == Side::Sell), Credits::from_terms(terms));
+        self.totals[index] = self.totals[index].add_credits(credits);
+        if is_tried {
+            self.tried_net = self.tried_net.add_credits(credits);
+            let sets = &mut self.tried_sets[index];
+            if sets.len() < MAX_COMBINED_SETS {
+                (0..sets.len()).for_each(|it| sets.push(sets[it].add_credits(credits)));
+            }
+            if sets.len() < MAX_TRADE_SETS {
+                sets.push(credits);
+            }
+        }
+    }
+
+    /// Returns whether `remaining_cover` pays for all the tried trades, or for some purchases with sales.
+    /// Such trades settle together, unless a counterparty is short.
+    fn has_covered_chain(&self, remaining_cover: Credits) -> bool {
+        let is_covered = |net: Credits| {
+            let slack = remaining_cover.add_credits(net);
+            slack.cash >= 0 && slack.quantity >= 0
+        };
+        let [purchases, sales] = &self.tried_sets;
+        let has_covered_pair =
+            |purchase: &Credits| sales.iter().any(|sale| is_covered(purchase.add_credits(*sale)));
+        !purchases.is_empty()
+            && !sales.is_empty()
+            && (is_covered(self.tried_net) || purchases.iter().any(has_covered_pair))
+    }
+}
+
+impl RolledTrades {
+    pub fn get_version(&self) -> RolledTradesVersion {
+        RolledTradesVersion {
+            backlog: self.backlog.downgrade_tables(),
+            instructions: Arc::downgrade(&self.instructions),
+            cover: self.cover.as_ref().map_or_else(Weak::new, Arc::downgrade),
+            rules_version: self.rules_version,
+        }
+    }
+
+    /// Returns the trades that are not withheld, and that rolled for a reason that `is_counted` accepts.
+    fn iter_counted(
+        &self,
+        conditions: &NetworkConditions,
+        is_counted: fn(RollReason) -> bool,
+    ) -> impl Iterator<Item = (&TradeTable, usize)> {
+        let tables = self.backlog.iter_tables();
+        let rows = tables.flat_map(|table| {
+            table.iter_indexes(|state| !state.is_unmatched()).map(move |index| (table, index))
+        });
+        rows.filter(move |&(table, index)| {
+            table.get_roll_reason(index).is_some_and(is_counted)
+                && !conditions.suspended_members.contains(&table.get_terms(index).counterparty)
+                && !self
+                    .instructions
+                    .get(&table.get_number(index))
+                    .is_some_and(|it| it.is_withheld())
+        })
+    }
+
+    /// Scans the rolled trades. `decide_cash_cap` gives the cash cap that the funding policy allows after
+    /// a date's other batches have debited its argument.
+    pub fn compute_shortfalls(
+        &self,
+        conditions: &NetworkConditions,
+        decide_cash_cap: impl FnOnce(u64) -> Option<u64>,
+    ) -> CurrentShortfalls {
+        let is_suspended = conditions.suspended_members.contains(&self.member);
+        let Some(cover) = self.cover.as_deref().filter(|_| !is_suspended) else {
+            return CurrentShortfalls::default();
+        };
+        let mut has_tried_trades = self.rules_version < RULES_4;
+        let mut instruments = FxHashMap::<AssetId, InstrumentTrades>::default();
+        for (table, index) in self.iter_counted(conditions, RollReason::is_own_shortage) {
+            let is_in_batch = table.get_number(index).batch_id() == cover.batch_id;
+            let is_tried = table.is_carried(index) || (cover.has_backlog && is_in_batch);
+            has_tried_trades |= is_tried;
+            let terms = table.get_terms(index);
+            instruments.entry(terms.instrument).or_default().add_trade(terms, is_tried);
+        }
+        if instruments.is_empty() {
+            return CurrentShortfalls::default();
+        }
+
+        let cash_cap = cover.choose_cash_cap(self.daily_cash_paid, decide_cash_cap);
+        let compute_own = |blocked_instruments: BTreeSet<_>| {
+            let net = sum_positions(&instruments, &blocked_instruments);
+            let (amounts, reasons) = cover.compute_shortfalls(cash_cap, &net);
+            let reasons = reasons.filter(|_| self.rules_version >= RULES_4 && !amounts.is_empty());
+            CurrentShortfalls { amounts, blocked_instruments, reasons }
+        };
+        if self.rules_version >= RULES_5
+            && conditions.is_readmission_enabled
+            && cover.is_authorised()
+        {
+            let cash = cover.compute_remaining_cover(AssetId::CASH);
+            let blocked = instruments.iter().filter(|(asset, trades)| {
+                let quantity = cover.compute_remaining_cover(**asset);
+                trades.has_covered_chain(Credits { cash, quantity })
+            });
+            return compute_own(blocked.map(|(asset, _)| *asset).collect());
+        }
+        // Here a shortfall can roll the member's covered chains too, so those prove nothing.
+        let mut shortfalls = compute_own(BTreeSet::new());
+        if !conditions.is_readmission_enabled {
+            // A trade whose reason names the counterparty counts in that position too.
+            let (mut net, amounts) = (Net::default(), &mut shortfalls.amounts);
+            self.iter_counted(conditions, is_shortage)
+                .for_each(|(table, index)| net.add_trade(table.get_terms(index)));
+            amounts.extend(cover.compute_shortfalls(cash_cap, &net.compute_positions()).0);
+            amounts.sort_unstable_by_key(|&(asset, amount)| (asset, Reverse(amount)));
+            amounts.dedup_by_key(|(asset, _)| *asset);
+        }
+        if shortfalls.amounts.is_empty() && !self.has_batch_shortfall && has_tried_trades {
+            // The net of the trades was covered, and yet they rolled.
+            return compute_own(instruments.keys().copied().collect());
+        }
+        shortfalls
+    }
+}
+
+/// Returns the net of `instruments`, without the receipts of the trades in `blocked_instruments`.
+fn sum_positions(
+    instruments: &FxHashMap<AssetId, InstrumentTrades>,
+    blocked_instruments: &BTreeSet<AssetId>,
+) -> Vec<Position> {
+    let mut positions = vec![Position { asset: AssetId::CASH, net: 0 }];
+    for (&asset, InstrumentTrades { totals: [purchases, sales], .. }) in instruments {
+        let net = match blocked_instruments.contains(&asset) {
+            true => Credits { cash: purchases.cash, quantity: sales.quantity },
+            false => purchases.add_credits(*sales),
+        };
+        positions[0].net += net.cash;
+        positions.push(Position { asset, net: net.quantity });
+    }
+    positions.sort_unstable_by_key(|position| position.asset);
+    positions
+}

@@ -1,0 +1,246 @@
+//! The shortfalls that the API gives agree with a model, and with what the next batches then do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kairn_member::{Books, CurrentShortfalls, NetworkConditions};
+use kairn_protocol::{limits::MAX_AMOUNT, *};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    network::{INSTRUMENT_COUNT, MEMBER_COUNT, Network, iter_members, read_stream},
+    shortfalls::{
+        BUYER, SELLER, compute_expected, create_network, freeze_and_authorise, read_books,
+        run_batch, settle_batch, submit_purchase,
+    },
+};
+
+const DEALER: MemberId = MemberId(0);
+
+fn compute_current(network: &Network, books: &Books, cash_limit: Option<u64>) -> CurrentShortfalls {
+    let suspended = iter_members().filter(|member| read_books(network, *member).is_suspended());
+    let conditions = NetworkConditions {
+        suspended_members: suspended.collect(),
+        is_readmission_enabled: network.genesis.parameters.is_readmission_enabled,
+    };
+    books.share_rolled_trades().compute_shortfalls(&conditions, |_| cash_limit)
+}
+
+fn restart_books(network: &Network, member: MemberId) -> Books {
+    let checkpoint = encode(read_books(network, member).checkpoint());
+    let mut books = Books::from_checkpoint(decode(&checkpoint).unwrap());
+    read_stream(&mut books, &network.streams[member.to_index()], None).unwrap();
+    books
+}
+
+/// Returns the dealer's trades that wait only for its cover.
+fn list_uncovered(network: &Network) -> Vec<TradeTerms> {
+    let books = read_books(network, DEALER);
+    let is_suspended = |member| read_books(network, member).is_suspended();
+    let suspended: Vec<_> = iter_members().filter(|member| is_suspended(*member)).collect();
+    let uncovered = books.iter_pending(TradeNumber(0)).filter(|pending| {
+        let instructions = books.get_instructions(pending.trade.number);
+        pending.roll_reason.is_some_and(RollReason::is_own_shortage)
+            && !(instructions.own.is_held || instructions.counterparty.is_held)
+            && !suspended.contains(&pending.trade.terms.counterparty)
+    });
+    uncovered.map(|pending| pending.trade.terms).collect()
+}
+
+/// Holds or releases one of `trades`, or suspends or reinstates a counterparty.
+fn change_withholding(
+    network: &mut Network,
+    trades: &[(TradeNumber, MemberId)],
+    rng: &mut ChaCha8Rng,
+) {
+    let Some(&(trade, member)) = trades.choose(rng) else { return };
+    let party = *[DEALER, member].choose(rng).unwrap();
+    match rng.random_range(0..4) {
+        0 => drop(network.execute(party, &Command::Hold { trade })),
+        1 => drop(network.execute(party, &Command::Release { trade })),
+        choice => {
+            let command = Command::SetSuspended { member, is_suspended: choice == 2 };
+            network.execute_unsigned(Principal::Operator, &command);
+        }
+    }
+}
+
+/// Runs batches of the dealer's trades, some of which overlap. Only `funded_members` have ample cover.
+fn generate_dealer_history(
+    rules_version: u32,
+    funded_members: &[MemberId],
+    rng: &mut ChaCha8Rng,
+) -> (Network, Vec<(TradeNumber, MemberId)>) {
+    let (mut network, mut trades) =
+        (Network::with_rules(rules_version, Parameters::default()), Vec::new());
+    for (member, asset) in
+        iter_members().flat_map(|it| (0..=INSTRUMENT_COUNT).map(move |id| (it, id)))
+    {
+        let amount = match funded_members.contains(&member) {
+            true => 1_000_000,
+            false => rng.random_range(0..if asset == 0 { 60 } else { 2 }),
+        };
+        network.deposit(member, AssetId(asset), amount);
+    }
+    for _ in 0..rng.random_range(1..=3) {
+        let batch_count = rng.random_range(1..=limits::MAX_BATCHES_IN_FLIGHT);
+        for _ in 0..batch_count {
+            for _ in 0..rng.random_range(1..=4) {
+                let counterparty = MemberId(rng.random_range(1..MEMBER_COUNT));
+                let terms = TradeTerms {
+                    side: *[Side::Buy, Side::Sell].choose(rng).unwrap(),
+                    counterparty,
+                    instrument: AssetId(rng.random_range(1..=INSTRUMENT_COUNT)),
+                    quantity: rng.random_range(1..=3),
+                    amount: rng.random_range(50..150),
+                };
+                trades.extend(network.submit_trade(DEALER, terms).map(|it| (it, counterparty)));
+            }
+            freeze_and_authorise(&mut network);
+        }
+        (0..batch_count).for_each(|_| settle_batch(&mut network));
+        change_withholding(&mut network, &trades, rng);
+    }
+    (network, trades)
+}
+
+/// Returns the dealer's uncovered trades after a deposit of `amounts`, and some batches.
+fn settle_with_deposits(network: &Network, amounts: &[(AssetId, u128)]) -> Vec<TradeTerms> {
+    let mut network = network.clone();
+    amounts.iter().for_each(|&(asset, amount)| network.deposit(DEALER, asset, amount as u64));
+    (0..3).for_each(|_| run_batch(&mut network));
+    list_uncovered(&network)
+}
+
+#[test]
+fn shortfalls_follow_holds_and_suspensions_at_once_and_are_the_least_deposits() {
+    let (mut change_count, mut deposit_count) = (0, 0);
+    for seed in 0..150 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let rules_version = [3, RULES_4, RULES_VERSION][seed as usize % 3];
+        let counterparties: Vec<_> = iter_members().filter(|it| *it != DEALER).collect();
+        let (mut network, trades) =
+            generate_dealer_history(rules_version, &counterparties, &mut rng);
+        run_batch(&mut network);
+        let mut amounts = Vec::new();
+        // The steps without a batch are those of a pause.
+        for step in 0..6 {
+            match rng.random_ratio(1, 3) {
+                true => run_batch(&mut network),
+                false => change_withholding(&mut network, &trades, &mut rng),
+            }
+            let books = read_books(&network, DEALER);
+            amounts = compute_expected(&network, DEALER, &books);
+            change_count += usize::from(amounts != books.shortfalls());
+            for books in [books, restart_books(&network, DEALER)] {
+                let current = compute_current(&network, &books, None);
+                assert_eq!(current.amounts, amounts, "seed {seed}, step {step}");
+            }
+        }
+        // A trade that has not rolled for cover yet can add to the shortfalls, or pay for them.
+        let books = read_books(&network, DEALER);
+        let has_cover_reason = |it: kairn_member::PendingTrade| {
+            it.roll_reason.is_some_and(RollReason::is_own_shortage)
+        };
+        if books.iter_pending(TradeNumber(0)).all(has_cover_reason) {
+            assert_eq!(settle_with_deposits(&network, &amounts), [], "seed {seed}");
+            for index in 0..amounts.len() {
+                let mut lower = amounts.clone();
+                lower[index].1 -= 1;
+                assert_ne!(settle_with_deposits(&network, &lower), [], "seed {seed}");
+                deposit_count += 1;
+            }
+        }
+    }
+    assert!(change_count > 50 && deposit_count > 50, "{change_count} and {deposit_count} cases");
+}
+
+/// Returns the instruments in which the dealer's balances pay for some set of `uncovered`.
+fn find_covered_chains(books: &Books, uncovered: &[TradeTerms]) -> BTreeSet<AssetId> {
+    let balances: BTreeMap<_, _> =
+        books.compute_holdings().iter().map(|it| (it.asset, it.balance as i64)).collect();
+    let has_covered_set = |instrument: &AssetId| {
+        let trades: Vec<_> = uncovered.iter().filter(|it| it.instrument == *instrument).collect();
+        (1..1 << trades.len()).any(|mask| {
+            let [mut cash, mut quantity] =
+                [AssetId::CASH, *instrument].map(|it| balances.get(&it).copied().unwrap_or(0));
+            for (_, terms) in trades.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1)
+            {
+                let sign = if terms.side == Side::Buy { 1 } else { -1 };
+                cash -= sign * terms.amount as i64;
+                quantity += sign * terms.quantity as i64;
+            }
+            cash >= 0 && quantity >= 0
+        })
+    };
+    (1..=INSTRUMENT_COUNT).map(AssetId).filter(has_covered_set).collect()
+}
+
+#[test]
+fn shortfalls_count_no_receipt_of_a_chain_that_waits_for_a_counterparty_too() {
+    let mut hidden_count = 0;
+    for seed in 0..600 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut network, _) = generate_dealer_history(RULES_VERSION, &[SELLER], &mut rng);
+        (0..3).for_each(|_| run_batch(&mut network));
+        let (books, uncovered) = (read_books(&network, DEALER), list_uncovered(&network));
+        let (current, chains) =
+            (compute_current(&network, &books, None), find_covered_chains(&books, &uncovered));
+        assert_eq!(current.blocked_instruments, chains, "seed {seed}: {uncovered:?}");
+        assert_eq!(current.amounts.is_empty(), uncovered.is_empty(), "seed {seed}");
+        let net_amounts = compute_expected(&network, DEALER, &books);
+        if chains.is_empty() {
+            assert_eq!(current.amounts, net_amounts, "seed {seed}");
+            continue;
+        }
+        hidden_count += usize::from(!net_amounts.is_empty() && net_amounts != current.amounts);
+        // The deposits suffice, whichever counterparties of those chains stay short.
+        let remaining = settle_with_deposits(&network, &current.amounts);
+        let is_isolated =
+            uncovered.iter().all(|it| chains.contains(&it.instrument) || it.counterparty == SELLER);
+        if is_isolated && books.count_pending() == uncovered.len() as u64 {
+            assert_eq!(remaining, [], "seed {seed}");
+        }
+    }
+    assert!(hidden_count > 5, "only {hidden_count} chains had another shortfall beside them");
+}
+
+#[test]
+fn cap_that_only_sufficed_for_its_batch_causes_no_shortfall() {
+    let mut network = create_network();
+    let trade = submit_purchase(&mut network, 150);
+    run_batch(&mut network);
+    network.execute(BUYER, &Command::Hold { trade });
+    network.freeze();
+    // With a daily limit, the policy authorises no more than the batch's purchases.
+    network.authorise_batch(BUYER, 0, Vec::new());
+    settle_batch(&mut network);
+    network.execute(BUYER, &Command::Release { trade });
+    for books in [read_books(&network, BUYER), restart_books(&network, BUYER)] {
+        for (cash_limit, expected) in [(MAX_AMOUNT, 50), (70, 80)] {
+            let current = compute_current(&network, &books, Some(cash_limit));
+            assert_eq!(current.amounts, [(AssetId::CASH, expected)]);
+        }
+    }
+}
+
+#[test]
+fn version_changes_only_with_the_inputs_of_the_shortfalls() {
+    let mut network = create_network();
+    let trade = submit_purchase(&mut network, 150);
+    run_batch(&mut network);
+    let mut books = read_books(&network, BUYER);
+    let mut has_changed = |change: &dyn Fn(&mut Network)| {
+        let version = books.share_rolled_trades().get_version();
+        change(&mut network);
+        read_stream(&mut books, &network.streams[BUYER.to_index()], None).unwrap();
+        version != books.share_rolled_trades().get_version()
+    };
+    assert!(!has_changed(&|network| _ = submit_purchase(network, 1)));
+    assert!(!has_changed(&|network| network.deposit(BUYER, AssetId::CASH, 1)));
+    assert!(has_changed(&run_batch));
+    assert!(has_changed(&|network| _ = network.execute(SELLER, &Command::Hold { trade })));
+    assert!(has_changed(&|network| _ = network.execute(SELLER, &Command::Release { trade })));
+    let unmatch = Command::RequireMatch { trades: vec![trade] };
+    assert!(has_changed(&|network| _ = network.execute(SELLER, &unmatch)));
+}
