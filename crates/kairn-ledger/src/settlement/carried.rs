@@ -94,6 +94,7 @@ impl Settlement {
 
     /// Must follow a command that changes a balance or a standing cap.
     pub(super) fn record_cover_change(&mut self, member: MemberId, asset: AssetId) {
+        self.resume_shortfall_search();
         let cover =
             BatchCover { accounts: &self.register.accounts, caps: &self.last_resolution.caps };
         let waiting = Arc::make_mut(&mut self.waiting);

@@ -147,6 +147,7 @@ impl Settlement {
     /// Revokes the member's standing caps, and its authorisations of batches whose funding is open.
     pub(super) fn revoke_authorisations(&mut self, member: MemberId) {
         self.register.accounts[member.to_index()].standing_caps = Arc::default();
+        self.resume_shortfall_search();
         Arc::make_mut(&mut self.waiting).record_account_change(member);
         for batch in &mut self.open_batches {
             if let Some(caps) = batch.caps.get_mut(member.to_index()) {

@@ -87,12 +87,12 @@ impl Cover for BatchCover<'_> {
 }
 
 /// Finds an uncovered frozen debit. It resumes at the one that it found last, which is usually
-/// still uncovered, so that it needs no notice of the commands that change cover.
+/// still uncovered.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ShortfallSearch {
     member_index: usize,
     position_index: usize,
-    /// The search found nothing. It is not repeated, since the leader then closes funding.
+    /// The search found nothing. It is repeated only after a command that can lower a cover.
     is_exhausted: bool,
 }
 
@@ -145,8 +145,13 @@ impl Settlement {
         let cover = BatchCover { accounts: &self.register.accounts, caps: &batch.caps };
         batch.frozen.carried.is_none()
             && !batch.may_withhold_trades(&self.instructions)
-            && !batch.search.is_anybody_short(&batch.frozen, &cover)
             && !members().any(|((_, state), _)| state.is_suspended)
+            && !batch.search.is_anybody_short(&batch.frozen, &cover)
+    }
+
+    /// Must follow a command that can lower a cover: a pause keeps funding open after it was ready.
+    pub(super) fn resume_shortfall_search(&mut self) {
+        self.open_batches.iter_mut().for_each(|batch| batch.search.is_exhausted = false);
     }
 
     /// A later authorisation replaces an earlier one. Only `CloseFunding` reads it, so the two
@@ -176,13 +181,17 @@ impl Settlement {
         check_order(sequence, origins.get(&key).map(|origin| origin.sequence))?;
         origins
             .extend(sequence.map(|sequence| (key, AuthorisationOrigin { sequence, is_automatic })));
-        batch.caps[member.to_index()] = Some(Arc::new(BatchCaps { cash_cap, delivery_caps }));
+        let caps = Arc::new(BatchCaps { cash_cap, delivery_caps });
+        if batch.caps[member.to_index()].replace(caps).is_some() {
+            self.resume_shortfall_search();
+        }
         self.members[member.to_index()].is_absent = false;
         Ok(())
     }
 
     pub(super) fn set_funding_switch(&mut self, member: MemberId, is_enabled: bool) {
         self.funding_switches.insert(member, is_enabled);
+        self.resume_shortfall_search();
         for batch in self.open_batches.iter_mut().filter(|_| !is_enabled) {
             let origin = self.authorisation_origins.get(&(batch.frozen.batch_id, member));
             // An authorisation from before rules 4 has no origin, and counts as automatic.

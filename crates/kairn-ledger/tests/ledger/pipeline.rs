@@ -138,6 +138,30 @@ fn funding_is_ready_when_nobody_is_short() {
 }
 
 #[test]
+fn funding_is_no_longer_ready_after_a_cover_is_lowered() {
+    let cash = AssetAmount { asset: CASH, amount: 50 };
+    let changes: [&dyn Fn(&mut Network) -> Outcome; 5] = [
+        &|network| network.send(ALICE, Command::Withdraw(cash)),
+        &|network| network.send(ALICE, Command::Revoke { asset: CASH }),
+        &|network| network.authorise_batch(ALICE, 1, 49),
+        &|network| network.send(ALICE, Command::ReportFundingEnabled { is_enabled: false }),
+        &|network| network.send(BOB, Command::Revoke { asset: BOND }),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut network = Network::new(2, 1);
+        network.fund(ALICE, CASH, 50);
+        network.deposit(ALICE, CASH, 50);
+        network.fund(BOB, BOND, 1);
+        network.trade(ALICE, build_purchase(BOB, BOND, 1, 100));
+        network.freeze();
+        network.authorise_batch(ALICE, 1, 50);
+        assert!(network.ledger.is_funding_ready());
+        assert!(matches!(change(&mut network), Outcome::Applied(_)), "change {index}");
+        assert!(!network.ledger.is_funding_ready(), "change {index}");
+    }
+}
+
+#[test]
 fn member_that_missed_a_call_is_not_awaited_until_it_reports_ready() {
     let mut network = Network::new(3, 1);
     network.trade(ALICE, build_purchase(BOB, BOND, 1, 100));

@@ -237,10 +237,10 @@ fn publish_restored(node: &Node, settlement: &mut Settlement, index: LogIndex) {
 }
 
 fn publish_progress(node: &Node, settlement: &mut Settlement, index: LogIndex) {
-    if let Some(batch_id) = settlement.get_funding_batch()
-        && settlement.is_funding_ready()
-    {
-        node.update_pipeline(|view| view.last_funded = batch_id);
+    if let Some(batch_id) = settlement.get_funding_batch() {
+        // A batch can cease to be ready before it closes, as during a pause.
+        let last_funded = BatchId(batch_id.0 - u64::from(!settlement.is_funding_ready()));
+        node.update_pipeline(|view| view.last_funded = last_funded);
     }
     node.consensus.update_report(|report| report.applied.settlement = index);
     node.settlement_progress.send_replace(SettlementProgress {
