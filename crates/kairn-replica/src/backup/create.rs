@@ -82,8 +82,8 @@ pub async fn create_backup(
     let backup = BackupDirectory::create(environment, directory, genesis.compute_network_id())?;
     let (previous, last_protected_batch) = match backup.read_manifest() {
         Ok(Some(manifest)) => {
-            let settled_batch = manifest.summary.settled_batch;
-            (Some(manifest), settled_batch)
+            let last_chunk = backup.find_last_chunk(&manifest);
+            (Some(manifest), last_chunk)
         }
         Ok(None) => (None, BatchId(0)),
         // Only the chunks still show which history the directory holds.

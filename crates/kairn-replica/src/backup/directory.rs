@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use kairn_consensus::LogRecord;
 use kairn_platform::Environment;
-use kairn_protocol::{Digest, HistoryEpochId, NetworkId};
-use kairn_storage::{Format, StorageError, read_value, write_value};
+use kairn_protocol::{BatchId, Digest, HistoryEpochId, NetworkId};
+use kairn_storage::{Chunk, Format, StorageError, read_value, write_value};
 use serde::{Deserialize, Serialize};
 
 use super::{BackupOffer, BackupSummary};
@@ -104,6 +104,19 @@ impl BackupDirectory {
     /// Returns the history epoch of the last entry, unless there is none or its page is damaged.
     pub fn read_last_epoch(&self, manifest: &BackupManifest) -> Option<HistoryEpochId> {
         self.read_log_page(*manifest.log_pages.last()?).ok()?.last()?.decode_epoch().ok()
+    }
+
+    /// Returns the batch of the snapshot of `manifest`, or a later one if that chunk is damaged. Any chunk
+    /// after it is from an interrupted run, and may be of a history that a restore has abandoned.
+    pub fn find_last_chunk(&self, manifest: &BackupManifest) -> BatchId {
+        let Some(snapshot) = &manifest.offer.snapshot else { return BatchId(0) };
+        let (directory, settled_batch) =
+            (self.path.join("history"), manifest.summary.settled_batch);
+        let ends_at_snapshot = |batch_id: &BatchId| {
+            Chunk::open(&self.environment, &directory, *batch_id)
+                .is_ok_and(|chunk| chunk.get_through_index() == snapshot.index)
+        };
+        (1..=settled_batch.0).map(BatchId).rfind(ends_at_snapshot).unwrap_or(settled_batch)
     }
 
     pub fn read_manifest(&self) -> Result<Option<BackupManifest>, StorageError> {
