@@ -194,4 +194,4 @@ class LocalNetwork:
 
 
 def get_role(node: str) -> str:
-    return "replica" if node.startswith("replicas/") else "member"
+    return node.split("/")[0].removesuffix("s")

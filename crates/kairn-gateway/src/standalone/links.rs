@@ -7,7 +7,7 @@ use kairn_api::{Channel, MAX_RESPONSE_BYTES, proto};
 use kairn_protocol::{ReplicaId, ReplicaInfo, decode, encode};
 use tokio::{
     sync::{mpsc, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
 use tokio_util::task::AbortOnDropHandle;
@@ -42,12 +42,42 @@ pub(super) struct Link {
     pub directory: Arc<Directory>,
 }
 
+struct LinkTask {
+    replica: ReplicaInfo,
+    /// The start of the task, until the replica has served at this address.
+    last_serving_time: Instant,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl LinkTask {
+    /// Returns `listed`, the directory's entry, or the network file's. After a restore on other machines only the
+    /// file is right, and a gateway that had left its addresses could never learn of the directory's correction.
+    fn choose_address(&mut self, gateway: &Gateway, listed: &ReplicaInfo) -> ReplicaInfo {
+        if gateway.upstream.lock().routing.get_state(listed.id).is_some_and(|it| it.is_serving) {
+            self.last_serving_time = Instant::now();
+        }
+        let mut seeds = gateway.seed_replicas.iter();
+        let seed = seeds.find(|it| (it.id, it.key) == (listed.id, listed.key)).unwrap_or(listed);
+        let has_timed_out = self.last_serving_time.elapsed() >= CONNECTION_TIMEOUT;
+        let uses_seed = match self.replica == *seed {
+            true => !has_timed_out,
+            false => has_timed_out && self.replica == *listed && !*gateway.is_serving.borrow(),
+        };
+        if uses_seed { seed } else { listed }.clone()
+    }
+}
+
 /// Runs a link to each replica of the directory or, before there is one, of the network file.
 pub(super) async fn maintain_links(gateway: &Arc<Gateway>) {
-    let mut tasks = BTreeMap::new();
+    let mut tasks = BTreeMap::<ReplicaId, LinkTask>::new();
     loop {
-        let replicas = list_replicas(gateway);
-        tasks.retain(|_, (replica, _)| replicas.contains(replica));
+        let mut replicas = list_replicas(gateway);
+        for replica in &mut replicas {
+            if let Some(task) = tasks.get_mut(&replica.id) {
+                *replica = task.choose_address(gateway, replica);
+            }
+        }
+        tasks.retain(|_, task| replicas.contains(&task.replica));
         // This also lets the routing's timeouts expire.
         gateway.update_upstream(|upstream| {
             for (id, _) in upstream.links.extract_if(.., |id, _| !tasks.contains_key(id)) {
@@ -57,7 +87,8 @@ pub(super) async fn maintain_links(gateway: &Arc<Gateway>) {
         for replica in replicas {
             tasks.entry(replica.id).or_insert_with(|| {
                 let task = tokio::spawn(reconnect_link(gateway.clone(), replica.clone()));
-                (replica, AbortOnDropHandle::new(task))
+                let _task = AbortOnDropHandle::new(task);
+                LinkTask { replica, last_serving_time: Instant::now(), _task }
             });
         }
         sleep(HEARTBEAT_INTERVAL).await;
@@ -89,7 +120,8 @@ async fn reconnect_link(gateway: Arc<Gateway>, replica: ReplicaInfo) {
         gateway.update_upstream(|upstream| {
             upstream.routing.remove_state(replica.id);
             if upstream.links.remove(&replica.id).is_some() || status.message() != last_message {
-                tracing::warn!(replica = %replica.id, cause = status.message(), "no link");
+                let (address, cause) = (&replica.address, status.message());
+                tracing::warn!(replica = %replica.id, address, cause, "no link");
             }
         });
         status.message().clone_into(&mut last_message);
