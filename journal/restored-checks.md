@@ -77,6 +77,8 @@ Only the second failure left a message. Six or eight copies of each test then ra
 | `statements_of_two_dates...` | Its first trade had to settle within 4 s of the start, before midnight. That failed in 16 of 16 runs on one core, beside a busy disk. | The clock moves to a second before midnight once the trade has settled. None of 16 failed. |
 | `trades_beyond_the_quota...` | The start on an outbox of 4.9 million rows took over 60 s, in 3 of 3 runs on one busy core. No promise bounds that time. | That one wait has 600 s. |
 | `token_keeps_its_position...`, `batch_is_in_the_statement...` | Apart from the ports, they failed only in one run on one core, in which other processes' syncs took about 10 s. | None. They passed in 16 of 16 such runs without that stall. A timeout now names its wait. |
+| `a_repeat_completes_an_interrupted_backup...` | It required an empty standard error, but a backup reports its progress after 2 s. | Only lines of progress may appear. |
+| `removal_is_refused_if_the_signers...` | An earlier guard refused the command, because too few replicas served at that moment. | It repeats the command while that guard refuses. Success, or any other message, fails. |
 
 On one core at the lowest priority, replicas lose their majority for over 10 s, and any command of any test can time out. That was left as it is.
 

@@ -26,7 +26,13 @@ fn removal_is_refused_if_the_signers_of_an_unsettled_batch_would_lack_a_running_
         workspace.run_command("operator remove-replica 4").status.success()
     });
     // No batch closes, so all five are still the signers.
-    workspace.expect_error("operator remove-replica 3", 1, "majority of replicas 1, 2, 3, 4");
+    wait_for_condition("the remaining replicas do not all serve", || {
+        let message = workspace.expect_error("operator remove-replica 3", 1, "");
+        let is_refused_for_signers = message.contains("majority of replicas 1, 2, 3, 4");
+        // An earlier guard refuses while an election follows the removal of a leader.
+        assert!(is_refused_for_signers || message.contains("replicas serve now"), "{message}");
+        is_refused_for_signers
+    });
 }
 
 #[test]
