@@ -417,10 +417,11 @@ async fn repeated_or_delayed_instruction_does_not_withdraw_a_later_submission() 
         assert_eq!(result["is_withdrawn"], true, "{result}");
         queue_trades(&fixture, &buyer, &trade_ids).await;
     }
-    for request in delayed {
-        let (status, body) = send_request(request).await;
-        assert_eq!(status, StatusCode::NOT_FOUND, "{body}");
-    }
+    let [delayed_hold, delayed_cancellation] = delayed;
+    assert_eq!(send_request(delayed_cancellation).await.0, StatusCode::NOT_FOUND);
+    // A hold applies to a queued trade, and leaves it queued.
+    let (status, result) = send_request(delayed_hold).await;
+    assert!(status == StatusCode::OK && result["is_withdrawn"] != true, "{result}");
     let (_, result) = send_request(cancellation).await;
     assert_eq!(result["is_withdrawn"], true, "{result}");
     assert_eq!(buyer.api.list_queued().await.unwrap().total_count, 4097);
