@@ -75,3 +75,12 @@ def test_each_listed_trade_is_instructed_by_itself(cluster, buyer, create_trade)
     report = buyer.instruct_trades("release", [("TWICE", today), ("HELD", today)])
     assert [failure.trade.trade_id for failure in report.failures] == ["TWICE"]
     buyer.wait_for_settlement("HELD", today)
+
+
+def test_listed_trade_without_a_date_is_refused_before_any_request(buyer, create_trade):
+    trade = create_trade()
+    buyer.submit_trade(trade)
+    wait_for_status(buyer, lambda status: status.pending_count == 1)
+    with pytest.raises(TypeError, match="trade_date"):
+        buyer.instruct_trades("hold", [(trade.trade_id, trade.trade_date), ("MISSING", None)])
+    assert [it.is_held for it in buyer.iterate_pending()] == [False]

@@ -414,10 +414,13 @@ class MemberClient:
         self, instruction: Instruction, trades: Iterable[tuple[str, date]]
     ) -> InstructionReport:
         """Hold, release or cancel any number of pending trades, each given by its id and date."""
-        references = [
-            {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
-            for trade_id, trade_date in trades
-        ]
+        references = []
+        for trade_id, trade_date in trades:
+            if trade_date is None:
+                raise TypeError(f"the trade_date of {trade_id!r} must be a datetime.date, not None")
+            references.append(
+                {"trade_id": trade_id, "trade_date": check_date("trade_date", trade_date)}
+            )
         reports: list[InstructionReport] = []
         order = OrderToken()
         for start in range(0, len(references), REQUEST_TRADES):
