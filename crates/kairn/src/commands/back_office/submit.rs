@@ -23,6 +23,8 @@ use crate::{
 
 /// The most rows in the text output. `--json` has them all.
 const MAX_LISTED_ROWS: usize = 20;
+/// The node looks up each padded id, and has only seconds for those of one request.
+const MAX_PADDED_IDS_PER_REQUEST: usize = 1000;
 const MISSING_DATE_MESSAGE: &str = "the row has no trade_date; add that column, or pass \
     --trade-date YYYY-MM-DD, which must be the same if the file is submitted again";
 
@@ -77,7 +79,8 @@ pub async fn submit_trades(
     let get_flag =
         |trade: &TradeRow| args.no_conflict_hold.then_some(false).or(trade.holds_conflicts);
     let mut results = Vec::new();
-    for trades in trades.chunk_by(|left, right| get_flag(left) == get_flag(right)) {
+    let runs = trades.chunk_by(|left, right| get_flag(left) == get_flag(right));
+    for trades in runs.flat_map(|run| split_at_padded_ids(run, |trade| &trade.trade_id)) {
         let request = client.submit_trades_with_flag(trades, get_flag(&trades[0]));
         results.append(
             &mut request.await.context("not every row was answered; submit the file again")?,
@@ -107,6 +110,17 @@ pub async fn submit_trades(
 
 fn is_padded(trade_id: &TradeId) -> bool {
     trade_id.as_bytes() != trade_id.as_bytes().trim_ascii()
+}
+
+/// Splits `rows` into slices with at most [`MAX_PADDED_IDS_PER_REQUEST`] padded ids.
+fn split_at_padded_ids<T>(rows: &[T], get_id: fn(&T) -> &TradeId) -> impl Iterator<Item = &[T]> {
+    let mut padded_count = 0;
+    rows.split_inclusive(move |row| {
+        is_padded(get_id(row)) && {
+            padded_count += 1;
+            padded_count % MAX_PADDED_IDS_PER_REQUEST == 0
+        }
+    })
 }
 
 /// Returns the first of `trades` with a padded id, which only release 0.4.0 accepted, unless the network
@@ -239,4 +253,20 @@ fn format_report(report: &SubmissionReport, lines: &[u64]) -> String {
         ),
     };
     format!("{table}{totals}\n{counts}, {unknown} unknown{note}{hold_note}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_padded_ids_end_a_request() {
+        for (ids, expected) in
+            [([b"T1", b"T2"], &[5000][..]), ([b"T1", b"T "], &[2000, 2000, 1000])]
+        {
+            let rows = ids.map(|id| TradeId::new(id).unwrap()).repeat(2500);
+            let lengths = Vec::from_iter(split_at_padded_ids(&rows, |id| id).map(<[_]>::len));
+            assert_eq!(lengths, expected);
+        }
+    }
 }
